@@ -58,6 +58,13 @@ groups:
 
   - name: hawser-redundancy
     rules:
+      - alert: HawserTransactionsInDoubt
+        expr: max by (job) (hawser_cluster_transactions_in_doubt) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} transactions are in doubt after a loss, and read_committed consumers wait"
+          action: Run `hawser transaction list`, and commit or abort each.
       - alert: HawserPartitionsUnderReplicated
         expr: max by (job) (hawser_cluster_partitions_under_replicated) > 0
         for: 30m

@@ -16,20 +16,27 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The controller made of parts, and a check for import circles](parts-and-circles.md)
 - [How copies are laid out on a disk](storage-layout.md)
 - [Telling a torn write from rot, and recovering in bounded time](disk-recovery.md)
+- [Recovery is a table, and the journal ends in a mark](recovery-table.md)
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [Formats that can evolve, and feature levels](formats.md)
+- [One format, and a migration](migration.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [The Raft library is `noraft`](noraft.md)
 - [Changing the voters while the cluster runs](changing-voters.md)
 - [When the controllers have lost decisions](salvage.md)
 - [Every broker's disk keeps the metadata](metadata-on-every-disk.md)
+- [Two disks of each broker keep the metadata, outside the journal](metadata-on-two-disks.md)
+- [The metadata cannot fork](metadata-cannot-fork.md)
+- [Damage is marked, and a read clears the mark](marks-of-damage.md)
 - [The log start offset is committed by the controller](log-start-offset.md)
 
 ## Faults
 
 - [Failure detection](failure-detection.md)
+- [One lease](one-lease.md)
 - [Links that stay broken between running brokers](broken-links.md)
 - [Who may lead](who-may-lead.md)
+- [One rule for every restart](one-restart-rule.md)
 - [When the last replica is corrupt](last-replica.md)
 - [A second process with a live node's id](duplicate-ids.md)
 - [Overload must not look like failure](overload.md)
@@ -37,6 +44,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [A shortage is not a disk's fault](shortages.md)
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
+- [A second reading of the rewritten tests](rewritten-tests.md)
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
 - [The torture checker's own account of what may be gone](torture-lifetimes.md)
 - [Fuzz targets that cannot rot](fuzzing.md)
@@ -57,7 +65,10 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [How much a coordinator does in one step](coordinator-workload.md)
 - [How long a group waits when its coordinator dies](coordinator-failover.md)
 - [Markers that may be late, lost or repeated](transaction-markers.md)
+- [Transactions in doubt are left to an operator](transactions-in-doubt.md)
 - [Telling a late request from the next transaction's](late-requests.md)
+- [One state for each producer, and one function](producer-state-machine.md)
+- [One place for what differs by client](client-profiles.md)
 - [Compaction on which copies cannot disagree](compaction.md)
 
 ## Security
@@ -71,6 +82,8 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [How the benchmark measures](benchmark.md)
 - [What closing the holes cost in speed](cost-of-the-fixes.md)
 - [What the fixes of feature level 3 cost in speed](cost-of-level-3.md)
+- [What the redesigns of feature level 4 cost in speed](cost-of-level-4.md)
+- [Where a topic's codec is applied](topic-compression.md)
 - [The controller with 1,000 brokers](controller-at-scale.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
@@ -85,6 +98,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Large appends skip the journal](writing-once.md)
 - [A strained disk writes once, and sorts later](deferring.md)
 - [The journal is the home of the data](log-structured.md)
+- [Nothing starts without its space](space-grants.md)
 - [What the machines allow, and where an event's time goes](ceiling.md)
 
 ## Seeing
@@ -99,6 +113,8 @@ rot for corruption, round for group commit, and ledger for producer state.
 ## Bugs, by what found them
 
 - [Since the outside review of `ab53891`: a file for each bug](bugs/README.md)
+- [The redesign of recovery, checked from outside](redesign-check.md)
+- [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)
 - [Bugs found by reading the code](bugs-review.md)
 - [A second look at everything that deletes or forgets](bugs-hunt-deletion.md)

@@ -1,6 +1,6 @@
 # Telling a torn write from rot, and recovering in bounded time
 
-Date: 2027-01-04. Status: current, but for the files that it names, which [log-structured.md](log-structured.md) has changed. First written with the code of commit 3037a43.
+Date: 2027-01-04. Status: superseded by [recovery-table.md](recovery-table.md) and [log-structured.md](log-structured.md). First written with the code of commit 3037a43.
 
 **Decision.** Segments are believed only for committed batches, a checkpoint is the whole catalog written twice, and
 the journal checks its framing apart from its payloads. The options below were reasoned about, not built.

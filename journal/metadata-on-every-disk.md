@@ -1,6 +1,6 @@
 # Every broker's disk keeps the metadata
 
-Date: 2027-01-05. Status: current.
+Date: 2027-01-05. Status: where the copy lies is superseded by [metadata-on-two-disks.md](metadata-on-two-disks.md).
 
 **Problem.** A disk knew only *how far* the metadata had gone. So once the controllers had lost it, intact records were stranded, or deleted for not being listed.
 

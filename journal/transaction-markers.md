@@ -47,6 +47,8 @@ holds only for the write that asked.
 
 ## Markers that a partition has lost
 
+This part is [superseded](transactions-in-doubt.md), and its code is deleted.
+
 A leader that [skips offsets](who-may-lead.md) may lack a marker that it had acknowledged. The coordinator therefore remembers each partition's last marker, and names it
 with the answer that admits a write and with the next marker (`coordinator/src/transactions/marker_history.rs`). A partition that lacks it appends it first. Since that is done before
 a transaction's first write, a marker that is missing later on can only be that of an earlier transaction.

@@ -5,6 +5,14 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A replica from before a purge of tombstones discarded the only intact copy of a batch](stale-replica-discards-for-a-damaged-source.md)
+- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
+- [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
+- [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
+- [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
+- [Restored controllers skip the records of a late holder whose new follower is on a late disk that their backup shows as empty and not open](idle-disk-of-a-backup-is-not-awaited.md)
+- [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
+- [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
 - [Restored controllers used offsets again that were committed with a broker which they knew nothing of](absent-broker-became-a-holder-after-the-backup.md)
 - [Restored controllers used offsets again that one absent broker had committed after min ISR was lowered](absent-holder-went-on-with-less-than-the-backup-requires.md)
 - [Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied](added-broker-leaves-no-trace.md)
@@ -15,6 +23,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [A corrupt batch that the last replica did not know to be committed ended its log](corrupt-uncommitted-batch-ends-the-log.md)
+- [A journal file that was missing at one start is not read once it has been put back](journal-file-put-back-is-not-read.md)
 - [A journal that was cut off inside a group commit did not serve that commit's intact batches](cut-journal-loses-part-of-a-group-commit.md)
 - [Cut-off brokers acknowledged writes to a deleted topic after a new one had taken its name](cut-off-brokers-commit-to-a-deleted-namesake.md)
 - [Replicas that had each lost another uncommitted batch did not repair one another](damaged-replicas-do-not-repair-one-another.md)
@@ -79,9 +88,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`elect-unclean` gave up an acknowledged record for a later leader's unacknowledged ones](uncommitted-batches-outweigh-a-skip.md)
 - [One sector that could not be read failed its whole disk at every opening](unreadable-sector-failed-its-disk.md)
 - [Writes were acknowledged in a journal file that had been deleted](writes-to-a-deleted-journal-file.md)
+- [A deleted topic's name could be used again while its cut-off holders still acknowledged writes to it](name-is-freed-beside-cut-off-holders.md)
+- [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
 
 ## Fixed: security
 
+- [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
@@ -97,9 +109,17 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker whose machine had been suspended served a revoked user](suspended-broker-serves-a-revoked-user.md)
 - [A broker whose clocks had all stood still showed a revoked user records that were written after the revocation](thawed-broker-shows-later-records.md)
 - [A request that waited was answered under the rights that it came with](waiting-request-keeps-old-rights.md)
+- [A part of a certificate's subject became a super user](super-users-were-split-at-commas.md)
+- [`/metrics` took a password in the clear from any address](metrics-took-a-clear-password.md)
+- [A deleted user went on working behind a firewall that rejects connections, and at any cut-off node's console](deleted-user-works-behind-a-rejecting-firewall.md)
 
 ## Fixed: wrong answers
 
+- [A transaction counted as aborted if its marker was lost together with the producer state](rebuilt-state-aborts-an-unmarked-transaction.md)
+- [A batch that was given up came back on a follower that could read it again](given-up-batch-returns-on-one-replica.md)
+- [`hawser remove-broker --plan` leaves two small traces in the active controller](plan-of-remove-broker-leaves-traces.md)
+- [An emptied controller took another empty one's word, and the metadata forked](empty-controllers-vouch-for-each-other.md)
+- [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
 - [`hawser consume --until end` left out records without a warning, if a transaction ended as it started](consume-stops-short-in-silence.md)
 - [`hawser controller add` advised a setting that would undo a change of address](controller-advice-has-an-old-address.md)
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
@@ -110,6 +130,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Four recipes left out a step or a warning, and a log line blamed a suspension that had not happened](runbooks-leave-out-steps.md)
 - [A running `hawser consume` or `hawser produce` never learned that its topic had grown](running-commands-miss-new-partitions.md)
 - [`hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped](other-branchs-skip-hides-lost-records.md)
+- [A full disk keeps the gap of a sector or a file that can be read again](full-disk-keeps-a-healed-gap.md)
+- [A marker that was given up stays on a follower that had kept its header, so `hawser verify` fails](given-up-marker-stays-on-a-follower.md)
+- [Two damaged replicas do not repair one another if one has purged tombstones beyond where the other has been compacted](stale-and-purged-replicas-do-not-repair-one-another.md)
 - [Restored controllers skipped the records of a late holder whose new follower was emptied or absent](skip-gives-up-a-late-holders-records.md)
 - [A follower that jumped forgot what only its leader had archived of a producer](jump-overwrites-an-unarchived-producer.md)
 - [On a compacted topic, KafkaJS was shown aborted records and missed committed ones](kafkajs-sees-aborted-records.md)
@@ -151,13 +174,18 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition](forgotten-commit-counts-as-aborted.md)
 - [A lost page of the producers' archive could double a batch, or let a fenced epoch write](lost-page-lets-a-first-batch-in.md)
 - [After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
+- [A transaction of which a batch was given up was shown if its commit had no marker yet, or if lost headers left doubt](torn-transaction-is-not-always-hidden.md)
+- [A committed transaction was aborted in a partition that had lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
+- [A commit that its coordinator had lost was aborted in the partitions that its markers had not reached](forgotten-commit-ends-in-two-ways.md)
 - [An unclean election hid at most 1,000 torn transactions of a partition](only-a-thousand-torn-transactions-are-hidden.md)
+- [After a salvage, a truthful `hawser resume` used offsets again](salvage-lists-a-former-holder.md)
 - [A salvage forgot a skip, and `hawser elect-unclean` then deleted records that it did not name](salvage-forgets-a-skip.md)
 - [Restored controllers used offsets again once an absent holder was removed](removed-rival-leaves-no-skip.md)
 - [An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt](repair-behind-the-scan-exposes-aborted-records.md)
 - [Restored controllers used offsets again once an absent holder came back empty, or its follower was removed](emptied-rival-leaves-no-skip.md)
 - [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [Damage at the end of both the journal and its outline passed for a torn write](damaged-outline-hides-a-damaged-end.md)
+- [An offset was used again if every holder's last write was damaged, and its outline was cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [A disk that was upgraded while full passed for damaged](full-disk-passes-for-a-cut-outline.md)
 - [A full disk passed for damaged if its file system copies on write](full-copy-on-write-disk-passes-for-damaged.md)
 - [An aborted record was exposed if its sector was read again just after an unclean election](batch-read-again-after-its-election-is-exposed.md)
@@ -190,9 +218,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` overlooked a lost marker, or another producer or leader epoch, on a compacted topic](verify-misses-a-lost-marker.md)
 - [kafka-python 3 reported the commit of a transaction that had been aborted](kafka-python-3-reports-a-commit-that-it-never-sent.md)
 - [A commit was acknowledged and aborted, if its coordinator had lost a part of its transaction and no leader showed that in time](survey-misses-a-forgotten-transaction.md)
+- [A broker that was cut off served a deleted topic, even after a new one had taken its name](cut-off-broker-serves-a-deleted-topic.md)
+- [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
+- [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
+- [A second cluster told the operator to start a broker that was running](second-cluster-awaits-a-running-broker.md)
+- [A salvage released holders that every commit had needed](salvage-releases-needed-holders.md)
+- [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
+- [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
+- [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
+- [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
 - [On a slow disk, a search that was left over kept a later retry from ever being answered](left-over-search-holds-up-a-retry.md)
 - [After a coordinator had moved, sarama and aiokafka could not read their offsets](offset-fetch-hides-a-moved-coordinator.md)
 - [`hawser remove-disk --plan` crashed the controllers](plan-of-remove-disk-crashes-controllers.md)
@@ -385,9 +423,24 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
 - [`hawser status` advised a `remove-broker` without saying that another partition could hold it up](status-advises-a-refused-removal.md)
+- [Some classes in a pattern were refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
+- [Creating one huge topic held up writes for one long step](large-changes-and-listings-take-one-step.md)
+- [A renewed certificate cut each node off at its next restart](renewed-certificate-cut-off-the-nodes.md)
+- [A consumer of @platformatic/kafka died at a change of leader](follower-refused-a-fetch-without-a-rack.md)
+- [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
+- [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
+- [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
+- [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
+- [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
+- [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
+- [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
+- [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
+- [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
+- [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
 
 ## Not fixed: no bug, or beyond any cure
 
+- [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
@@ -395,59 +448,28 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
 - [A backfill of unsorted history on a slow disk is slow](unsorted-history-is-slow-to-backfill.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
+- [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
+- [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
+- [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
+- [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
+- [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
+- [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
+- [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
+- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
 
 ## Open
 
-- [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
-- [KafkaJS can lose or double a record if it sends at once after an abort](kafkajs-sends-at-once-after-an-abort.md)
-- [A partition that skipped under restored controllers goes offline when its late holder returns](late-holder-stops-a-partition-that-skipped.md)
-- [A deleted topic's name can be used again while its cut-off holders still acknowledge writes to it](name-is-freed-beside-cut-off-holders.md)
-- [Some classes in a pattern are refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
-- [`remove-broker` can remove the only complete replica if the one with a gap stopped before its next checkpoint](gap-is-forgotten-before-its-checkpoint.md)
-- [A journal file that was missing at one start is not read once it has been put back](journal-file-put-back-is-not-read.md)
-- [`hawser remove-broker --plan` leaves two small traces in the active controller](plan-of-remove-broker-leaves-traces.md)
-- [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
-- [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
-- [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
-- [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)
-- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and under some client ids any change of coordinator does](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`](kafka-python-2-admin-passes-for-a-producer.md)
-- [Restored controllers commit batches that an absent or removed holder had replaced](removed-rival-replaced-uncommitted-batches.md)
-- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
-- [Restored controllers skip the records of a late holder that went on alone](skip-gives-up-a-lone-holders-records.md)
-- [Restored controllers skip the records of a late holder whose new follower is on a late disk that their backup shows as empty and not open](idle-disk-of-a-backup-is-not-awaited.md)
-- [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
-- [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
-- [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
-- [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
-- [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
-- [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
-- [A transaction of which a batch was given up is shown if its commit had no marker yet, or if lost headers leave doubt](torn-transaction-is-not-always-hidden.md)
-- [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
-- [An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late](late-copies-far-apart-pass-for-a-repeat.md)
-- [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
-- [A broker that is cut off serves a deleted topic, even if a new one has taken its name](cut-off-broker-serves-a-deleted-topic.md)
-- [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
-- [A broker's death can still hang a librdkafka client that asks for all topics](dead-broker-leaves-a-listing-of-all-topics.md)
-- [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
-- [Deleting a topic does not free a full disk that has thousands of gaps, or one in each of its oldest journal files](gaps-keep-a-disk-full.md)
-- [A full disk keeps the gap of a sector or a file that can be read again](full-disk-keeps-a-healed-gap.md)
-- [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
-- [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
-- [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
-- [Two damaged replicas do not repair one another if one has purged tombstones beyond where the other has been compacted](stale-and-purged-replicas-do-not-repair-one-another.md)
-- [A marker that was given up stays on a follower that had kept its header, so `hawser verify` fails](given-up-marker-stays-on-a-follower.md)
-- [Creating one huge topic, and some large Metadata requests, each hold up writes for one long step](large-changes-and-listings-take-one-step.md)
-- [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
-- [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
-- [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
+- [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
+- [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
+- [A partition waits for a command if a holder is lost just as the controllers recover lost decisions](leader-is-lost-just-after-a-salvage.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
-- [After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it](restarted-quorum-waits-for-a-dead-holder.md)
-- [A commit that its coordinator has lost is aborted in the partitions that its markers had not reached, under transactions v1 or beside a silent partition](forgotten-commit-ends-in-two-ways.md)
-- [A committed transaction is aborted in a partition that has lost its marker and five later aborts](skipped-commit-takes-a-later-abort.md)
-- [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
-- [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
+- [A crash just after a corrupt batch is found forgets it until it is read again](gap-is-forgotten-before-its-checkpoint.md)
+- [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
+- [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
+- [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
+- [About one reckless seed of the simulator in a thousand fails](reckless-seeds-fail.md)
+- [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)

@@ -1,11 +1,15 @@
-# An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave
+# An offset was used again if every holder's last write was damaged, and its outline was cut to what a crash could leave
 
-Open in part. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). Two fixes are left to try, and each would cost every write or every blackout. Found by a developer or a reviewer; which of them was not recorded.
+Fixed. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A record is acknowledged, and its holders crash before they write again. On each, that group commit is damaged or blank, and the outline has lost its length.
 Every disk reopens shorter and reports nothing, and the next record gets the same offset. So it may if the last intact frame of the outline lies before group commits that were never given one, as on a disk that has been full.
 
-**Fixed: what a crash cannot explain.** A crash leaves an outline without the frame of the last group commit that was begun, and of no other. So an outline that is too short for the others now counts as a damaged end,
+**Fix.** The journal is whole only where [an end mark](../recovery-table.md) says so. An acknowledged write has replaced both marks, and no cut or blank brings one back.
+`a_blank_end_of_the_journal_is_reported_though_its_outline_is_cut_short` and `a_blank_end_of_the_journal_is_reported_though_its_outline_is_emptied` were expected to fail, and pass.
+The rest of this entry is about the earlier fixes, which are gone. Its claim that no recovery can see the rest held only while a blank meant that nothing had been written.
+
+**First fix: what a crash cannot explain.** A crash leaves an outline without the frame of the last group commit that was begun, and of no other. So an outline that is too short for the others now counts as a damaged end,
 and so does one that is deleted from a journal file in which a group commit was begun. That holds from feature level 3 on, since an earlier release kept no outlines.
 
 **The first fix was incomplete.** Found by a tester of that fix. It counted only the group commits after the checkpoint, so an outline that lacked 200 frames before it went unseen, and an acknowledged offset was used again.

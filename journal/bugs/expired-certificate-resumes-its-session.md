@@ -1,6 +1,6 @@
 # An expired certificate still got new connections, by resuming its TLS session
 
-Fixed. Security. Found by [the fourth attack](../../docs/verification.md#the-fourth-attack-with-tls).
+Fixed. Security. Found by [the fourth attack](../past-verification.md#the-fourth-attack-with-tls).
 
 **How it showed.** On real processes, a super user's certificate expired. A new handshake with it was refused, but one that resumed an earlier session was served, on Kafka's port and over HTTPS, with TLS 1.2 and 1.3.
 So was a node's on the peer port. With TLS 1.3 each resumed session gave tickets for the next.

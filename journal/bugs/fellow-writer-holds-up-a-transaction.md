@@ -1,6 +1,6 @@
 # A user of the same topic could hold up another's transaction until it timed out
 
-Fixed. Security, and a stop. It broke P43. Found by [an attack from outside](../../docs/verification.md#the-second-attack-on-a401122).
+Fixed. Security, and a stop. It broke P43. Found by [an attack from outside](../past-verification.md#the-second-attack-on-a401122).
 
 **How it showed.** A user who may write a topic, and has a transactional id of its own, sent one Produce with many batches under another user's producer id. All were refused.
 But the owner's next write waited behind them: for 0.4 s behind 1,000 batches, and for 10 s behind 10,000. Behind 20,000, a transaction with a timeout of 5 s was aborted, and its producer was fenced.

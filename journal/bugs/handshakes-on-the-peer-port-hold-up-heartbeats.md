@@ -1,6 +1,6 @@
 # A stranger's TLS handshakes on the peer port got a broker fenced
 
-Fixed. A stall. Found by [the fourth attack](../../docs/verification.md#the-fourth-attack-with-tls).
+Fixed. A stall. Found by [the fourth attack](../past-verification.md#the-fourth-attack-with-tls).
 
 **How it showed.** On real processes with RSA keys of 4,096 bits, a stranger sent one ClientHello over and over, on 250 connections at a time. That took all the time of the thread for control messages.
 Within 10 s a partition lost its leader, both when the target was a broker and when it was the controller.

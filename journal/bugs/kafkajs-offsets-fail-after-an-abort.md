@@ -13,3 +13,5 @@ Fixed. A refusal for good, which came with [the cure for late requests](../late-
 **Tests.** `kafkajs_commits_offsets_in_the_transaction_after_an_abort`, with the stock client.
 
 **Review.** The first form of this fix [broke franz-go](franz-go-taken-for-kafkajs.md).
+
+**Since.** No client is asked for a repeat any more, so this error is gone: see [the design](../late-requests.md).

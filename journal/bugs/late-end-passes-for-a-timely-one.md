@@ -1,6 +1,6 @@
 # A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request
 
-Open, and beyond any cure. A wrong answer. What is left of the review's K11. No fix is left to try.
+A client's fault that Kafka shares. A wrong answer. What is left of the review's K11. No fix is left to try.
 
 **How it showed.** In two stories, a late commit ended the next transaction halfway. In one, the client sent it to a broker that was not its coordinator, on a connection that it had used for
 metadata, and that broker became the coordinator before it arrived. In the other, it was the first request of a connection whose handshake was delayed with it.

@@ -10,6 +10,6 @@ Fixed. A broken promise. The review's faults 5.
 
 **Cost.** One round of requests for each gap that is given up. A replica that is down is not waited for.
 
-**Tests.** `a_marker_that_outlived_its_write_off_is_fetched_back_if_the_leader_loses_it_again`, which fails without the fix.
+**Tests.** `a_marker_that_was_corrupt_on_every_replica_is_fetched_back_if_the_leader_loses_it_again`, which fails without the fix.
 
 **Review.** Read only. Only offsets that an operator has given up are ever filled with nothing.

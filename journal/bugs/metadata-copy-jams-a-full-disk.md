@@ -13,3 +13,5 @@ Fixed. A stop. Caused by [the fix for lost controllers](lost-controller-disks.md
 **Tests.** `the_copy_of_the_metadata_does_not_keep_a_full_disk_from_freeing_its_journal`, which fails with the fix taken out.
 
 **Review.** The broker may save deltas before it hears that the whole is gone. `deltas_whose_whole_a_full_disk_has_given_up_are_no_copy` shows that they are not taken for a copy, and passed at once.
+
+**Since then** the copy has [left the journal](../metadata-on-two-disks.md), and `a_save_that_does_not_fit_keeps_the_copy_and_nothing_is_added_after_it` has replaced that test.

@@ -14,6 +14,6 @@ A replica that has missed a skip still frees nothing until there is a leader, si
 **Cost.** The earliest offset of an offline partition may advance. No format has changed.
 
 **Tests.** `a_full_disk_is_freed_of_expired_records_although_their_partition_is_offline` was an expected failure. It now also checks that nothing goes from a disk with room or before it expires, and that the partition carries on.
-`without_a_leader_only_a_replica_that_is_known_to_have_missed_no_skip_proposes`. The review has no script for this.
+`without_a_leader_only_a_replica_that_is_known_to_have_missed_no_forced_election_proposes`. The review has no script for this.
 
 **Review.** Read only. A replica that is behind has fewer bytes than its leader had, so retention by size proposes no more than the leader would have. Nothing was found.

@@ -18,6 +18,6 @@ while the leader loses power with records that only they had. New fields in the 
 
 **Tests.** `an_old_disk_does_not_lead_while_the_intact_ones_cannot_be_opened` fails with the planted bug `give-up-on-an-unopened-disk`, and
 `two_old_disks_do_not_outvote_the_intact_one_however_late_it_is` with `elect-without-every-holder`.
-`a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up` fails with `delete-without-comparing`.
+`a_replica_that_a_skip_passed_over_sets_its_records_aside_and_rejoins` fails with `delete-without-comparing`.
 
 **Review.** After 400 simulated blackouts during moves and changes of leader, every partition had a leader again unaided. Old disks and kept replicas were read only.

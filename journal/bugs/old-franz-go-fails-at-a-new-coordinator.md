@@ -1,12 +1,12 @@
 # A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0
 
-Open. A refusal of a correct client. What [the fix for franz-go](franz-go-taken-for-kafkajs.md) has left, as its reviewer had read.
+Fixed. A refusal of a correct client. What [the fix for franz-go](franz-go-taken-for-kafkajs.md) has left, as its reviewer had read.
 
 **How it shows.** Six transactional sessions of franz-go 1.22.3 ran with `MaxVersions(kversion.V2_0_0())`, and aborted every third transaction. In a rolling restart, three of them failed to commit their offsets,
 4, 11 and 40 times, with `UNKNOWN_TOPIC_OR_PARTITION`. Without that option franz-go gives its name, and does not get this error.
 
 **Cause.** A broker asks for a repeat of offsets that may be late. A client that gives no name and sends version 0 or 1 of TxnOffsetCommit is asked with that error, the only one after which KafkaJS repeats. franz-go gives up after it.
 
-**Fix.** None has been tried. The two clients need different answers to the same request. They may differ in the versions of their other requests, and franz-go's default client id is `kgo`.
+**Fix.** No client is asked for a repeat. Offsets that may be late have their connection closed, and are taken on a new one. See [the design](../late-requests.md).
 
-**Tests.** `a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned` is expected to fail.
+**Test.** `a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned` was an expected failure.

@@ -1,13 +1,11 @@
-# Some classes in a pattern are refused although Kafka takes them
+# Some classes in a pattern were refused although Kafka takes them
 
-Open in part. A refusal (P47). Found by a tester of the clients.
+Fixed. A refusal (P47). Found by a tester of the clients.
 
-**How it shows.** With `group.protocol=consumer`, a subscription to `[\w-.]+` or `\pL+` gets `INVALID_REGULAR_EXPRESSION`. Kafka 4.4 takes both. So it did `\Qscans.\E.*`, which Java's `Pattern.quote` makes.
+**How it showed.** With `group.protocol=consumer`, a subscription to `[\w-.]+` or `\pL+` got `INVALID_REGULAR_EXPRESSION`. So did `\Qscans.\E.*`, which Java's `Pattern.quote` makes. Kafka 4.4 takes all three.
 
-**Cause.** Patterns are parsed by `regex-syntax`, whose syntax is near that of Kafka's RE2/J but not the same.
+**Cause.** Patterns are parsed by `regex-syntax`, whose syntax is near that of Kafka's RE2/J but not the same. Its classes nest and combine, so `[a-c&&b]` was even taken, with another meaning.
 
-**Fix.** A quotation is now rewritten before it is parsed, at no cost. Nothing has been tried for the classes. Write `[\w.-]` and `[[:alpha:]]` instead: topic names have only ASCII.
+**Fix.** `pattern/re2.rs` rewrites quotations and whole classes, member by member. A Unicode class stands for its ASCII members, which is exact for topic names. In a transactional id it matches no other letter.
 
-**Tests.** `what_java_quotes_matches_only_itself`. `every_class_that_kafka_takes_is_taken` is expected to fail.
-
-**Review.** A running broker takes the quotation, and still refuses the two classes. The rewriting was read, and no fault was found.
+**Tests.** `every_class_that_kafka_takes_means_what_it_means_there` fails without the fix. Its expectations come from RE2's syntax, not from a run of Kafka.

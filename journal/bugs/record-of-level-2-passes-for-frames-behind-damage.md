@@ -1,6 +1,6 @@
 # In data of feature level 2, a record can pass for the frames behind its own corrupt header
 
-Open, but narrowed. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left. No fix is left to try where no other replica has the offsets. Rewriting old files would shorten the risk, and is untried. Found by a developer or a reviewer; which of them was not recorded.
+Fixed by [the migration](../migration.md), which gives every frame a key and never reads behind a corrupt header. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A client that knows a disk's id writes a batch of several records, one of which is a row of frames, while the disk is at level 2. Later the header of that batch's frame is corrupted, by more than one bit.
 Reads of that batch's later offsets, and of other batches whose headers the same damage has destroyed, then return the forged batches. It used to be any offsets that followed.
@@ -8,7 +8,7 @@ In a sealed journal file whose index is lost as well, it can still be any offset
 
 **Cause.** Nothing else says where that record ends, so the reader searches for the next frame, and without a key anyone can compute a frame's tag. Raising the level does not rewrite what is stored, so the risk lasts until that expires.
 
-**Fix.** In part. A record cannot hide the real frames from a search. So a reader now looks at all frames in the 4 MiB behind the damage, and passes over those that share bytes with another, or offsets with a later one.
+**An earlier fix, in part.** A record cannot hide the real frames from a search. So a reader now looks at all frames in the 4 MiB behind the damage, and passes over those that share bytes with another, or offsets with a later one.
 A batch that has survived is therefore not replaced, unless the forger's batch is larger than that, or a second header is destroyed in it. The rebuilding of an index and `hawser disk dump --salvage` search as before.
 Comparing would not do for an index, since the real batch may lie in another file.
 
@@ -26,8 +26,7 @@ Rewriting old files with the key would end the risk sooner than retention does, 
 
 **Cost.** Each read that meets a corrupt header of level 2 searches up to 4 MiB. A forger can widen that gap to the end of the segment's file, which other replicas then repair.
 
-**Tests.** `a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets` and `a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt` are expected to fail. `nor_for_the_frames_of_its_own_offsets` is the first at level 3.
-`a_record_is_never_taken_for_the_frames_behind_a_corrupt_header` at level 2 failed before.
+**Tests.** `frames_that_a_record_could_hold_are_never_taken_from_behind_a_lost_header`. On the new format,
 `no_damage_to_its_file_lets_a_record_replace_another` draws the frames and the damage from a seed.
 
 **Review.** No way past the comparison was found, by reading, beyond those named above. The fix had also stopped the search for a rebuilt index, and that is undone. It turned each bad sector in a file without an index into the loss of

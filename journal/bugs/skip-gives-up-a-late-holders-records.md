@@ -33,5 +33,5 @@ or that had failed and been rebuilt long before. So it helps in more runs with t
 
 The operator has since been made stricter (`sim/src/world/restarts.rs`). Only a restart of the quorum counts, which shows as a skip of terms after a controller has restarted. A disk that was then out of use and had no replicas does not count.
 And the status must name `hawser remove-disk` with that disk for the waiting partition. A controller that went on counting a disk after it had been shown would still be excused if that disk was lost later.
-The older case, in which another holder has crashed, is unchanged. A draft asked for the status's advice there too, and [seed 1406 failed](../../docs/verification.md#runs-on-the-last-code).
+The older case, in which another holder has crashed, is unchanged. A draft asked for the status's advice there too, and [seed 1406 failed](../past-verification.md#runs-on-the-last-code).
 A third reader agrees that it is stricter, with one exception: once any controller has restarted, every later jump of more than eight terms counts as a restart, whatever caused it.

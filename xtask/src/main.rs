@@ -1,5 +1,6 @@
 //! The project's own chores. Run them with `cargo xtask`.
 
+mod package;
 mod tally;
 mod tidy;
 
@@ -29,12 +30,16 @@ enum Chore {
     Tidy,
     /// Installs Apache Kafka and the stock clients, under target/clients.
     Install,
+    /// Builds a static binary, a Debian package and a container image, under target/package.
+    Package,
 }
 
 /// The packages whose tests start real clusters.
 const CLUSTER_PACKAGES: &[&str] =
     &["hawser", "hawser-bench", "hawser-clients", "hawser-known-bugs", "hawser-torture"];
 const SIMULATOR_SEEDS: &str = "2000";
+/// The runs that spare no controller.
+const RECKLESS_SEEDS: [&str; 4] = ["--from", "1000000000000000", "--seeds", "500"];
 
 fn main() -> Result<()> {
     let started = Instant::now();
@@ -42,6 +47,7 @@ fn main() -> Result<()> {
         Chore::Lint => lint()?,
         Chore::Tidy => step("tidy", tidy::check)?,
         Chore::Install => install()?,
+        Chore::Package => step("package", package::build)?,
         Chore::Quick => {
             lint()?;
             tests_without_a_cluster()?;
@@ -80,6 +86,7 @@ fn all_tests() -> Result<()> {
     let binaries = program.ancestors().nth(2).context("no target")?.join("release");
     run(&mut cargo("build --release --workspace --all-targets"))?;
     run(Command::new(binaries.join("hawser-sim")).args(["run", "--seeds", SIMULATOR_SEEDS]))?;
+    run(Command::new(binaries.join("hawser-sim")).arg("run").args(RECKLESS_SEEDS))?;
     let mut tests = cargo("test --release --workspace --no-fail-fast");
     run_tests(tests.env("HAWSER_BIN", binaries.join("hawser")))
 }

@@ -18,10 +18,14 @@ impl Secret {
         Self(bytes.into())
     }
 
-    /// The contents of a file, without the line ending that an editor adds.
-    pub fn from_file_contents(mut bytes: Vec<u8>) -> Self {
+    /// The contents of a file, without the byte order mark and the line ending that an editor adds.
+    pub fn from_file_contents(bytes: &[u8]) -> Result<Self, &'static str> {
+        if bytes.starts_with(b"\xff\xfe") || bytes.starts_with(b"\xfe\xff") {
+            return Err("that file is in UTF-16; save it as UTF-8");
+        }
+        let mut bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).to_vec();
         while bytes.pop_if(|last| b"\r\n".contains(last)).is_some() {}
-        Self(bytes)
+        if bytes.is_empty() { Err("that file is empty") } else { Ok(Self(bytes)) }
     }
 
     pub fn expose(&self) -> &[u8] {
@@ -32,5 +36,19 @@ impl Secret {
 impl fmt::Debug for Secret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("[secret]")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_an_editor_adds_is_no_part_of_a_secret() {
+        for saved in ["diesel", "diesel\n", "\u{feff}diesel\r\n"] {
+            assert_eq!(Secret::from_file_contents(saved.as_bytes()).unwrap().expose(), b"diesel");
+        }
+        assert!(Secret::from_file_contents(b"\xff\xfed\0").unwrap_err().contains("UTF-16"));
+        assert!(Secret::from_file_contents(b"\xef\xbb\xbf\r\n").unwrap_err().contains("empty"));
     }
 }

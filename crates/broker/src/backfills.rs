@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId, Offset, ReplicaId};
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
-use hawser_protocol::peer::control::BackfillReport;
+use hawser_protocol::peer::control::{BackfillReport, StaleSource};
 use hawser_replication::LocalReplica;
 
 use crate::disks::Disks;
@@ -84,6 +84,10 @@ impl Backfills {
     ) -> Option<BackfillReport> {
         let skips = view.cluster.partition(replica.partition).map_or(&[][..], |it| &it.skips);
         Some(self.jobs.get_mut(&replica.id)?.report(&replica.log, skips, elapsed))
+    }
+
+    pub fn stale_sources(&self, replica_id: ReplicaId) -> Vec<StaleSource> {
+        self.jobs.get(&replica_id).map_or_else(Vec::new, |job| job.stale.clone())
     }
 
     pub fn take_request(&mut self, from: NodeId, request: RangeRequest, now: Instant) {

@@ -8,18 +8,21 @@
 //! leave as one write for each disk and one message for each peer. So the cost of a step is
 //! proportional to what changed, and batches grow by themselves as the load does.
 
-use hawser_model::metadata::Cluster;
+use std::mem::take;
+
+use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{Instant, NodeId, Now, PartitionId};
+use hawser_protocol::kafka::Response;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::status_query::Extent;
 
-use crate::access_watch::AccessWatch;
 use crate::config::Config;
 use crate::coordinators::Coordinators;
 use crate::env::Shared;
 use crate::event::{DiskEvent, Effect, Event};
 use crate::group_lag::{self, GroupOffsets};
+use crate::lease::Lease;
 use crate::lifecycle::Phase;
 use crate::links::{self, Links};
 use crate::metadata::{self, Affected};
@@ -37,7 +40,11 @@ pub struct Broker {
     replicas: ReplicaManager,
     coordinators: Coordinators,
     requests: Requests,
-    access_watch: AccessWatch,
+    lease: Lease,
+    /// What clients have sent, and their fetches that have timed out, while the lease is being renewed.
+    held_events: Vec<Event>,
+    held_fetches: Vec<Waiter>,
+    holds_clients: bool,
     links: Links,
 }
 
@@ -48,7 +55,10 @@ impl Broker {
             replicas: ReplicaManager::default(),
             coordinators: Coordinators::new(config.producer_id_key),
             requests: Requests::new(config.boot),
-            access_watch: AccessWatch::up_to_date_at(now),
+            lease: Lease::up_to_date_at(now),
+            held_events: Vec::new(),
+            held_fetches: Vec::new(),
+            holds_clients: false,
             links: Links::default(),
             shared: Shared::new(config, now),
         }
@@ -86,11 +96,28 @@ impl Broker {
     }
 
     fn review_rights(&mut self) {
-        self.access_watch.review(&self.shared.view, &mut self.shared.out);
-        self.requests.doubt_rights(self.access_watch.is_in_doubt());
+        self.lease.review(&self.shared.view, &mut self.shared.out);
+        self.requests.doubt_rights(self.lease.is_in_doubt());
+        self.holds_clients = self.lease.is_being_renewed(self.shared.view.now());
+        if !self.holds_clients {
+            take(&mut self.held_fetches).into_iter().for_each(|it| self.resume(it, Outcome::Due));
+            for event in take(&mut self.held_events) {
+                self.handle(event);
+                self.resume_waiters();
+            }
+        }
     }
 
     fn handle(&mut self, event: Event) {
+        use Event::{Connected, Disconnected, Request, Software};
+        if self.holds_clients
+            && matches!(
+                event,
+                Connected { .. } | Software { .. } | Request { .. } | Disconnected(_)
+            )
+        {
+            return self.held_events.push(event);
+        }
         let env = &mut self.shared.env();
         match event {
             Event::Connected { connection, client, user } => {
@@ -98,6 +125,12 @@ impl Broker {
             }
             Event::Software { connection, greeting } => {
                 self.requests.note_software(connection, &greeting)
+            }
+            Event::Request { id, request }
+                if env.controller.broker_epoch().is_none()
+                    && !operator::looks_for_http_port(&request) =>
+            {
+                env.out.push(Effect::Respond { id, response: Response::HangUp })
             }
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
@@ -107,10 +140,16 @@ impl Broker {
                 self.replicas.withdraw_reads(env, connection);
                 self.coordinators.disconnect(connection);
             }
-            Event::Ask { id, .. } if self.access_watch.is_in_doubt() => {
+            Event::Ask { id, rights, .. }
+                if self.lease.is_in_doubt() && !rights.are_unlimited() =>
+            {
                 env.out.push(Effect::Answer { id, reply: None })
             }
-            Event::Ask { id, rights, request } => operator::ask(env, id, &rights, request),
+            Event::Ask { id, rights, request } => {
+                operator::ask(env, id, &rights, request, |view, producer| {
+                    self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
+                })
+            }
             Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => env.controller.lose(node),
             Event::ControllerDisk(path) => env.controller.controller_disk = Some(path),
@@ -132,8 +171,8 @@ impl Broker {
     }
 
     fn receive(&mut self, from: NodeId, message: Message) {
-        self.access_watch.hear(&self.shared.view, &mut self.shared.out, from, &message);
-        self.requests.doubt_rights(self.access_watch.is_in_doubt());
+        self.lease.hear(&self.shared.view, &mut self.shared.out, from, &message);
+        self.requests.doubt_rights(self.lease.is_in_doubt());
         let (env, replicas) = (&mut self.shared.env(), &mut self.replicas);
         match message {
             Message::ToBroker(message) => self.hear_from_controller(from, message),
@@ -149,8 +188,7 @@ impl Broker {
             Message::Detour { from, to, message } if to == env.view.config.id => {
                 self.coordinators.receive(env, replicas, from, *message)
             }
-            Message::Detour { to, .. } if links::may_relay(env.view) => env.out.send(to, message),
-            Message::Detour { .. } => {}
+            Message::Detour { to, .. } => env.out.send(to, message),
             Message::AccessVersion(_) | Message::AccessReport(_) => {}
             Message::Ping => links::answer_ping(env, from),
             Message::Fenced(position) => self.links.learn_of_fencing(position),
@@ -179,6 +217,7 @@ impl Broker {
             (Waiter::Request(item), outcome) => {
                 self.with_requests(|it, cx| it.resume(cx, item, outcome))
             }
+            (waiter @ Waiter::Fetch(_), _) if self.holds_clients => self.held_fetches.push(waiter),
             (Waiter::Fetch(key), _) => self.with_requests(|it, cx| it.time_out_fetch(cx, key)),
             (Waiter::Replicas(task), outcome) => replicas.resume(env, task, outcome),
             (Waiter::Coordinators(task), outcome) => {
@@ -211,7 +250,7 @@ impl Broker {
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();
         self.shared.controller.tick(&self.shared.view, &mut self.shared.out);
-        self.coordinators.tick(&mut self.shared.env(), &self.replicas);
+        self.coordinators.tick(&mut self.shared.env(), &mut self.replicas);
     }
 
     /// Works out the consequences of the step's events, and repeats until there are no more.
@@ -223,7 +262,7 @@ impl Broker {
                 self.resume_waiters();
                 self.replicas.fall_back_on_controller(&mut self.shared.env());
             }
-            while self.with_requests(Requests::retry_woken_fetch) {
+            while !self.holds_clients && self.with_requests(Requests::retry_woken_fetch) {
                 self.resume_waiters();
             }
             self.replicas.settle_backfills(&mut self.shared.env());
@@ -283,7 +322,7 @@ impl Broker {
         match message {
             FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
                 if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
-                    self.access_watch.hear_from_controller(committed, time.asked);
+                    self.lease.hear_from_controller(committed, time.asked);
                     view.clock.hear(time);
                 }
                 if controller.hear_from_active(view, out, from) {
@@ -293,6 +332,7 @@ impl Broker {
             // The active controller sends metadata changes before it answers a heartbeat. So a
             // controller that has committed less than this broker has applied is a deposed one.
             FromController::Alive { .. } => {}
+            FromController::Waiting(wait) => controller.take_wait(view, out, wait),
             FromController::Standby => controller.hear_from_standby(from),
             FromController::Referral(controllers) => controller.take_referral(out, controllers),
             FromController::Challenge { boot, latest } if boot == own_boot => {
@@ -327,7 +367,8 @@ impl Broker {
                 self.receive(from, Message::Transaction(*message))
             }
             FromController::RequestMetadata => {
-                let copy = self.replicas.disks().metadata_beyond(&view.cluster).cloned();
+                let copy = self.replicas.disks().metadata_beyond(&view.cluster);
+                let copy = copy.and_then(|it| it.decode());
                 // They may be of different branches, and only the one in memory lists this process.
                 let in_memory = view.cluster.witness().map(|_| view.cluster.clone().into());
                 for version in copy.into_iter().chain(in_memory) {
@@ -342,6 +383,11 @@ impl Broker {
         if affected.access || affected.deletion {
             controller.request_heartbeat();
         }
+        let holds_writes = affected.writes || !affected.replicas.is_empty();
+        // The log start offsets of other brokers' partitions are not worth an fsync.
+        if holds_writes || affected.metadata_answers {
+            self.replicas.save_metadata(view, holds_writes);
+        }
         if affected.metadata_answers {
             self.requests.forget_metadata_responses(view);
         }
@@ -352,6 +398,9 @@ impl Broker {
             for broker in view.cluster.brokers() {
                 out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
             }
+        }
+        if affected.intakes {
+            out.push(Effect::Intakes(crate::intakes::of(&view.cluster)));
         }
         if affected.quotas {
             out.push(Effect::Limit(view.cluster.quotas().clone()));
@@ -387,15 +436,19 @@ impl Broker {
         let occasion = env.controller.take_occasion(env.view);
         let Some(occasion) = occasion.filter(|_| self.phase != Phase::Stopped) else { return };
         let disks = self.replicas.disks();
-        let copy = disks.metadata_beyond(&env.view.cluster).and_then(|it| it.witness());
+        let copy = disks.metadata_beyond(&env.view.cluster).map(|it| it.witness());
         let on_disks = (disks.witness_report(), copy);
         let mut report = env.controller.begin_report(env.view, on_disks, self.phase.is_stopping());
         if let FromBroker::Register(registration) = &mut report {
             registration.disks = disks.all().filter_map(|it| Some(it.found()?.disk)).collect();
+            registration.unreadable_disks = disks.all().filter(|it| it.has_failed()).count() as u32;
         } else if let FromBroker::Heartbeat(heartbeat) = &mut report {
             self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
+            heartbeat.stored =
+                self.replicas.disks().stored_metadata().map(|it| it.position).unwrap_or_default();
+            heartbeat.transactions = self.coordinators.report_doubts(env, &mut self.replicas);
             heartbeat.unreachable = self.links.unreachable();
-            heartbeat.rights_age = self.access_watch.rights_age(env.view);
+            heartbeat.rights_age = self.lease.rights_age(env.view);
         }
         env.controller.send(env.view, env.out, report);
     }
@@ -408,10 +461,20 @@ impl Broker {
         &self.shared.view.cluster
     }
 
-    /// Whether the broker has a working disk, and is not fenced as far as it knows. A broker keeps
-    /// serving while the controllers are down, so this does not depend on reaching one.
+    /// The latest metadata that has been fsynced in each of the broker's copies that works.
+    pub fn stored_metadata(&self) -> Option<Witness> {
+        self.replicas.disks().stored_metadata()
+    }
+
+    /// Whether its users, ACLs and topics can be relied on.
+    pub fn has_lease(&self) -> bool {
+        !self.lease.is_in_doubt()
+    }
+
+    /// Whether the broker has its lease and a working disk, and is not fenced as far as it knows.
     pub fn can_serve(&self) -> bool {
-        self.replicas.disks().all().any(|disk| disk.is_serving())
+        self.has_lease()
+            && self.replicas.disks().all().any(|disk| disk.is_serving())
             && self.shared.view.registered().is_some_and(|own| own.is_up())
     }
 

@@ -31,8 +31,6 @@ pub struct ClusterTime {
     least_stamp: Timestamp,
     /// The cluster time in the last reply.
     confirmed: Option<Timestamp>,
-    /// The last reply was from a controller of feature level 2, whose time follows the wall clocks.
-    may_leap: bool,
     adjustments: AgeAdjustments,
     /// For how long this process's own monotonic clock is known to have stood still.
     own_suspension: Interruption,
@@ -73,24 +71,18 @@ impl ClusterTime {
             return;
         }
         self.asked_at = asked_at;
-        let latest = Bound { time: reply.latest, at: asked_at };
-        let both = reply.earliest.map(|earliest| (earliest, reply.latest));
-        if let Some((earliest, latest)) = reply.uptime.map_or(both, |it| it.wall) {
+        if let Some((earliest, latest)) = reply.uptime.wall {
             self.wall =
                 Some((Bound { time: earliest, at: awake }, Bound { time: latest, at: asked_at }));
         }
-        match reply.uptime {
-            Some(uptime) => self.follow(uptime, now),
-            None => (self.earliest, self.latest) = (reply.earliest, Some(latest)),
-        }
-        self.may_leap = reply.uptime.is_none();
+        self.follow(reply.uptime, now);
     }
 
     fn follow(&mut self, uptime: Uptime, now: Instant) {
         (self.earliest, self.adjustments) = (Some(uptime.earliest), uptime.adjustments);
         (self.least_stamp, self.confirmed) = (uptime.least_stamp, Some(uptime.current));
         let told = Bound { time: uptime.current, at: self.asked_at };
-        let Some(own) = self.latest.filter(|_| !self.may_leap).map(|it| it.carried_to(now)) else {
+        let Some(own) = self.latest.map(|it| it.carried_to(now)) else {
             return self.latest = Some(told);
         };
         // A bound that the reply does not contradict is kept. Otherwise a slow reply would hide a

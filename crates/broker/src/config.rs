@@ -79,15 +79,11 @@ pub struct Settings {
     pub coordinator: hawser_coordinator::Settings,
 }
 
-/// How many expired producers a partition keeps whole in memory, of those that cannot go to disk.
-const UNARCHIVED_PRODUCERS: usize = 1 << 17;
-
 impl Settings {
     pub(crate) fn log_limits(&self) -> Limits {
         Limits {
             replay_bytes: self.replay_bytes,
             producer_expiry: self.producer_expiry,
-            expired_producers: UNARCHIVED_PRODUCERS,
             page_producers: self.page_producers,
             table_producers: self.table_producers,
             piece_entries: self.piece_entries,

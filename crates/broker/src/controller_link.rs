@@ -15,7 +15,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Broker, Controller, Position, Witness};
 use hawser_model::{BrokerEpoch, FeatureLevels, Instant, NodeId, Nonce, ProducerRange};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::admin::{MetadataWait, Recovery, Reply, Request};
 use hawser_protocol::peer::control::{AskId, FromBroker, Heartbeat, Registration, WitnessReport};
 
 use crate::clock::{Every, TICK};
@@ -70,6 +70,8 @@ pub struct ControllerLink {
     periodic: Every,
     wants_heartbeat: bool,
     asks: Asks,
+    /// Why the controllers last said that none of them serves this broker, and when.
+    wait: Option<(Instant, Box<MetadataWait>)>,
     pub terms: Terms,
     /// See [`Heartbeat::controller_disk`].
     pub controller_disk: Option<String>,
@@ -146,6 +148,24 @@ impl ControllerLink {
         }
     }
 
+    /// Why no controller serves this broker, if they say.
+    pub fn wait(&self, now: Instant) -> Option<&MetadataWait> {
+        let (at, wait) = self.wait.as_ref()?;
+        (self.is_unreachable(now) && now - *at <= UNREACHABLE_AFTER).then_some(wait)
+    }
+
+    /// Of the controllers' reasons, keeps one that an operator can act on.
+    pub fn take_wait(&mut self, view: &View, out: &mut Outbox, wait: Box<MetadataWait>) {
+        let had_a_command = self.wait(view.now()).is_some_and(MetadataWait::has_a_command);
+        if wait.has_a_command() && !had_a_command && self.is_unreachable(view.now()) {
+            tracing::error!("{}", wait.text);
+            out.push(Effect::AwaitsOperator);
+        }
+        if wait.has_a_command() || !had_a_command {
+            self.wait = self.is_unreachable(view.now()).then_some((view.now(), wait));
+        }
+    }
+
     pub fn take_challenge(&mut self, latest: Nonce) {
         self.wants_heartbeat |= self.replaces.replace(latest) != Some(latest);
     }
@@ -170,7 +190,7 @@ impl ControllerLink {
             }
             _ => {}
         }
-        // The range may be renewed. A salvage below feature level 3 forgets it, and the process must not.
+        // The range may be renewed. A salvage may forget it, and the process must not.
         self.producer_range =
             view.registered().and_then(|own| own.chosen_range).or(self.producer_range);
         Ok(shown.is_some())
@@ -213,6 +233,7 @@ impl ControllerLink {
                 standbys,
                 feature_levels: FeatureLevels::SUPPORTED,
                 disks: Vec::new(),
+                unreadable_disks: 0,
             }));
         };
         self.serial += 1;
@@ -220,6 +241,7 @@ impl ControllerLink {
             broker_epoch,
             serial: self.serial,
             applied: view.cluster.position,
+            stored: Position::default(),
             unanswered_for,
             standbys,
             rights_age: Duration::ZERO,
@@ -231,14 +253,14 @@ impl ControllerLink {
             disks: Vec::new(),
             unreadable: Vec::new(),
             opening: Vec::new(),
+            transactions: Default::default(),
             final_commits: Vec::new(),
-            passed_over: Vec::new(),
+            set_aside: Vec::new(),
             unreachable: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),
             controller_disk: self.controller_disk.clone(),
-            stored_before: BrokerEpoch::default(),
         }))
     }
 
@@ -249,6 +271,14 @@ impl ControllerLink {
         if let Some(active) = self.active.filter(|_| is_answering) {
             return out.send(active, Message::ToController(message));
         }
+        self.send_to_all(view, out, &message);
+    }
+
+    pub fn recover(&self, view: &View, out: &mut Outbox, consent: Box<Recovery>) {
+        self.send_to_all(view, out, &FromBroker::Recover(consent));
+    }
+
+    fn send_to_all(&self, view: &View, out: &mut Outbox, message: &FromBroker) {
         let mut controllers = self.referrals.clone();
         match view.cluster.controllers() {
             [] => controllers.extend(&view.config.controllers),

@@ -7,16 +7,14 @@
 
 mod add_partitions;
 mod callers;
+mod in_doubt;
 mod late_commits;
 mod late_writes;
-mod lost_markers;
 mod markers;
-mod orphans;
 mod outputs;
 mod pings;
 mod replay;
 mod shard;
-mod surveys;
 mod topics;
 mod workloads;
 
@@ -24,6 +22,7 @@ use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context, Groups, Name, Reply, Ticket, Transactions, Workload};
 use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{DoubtReport, TransactionInDoubt};
 use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protocol};
 
 use crate::env::Env;
@@ -31,15 +30,17 @@ use crate::event::ConnectionId;
 use crate::outbox::Outbox;
 use crate::producer_ids::{ProducerIdKey, ProducerIds};
 use crate::replica_manager::ReplicaManager;
+use crate::replicas::Replicas;
+use crate::view::View;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
 pub use callers::Callers;
+pub use in_doubt::Finding;
+use in_doubt::InDoubt;
 pub use late_commits::LateCommits;
-use late_writes::LateWrites;
-pub use late_writes::{Contents, REPEAT_PAUSE};
+pub use late_writes::{Arrival, LateWrites};
 use markers::Markers;
-use orphans::Orphans;
 use outputs::Outputs;
 use pings::Pings;
 pub use shard::Intent;
@@ -57,7 +58,7 @@ pub struct Coordinators {
     markers: Markers,
     late_commits: LateCommits,
     callers: Callers,
-    orphans: Orphans,
+    in_doubt: InDoubt,
     pings: Pings,
     work: StepWork,
     needs_review: bool,
@@ -89,7 +90,7 @@ impl Coordinator for Transactions {
 
 impl Coordinators {
     pub fn new(key: ProducerIdKey) -> Self {
-        let (shards, outputs, partition_adds, markers, late_commits, orphans, pings) =
+        let (shards, outputs, partition_adds, markers, late_commits, in_doubt, pings) =
             Default::default();
         let producer_ids = ProducerIds::new(key);
         Self {
@@ -100,7 +101,7 @@ impl Coordinators {
             markers,
             late_commits,
             callers: Callers::default(),
-            orphans,
+            in_doubt,
             pings,
             work: StepWork::default(),
             needs_review: false,
@@ -223,6 +224,7 @@ impl Coordinators {
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.callers.forget(connection);
+        self.markers.late_writes.disconnect(connection);
     }
 
     pub fn callers(&mut self) -> &mut Callers {
@@ -276,59 +278,24 @@ impl Coordinators {
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)
             }
-            Message::PartitionsAddedAfter(id, serial, earlier) => {
-                let Self { partition_adds, markers, shards, .. } = self;
-                let result = partition_adds.vet(env.view, replicas.replicas(), id, &earlier);
-                let result = result.and_then(|()| {
-                    let lacking = markers.restore(env, replicas, &mut shards.groups, &earlier);
-                    lacking.is_empty().then_some(serial).ok_or(ErrorCode::CoordinatorNotAvailable)
-                });
-                partition_adds.take_answer(env, id, result.map_err(|code| code.code()));
-            }
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
             }
-            Message::FindUnfinished(id, index, producers) => {
+            Message::FindOwners(id, (index, epoch), open) => {
                 let task = CoordinatorTask::AnswerSearch { to: from, id: (id, index).into() };
-                let find = |it: &mut Transactions, context: &mut Context, ticket| {
-                    it.find_unfinished(context, ticket, &producers)
+                let claim = |it: &mut Transactions, context: &mut Context, ticket| {
+                    it.claim(context, ticket, &open)
                 };
-                self.defer(env, replicas, Ok(index), task.into(), find);
-            }
-            Message::Unfinished(id, index, producers, markers) => {
-                let lacking =
-                    self.markers.restore(env, replicas, &mut self.shards.groups, &markers);
-                self.orphans.spare(&lacking);
-                let found =
-                    self.orphans.take_answer(env.view, replicas.replicas(), (id, index), producers);
-                for (partition, marker) in found {
-                    tracing::warn!(%partition, producer = %marker.producer.id, "aborting a transaction whose coordinator has lost its record");
-                    self.append_marker(env, replicas, partition, marker, Waiter::Nobody);
+                let partition = topics::partition_at::<Transactions>(env.view, index);
+                if partition.is_some_and(|it| it.epoch >= epoch) {
+                    self.defer(env, replicas, Ok(index), task.into(), claim);
                 }
             }
-            Message::ListOpen(surveyor, partitions) => {
-                surveys::answer(env, replicas, from, surveyor, &partitions)
+            Message::OwnersFound(id, index, claims) => {
+                self.in_doubt.take_answer(env, (id, index), claims)
             }
-            Message::OpenListed(surveyor, open) => {
-                let note = |it: &mut Transactions, context: &mut Context| {
-                    if context.epoch == surveyor.epoch {
-                        it.note_open(context, &open);
-                    }
-                };
-                _ = self.call(env, replicas, (surveyor.index, Intent::Write), None, note);
-            }
-            Message::FindTraces(surveyor, question) => {
-                surveys::answer_with_traces(env, replicas, from, surveyor, &question)
-            }
-            Message::TracesFound(surveyor, traces) => {
-                let note = |it: &mut Transactions, context: &mut Context| {
-                    if context.epoch == surveyor.epoch {
-                        it.note_traces(context, &traces);
-                    }
-                };
-                _ = self.call(env, replicas, (surveyor.index, Intent::Write), None, note);
-            }
-            Message::MarkerWritten(receipt) => {
+            Message::MarkerWritten(mut receipt) => {
+                markers::drop_outdated(env.view, &mut receipt);
                 // If this broker no longer coordinates the transaction, its successor starts over.
                 let partition =
                     coordinating_partition::<Transactions>(env.view, &receipt.transactional_id);
@@ -365,7 +332,7 @@ impl Coordinators {
                 self.markers.note(env.out, key, place, outcome)
             }
             CoordinatorTask::RepeatAdd { serial } => self.partition_adds.repeat(env, serial),
-            CoordinatorTask::AnswerSearch { to, id } => orphans::answer(env.out, to, *id, outcome),
+            CoordinatorTask::AnswerSearch { to, id } => in_doubt::answer(env.out, to, *id, outcome),
             CoordinatorTask::EndPing(node) => self.pings.end(env.out, node),
             CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
             CoordinatorTask::AnswerAdd { to, id } => {
@@ -376,9 +343,29 @@ impl Coordinators {
 
     /// Has the shards reviewed on every tick, because a leader can be deposed, or lose its disk,
     /// without any change in the metadata.
-    pub fn tick(&mut self, env: &mut Env, replicas: &ReplicaManager) {
-        self.orphans.tick(env, replicas.replicas());
+    pub fn tick(&mut self, env: &mut Env, replicas: &mut ReplicaManager) {
+        self.in_doubt.review(env.view, replicas);
+        self.in_doubt.ask_if_due(env, replicas.replicas());
         self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
+    }
+
+    pub fn doubts_of(
+        &self,
+        view: &View,
+        replicas: &Replicas,
+        producer: ProducerId,
+    ) -> Vec<TransactionInDoubt> {
+        self.in_doubt.of_producer(view, replicas, producer)
+    }
+
+    /// The transactions in doubt, as of this broker's present metadata.
+    pub fn report_doubts(&mut self, env: &Env, replicas: &mut ReplicaManager) -> DoubtReport {
+        self.in_doubt.review(env.view, replicas);
+        self.in_doubt.report(env.view, replicas.replicas())
+    }
+
+    pub fn in_doubt(&self) -> &InDoubt {
+        &self.in_doubt
     }
 
     /// Unloads the shards whose leader epoch has ended, and starts to load the new ones.

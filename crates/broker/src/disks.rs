@@ -8,6 +8,8 @@
 //! current session as attached. By then the controller has decided how far the disk's contents can
 //! be trusted. A failed disk takes its own replicas offline, and nothing else.
 
+mod copies;
+mod credit;
 mod disk;
 mod final_commits;
 mod health;
@@ -16,24 +18,24 @@ mod writes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::metadata::{self, Cluster, DiskState};
+use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{DiskId, Instant, Offset};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
-use hawser_storage::{Command, Priority, ReadError, TimeQuery};
+use hawser_storage::{Command, Priority, ReadError, TimeQuery, WorkQueue};
 
 use crate::clock::Every;
 use crate::env::Env;
 use crate::event::{ConnectionId, DiskSlot, Effect};
-use crate::metadata_copy::MetadataCopy;
+use crate::metadata_copy::FoundCopy;
 use crate::outbox::Outbox;
 use crate::replicas::Hosted;
 use crate::view::View;
 use crate::waiter::{Outcome, Waiter};
+use copies::Copies;
 pub use disk::Disk;
 use disk::Stage;
 use final_commits::FinalCommits;
@@ -49,6 +51,7 @@ pub struct Disks {
     first_commands: Vec<(DiskSlot, Command)>,
     time_telling: Every,
     final_commits: FinalCommits,
+    copies: Copies,
 }
 
 /// What to read from a range of committed offsets.
@@ -104,33 +107,37 @@ impl Disks {
         self.all().all(Disk::is_fsynced) && self.final_commits.are_delivered()
     }
 
-    /// What the disks of a broker that has not registered have seen. If none can be opened, they
-    /// may have seen anything.
+    /// What the disks of a broker that has not registered have seen.
     pub fn witness_report(&self) -> WitnessReport {
         let seen = self.all().filter_map(|disk| disk.found()?.witness).max_by_key(|it| it.position);
         let is_opening = |disk: &Disk| matches!(disk.stage(), Stage::Opening);
-        let has_opened_none = self.all().all(Disk::has_failed);
-        match self.all().any(is_opening) || has_opened_none {
-            true => WitnessReport::NotYet,
+        match self.all().any(is_opening) {
+            true => WitnessReport::Opening(seen),
             false => WitnessReport::Seen(seen),
         }
     }
 
     /// The latest copy of the metadata that `cluster` does not include, among the disks that are not
     /// attached yet.
-    pub fn metadata_beyond(&self, cluster: &Cluster) -> Option<&Arc<Cluster>> {
+    pub fn metadata_beyond(&self, cluster: &Cluster) -> Option<&FoundCopy> {
         let copies = self.all().filter_map(|disk| disk.found()?.metadata.as_ref());
-        copies.filter(|it| !cluster.descends_from(it.position)).max_by_key(|it| it.position)
+        let beyond = copies.filter(|it| !cluster.descends_from(it.witness().position));
+        beyond.max_by_key(|it| it.witness().position)
     }
 
-    /// Notes a change of the metadata, for each disk's copy. `None` if it was replaced as a whole.
+    /// The latest metadata that has been fsynced in each of the broker's copies that works.
+    pub fn stored_metadata(&self) -> Option<Witness> {
+        self.copies.stored()
+    }
+
+    /// Notes a change of the metadata, for the copies. `None` if it was replaced as a whole.
     pub fn follow_metadata(&mut self, delta: Option<&Bytes>) {
-        for disk in self.disks.values_mut().filter(|disk| disk.working().is_some()) {
-            match delta {
-                Some(delta) => disk.writes().metadata_copy.add(delta),
-                None => disk.writes().metadata_copy = MetadataCopy::default(),
-            }
-        }
+        self.disks.values_mut().for_each(|disk| disk.copy_mut().follow(delta));
+    }
+
+    /// Has the copies saved at once. If `holds_writes`, all later writes wait for that.
+    pub fn save_metadata(&mut self, cluster: &Cluster, holds_writes: bool) {
+        self.copies.save(cluster, holds_writes);
     }
 
     /// The worst backlog and group commit time among the disks.
@@ -159,7 +166,6 @@ impl Disks {
             }
         }
         heartbeat.disks = self.reports(view.registered());
-        heartbeat.stored_before = self.all().map(Disk::stored_before).max().unwrap_or_default();
         heartbeat.final_commits = self.final_commits.still_due(view.cluster.broker(view.config.id));
     }
 
@@ -197,7 +203,6 @@ impl Disks {
             let Some(found) = disk.found() else { continue };
             let is_attached =
                 own.disks.get(&found.disk).is_some_and(|it| it.disk_session == disk.session());
-            // Only a controller of feature level 2 attaches a disk without looking at its witness.
             if found.is_foreign_to(&view.cluster) || is_attached && found.is_ahead_of(&view.cluster)
             {
                 return Err(format!(
@@ -299,35 +304,40 @@ impl Disks {
         }
     }
 
-    /// Gives each disk one write with all that the step has staged, and then its other commands.
+    /// Gives each disk one write with all that the step has staged, and then its other commands. Those
+    /// stay behind a write that waits for the copy of the metadata, except for reads.
     pub fn submit(&mut self, env: &mut Env) {
-        for (slot, command) in self.first_commands.drain(..) {
-            env.out.push(Effect::Disk { slot, command });
-        }
-        let mut encoded_metadata = None;
+        let level = env.view.cluster.feature_level();
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
-            let level = env.view.cluster.feature_level();
             if disk.writes().is_new_level(level) {
                 env.out.push(Effect::Disk { slot, command: Command::SetLevel(level) });
             }
-            if env.view.cluster.keeps_history() && disk.is_serving() && !disk.is_full() {
-                disk.writes().stage_metadata(&env.view.cluster, &mut encoded_metadata);
+        }
+        let stored = self.copies.review(env, &mut self.disks);
+        for (slot, command) in std::mem::take(&mut self.first_commands) {
+            self.give(env.out, slot, command);
+        }
+        for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
+            let witness = self.copies.witness().expect("the metadata has attached the disk");
+            disk.writes().hold_staged(witness);
+            while let Some(command) = disk.writes().release(stored, env.view.now()) {
+                env.out.push(Effect::Disk { slot, command });
             }
-            if let Some((ticket, changes)) =
-                disk.writes().take_staged(env.view.now(), &env.view.cluster)
-            {
-                let witness = env.view.cluster.witness().expect("only a registered broker writes");
-                env.out.push(Effect::Disk {
-                    slot,
-                    command: Command::Write { ticket, witness, changes },
-                });
-            }
+            disk.credit.end_step();
             while let Some(read) = disk.reads().release() {
                 self.commands.push((slot, read));
             }
         }
-        for (slot, command) in self.commands.drain(..) {
-            env.out.push(Effect::Disk { slot, command });
+        for (slot, command) in std::mem::take(&mut self.commands) {
+            self.give(env.out, slot, command);
+        }
+    }
+
+    fn give(&mut self, out: &mut Outbox, slot: DiskSlot, command: Command) {
+        let is_ordered = command.work_queue() != Some(WorkQueue::Reads);
+        match self.disks.get_mut(&slot).filter(|it| it.working().is_some()).map(Disk::writes) {
+            Some(writes) if is_ordered && writes.are_held() => writes.hold(command),
+            _ => out.push(Effect::Disk { slot, command }),
         }
     }
 }

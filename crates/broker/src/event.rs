@@ -30,7 +30,8 @@ pub struct DiskSlot(pub u32);
 
 #[derive(Debug)]
 pub enum Event {
-    /// Comes before the connection's requests. Clients are accepted only after [`Effect::Ready`].
+    /// Comes before the connection's requests. Clients are accepted only after [`Effect::Ready`] or
+    /// [`Effect::AwaitsOperator`].
     Connected {
         connection: ConnectionId,
         client: IpAddr,
@@ -123,8 +124,12 @@ pub enum Effect {
     },
     /// The client quotas that the I/O layer must enforce from now on.
     Limit(Quotas),
+    /// The topics whose batches the I/O layer must prepare from now on.
+    Intakes(crate::intakes::Intakes),
     /// The broker is registered and its disks are attached, or have had time to be. Emitted once.
     Ready,
+    /// No controller serves this broker until an operator acts, so the command line must get through.
+    AwaitsOperator,
     /// The broker has stopped, either cleanly or for the given reason.
     Exit(Result<(), String>),
 }

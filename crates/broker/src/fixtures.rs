@@ -12,7 +12,7 @@ use hawser_model::{
 };
 use hawser_protocol::batch::{Builder, Submitted};
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::{Command, Completion};
+use hawser_storage::{Command, Completion, MetadataOutcome};
 
 use crate::config::{Config, Settings};
 use crate::env::Shared;
@@ -126,7 +126,10 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
     };
     manager.take_disk_event(env, SLOT, opening);
     manager.take_disk_event(env, SLOT, DiskEvent::Opened(found.into()));
+    manager.take_disk_event(env, SLOT, DiskEvent::Completed(Completion::Credit(u64::MAX)));
     assert_eq!(manager.attach_disks(env), Ok(()));
+    let saved = Completion::Metadata(MetadataOutcome::Saved(env.view.cluster.witness().unwrap()));
+    manager.take_disk_event(env, SLOT, DiskEvent::Completed(saved));
     manager
 }
 

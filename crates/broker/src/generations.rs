@@ -31,9 +31,4 @@ impl<V> Generations<V> {
         }
         self.recent.insert(writer, value);
     }
-
-    pub fn remove(&mut self, writer: Writer) {
-        self.recent.remove(&writer);
-        self.older.remove(&writer);
-    }
 }

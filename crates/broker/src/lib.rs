@@ -16,7 +16,6 @@
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
 //! | plain data | `waiter`, `event`, `config`, `metrics` | |
 
-mod access_watch;
 pub mod admission;
 mod backfills;
 mod broker;
@@ -35,6 +34,8 @@ mod event;
 mod fixtures;
 mod generations;
 mod group_lag;
+mod intakes;
+mod lease;
 mod lifecycle;
 mod links;
 mod log_start;
@@ -59,6 +60,7 @@ pub use broker::Broker;
 pub use config::{Config, Security, Settings};
 pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, Greeting, RequestId};
 pub use group_lag::GroupOffsets;
+pub use intakes::Intakes;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;
 pub use recovered_disk::RecoveredDisk;

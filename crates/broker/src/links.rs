@@ -14,7 +14,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_format::FeatureLevel;
 use hawser_model::metadata::Position;
 use hawser_model::{BrokerEpoch, Instant, NodeId};
 use hawser_protocol::peer::Message;
@@ -30,8 +29,6 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const STALL_TIMEOUTS_UNTIL_BROKEN: u32 = 2;
 /// So that a failover of the controller does not connect every broker to every other.
 const MOST_NEW_LINKS_PER_INTERVAL: usize = 4;
-const RELAY_SINCE: FeatureLevel = FeatureLevel::new(3);
-const FENCING_IS_TOLD_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Default)]
 pub struct Links {
@@ -139,7 +136,7 @@ impl Links {
             let Effect::Send { to, message } = effect else { continue };
             match message {
                 Message::Transaction(message) => {
-                    let is_due = self.use_link(*to).is_broken && may_relay(env.view);
+                    let is_due = self.use_link(*to).is_broken;
                     stranded.extend(is_due.then(|| (*to, Box::new(message.clone()))));
                 }
                 Message::RangeRequest(_) => _ = self.use_link(*to),
@@ -176,11 +173,7 @@ fn running_others(view: &View) -> impl Iterator<Item = NodeId> {
 pub fn answer_ping(env: &mut Env, from: NodeId) {
     let cluster = &env.view.cluster;
     env.out.send(from, Message::Pong);
-    if !cluster.is_up(from) && cluster.feature_level() >= FENCING_IS_TOLD_SINCE {
+    if !cluster.is_up(from) {
         env.out.send(from, Message::Fenced(cluster.position));
     }
-}
-
-pub fn may_relay(view: &View) -> bool {
-    view.cluster.feature_level() >= RELAY_SINCE
 }

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, EVIDENCE_LEVEL, LogStart};
+use hawser_model::metadata::{Cluster, LogStart};
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::peer::admin::{DeletionReason, Request, StartProposal};
 use hawser_replication::LocalReplica;
@@ -43,10 +43,8 @@ pub fn proposing_epoch(
     }
     let partition = cluster.partition(replica.partition)?;
     let is_needed = partition.leader.is_none() && is_disk_full;
-    // A replica that has missed a skip may hold records that the partition lacks. Below this level
-    // no skip would show that. An unclean election drops every replica that it does not elect.
-    let is_prefix = cluster.feature_level() >= EVIDENCE_LEVEL
-        && partition.skips.last().is_none_or(|skip| skip.epoch <= replica.log.position().epoch);
+    // A replica that a forced election has passed over may hold records that the partition lacks.
+    let is_prefix = replica.log.passed_over_from(partition).is_none();
     (is_needed && is_prefix && matches!(reason, DeletionReason::Retention(_)))
         .then_some(partition.epoch)
 }
@@ -90,28 +88,25 @@ impl StartProposals {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{OffsetSkip, Partition, Record};
+    use hawser_model::metadata::{ForcedElection, Partition, Record};
     use hawser_model::{LogPosition, TopicSettings};
 
     use super::*;
     use crate::fixtures::{SCANS, leader_of, partition, shared};
 
     #[test]
-    fn without_a_leader_only_a_replica_that_is_known_to_have_missed_no_skip_proposes() {
+    fn without_a_leader_only_a_replica_that_is_known_to_have_missed_no_forced_election_proposes() {
         let (mut cluster, mut replica) = (shared().view.cluster, leader_of(&partition()));
         let mut offline = Partition { leader: None, epoch: LeaderEpoch::new(3), ..partition() };
         replica.assign(&offline, false, Default::default());
         cluster.apply(&Record::Partition(SCANS, offline.clone()));
         let expiry = DeletionReason::Retention(TopicSettings::default().effective_retention());
-        assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), None);
-
-        cluster.apply(&Record::FeatureLevel(EVIDENCE_LEVEL));
         assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), Some(offline.epoch));
         assert_eq!(proposing_epoch(&cluster, &replica, true, DeletionReason::DeleteRecords), None);
 
-        let (epoch, from) = (LeaderEpoch::new(2), LogPosition::default());
-        let to = OffsetSkip::target(from.end);
-        offline.skips.push(OffsetSkip { epoch, from, to, is_written_off: false });
+        let (epoch, last_batch) = (LeaderEpoch::new(2), LogPosition::default());
+        let (committed, resumed_at) = Default::default();
+        offline.evidence.forced.push(ForcedElection { epoch, last_batch, committed, resumed_at });
         cluster.apply(&Record::Partition(SCANS, offline));
         assert_eq!(proposing_epoch(&cluster, &replica, true, expiry), None);
     }

@@ -18,6 +18,7 @@ pub struct Affected {
     pub brokers: Vec<NodeId>,
     pub controllers: bool,
     pub quotas: bool,
+    pub intakes: bool,
     /// The controller acknowledges a change of users or ACLs only once brokers report that they have it.
     pub access: bool,
     /// The controller frees a deleted topic's name only once its brokers report that they know.
@@ -25,6 +26,9 @@ pub struct Affected {
     /// Whether cached Metadata responses are out of date. Log start offsets change often, but do
     /// not appear in those responses.
     pub metadata_answers: bool,
+    /// Whether later writes rest on the update even if it affects no replica here. That is so of all
+    /// but changes to other brokers, and to partitions that exist.
+    pub writes: bool,
 }
 
 impl Affected {
@@ -40,11 +44,18 @@ impl Affected {
     }
 
     fn note(&mut self, own: NodeId, cluster: &Cluster, record: &Record) {
+        self.intakes |= crate::intakes::are_changed_by(cluster, record);
         self.metadata_answers |= !matches!(record, Record::LogStart(..));
+        self.writes |= match record {
+            Record::Broker(broker) => broker.id == own,
+            Record::Partition(id, _) | Record::LogStart(id, _) => cluster.partition(*id).is_none(),
+            _ => true,
+        };
         match record {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::NewcomersCounted
             | Record::TopicDefaults(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
@@ -55,8 +66,7 @@ impl Affected {
             Record::Topic { id, .. } | Record::RemoveTopic(id) => {
                 let topic = cluster.topic(*id).into_iter();
                 self.add(own, topic.flat_map(metadata::Topic::partitions));
-                self.deletion |=
-                    matches!(record, Record::RemoveTopic(_)) && !self.replicas.is_empty();
+                self.deletion |= matches!(record, Record::RemoveTopic(_));
             }
             Record::LogStart(id, _) => {
                 self.add(own, cluster.partition(*id).map(|it| (*id, it)));
@@ -78,10 +88,11 @@ pub fn apply_snapshot(
     if snapshot.position.index <= cluster.position.index {
         return None;
     }
-    let mut affected = Affected { metadata_answers: true, ..Affected::default() };
+    let mut affected = Affected { metadata_answers: true, writes: true, ..Affected::default() };
     affected.add(own, cluster.partitions().chain(snapshot.partitions()));
     affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
     affected.controllers = snapshot.controllers() != cluster.controllers();
+    affected.intakes = true;
     affected.quotas = snapshot.quotas() != cluster.quotas();
     *cluster = Arc::unwrap_or_clone(snapshot);
     Some(affected)

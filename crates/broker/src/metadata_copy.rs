@@ -1,108 +1,158 @@
-//! The copy of the cluster's metadata that each disk keeps, from which the controllers can salvage
-//! what they have lost.
+//! One disk's copy of the cluster's metadata, from which the controllers can recover what they have
+//! lost: the whole, and then deltas until those have outgrown it.
 //!
 //! # Invariant
 //!
-//! A write carries every change of the metadata that the disk lacks. So a disk that has a record
-//! also knows its topic, and the replicas, configs, users and ACLs that were in force. Only a disk
-//! that is full or stalled is let off, until it has recovered.
+//! A disk has one save under way at a time, and is given a delta only if it has all before it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::metadata::{Change, Cluster, Position};
-use hawser_storage::SavedState;
+use hawser_model::Instant;
+use hawser_model::metadata::{Change, Cluster, Position, Witness};
+use hawser_storage::{MetadataChange, MetadataOutcome, SavedMetadata};
 
 /// The whole is saved again once the deltas have outgrown both it and this.
 const LEAST_DELTA_BYTES: usize = 64 << 10;
+/// How long a disk that had no space for a save is given no other.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// What one disk has been given, and what it lacks.
 #[derive(Default)]
 pub struct MetadataCopy {
+    /// Whether the disk is one of those that are kept up to date.
+    is_kept: bool,
+    /// Whether the disk may have a copy, however old.
+    pub has_file: bool,
+    /// The last save of this disk session that is durable.
+    pub stored: Option<Witness>,
+    saving_since: Option<Instant>,
     /// `None` if the next save must be of the whole.
     deltas: Option<Deltas>,
+    lacks_space_until: Instant,
 }
 
 struct Deltas {
     unsaved: Vec<Bytes>,
     bytes_left: usize,
-    /// The last structural change that has been saved.
-    last_structural: Option<Position>,
 }
 
 /// Changes that follow the metadata at a position.
 type Delta = (Position, Vec<Arc<Change>>);
 
 impl MetadataCopy {
-    pub fn add(&mut self, delta: &Bytes) {
-        self.deltas.take_if(|it| it.bytes_left < delta.len());
-        if let Some(deltas) = &mut self.deltas {
+    pub fn is_kept(&self) -> bool {
+        self.is_kept
+    }
+
+    pub fn set_kept(&mut self, is_kept: bool) {
+        self.is_kept = is_kept;
+        self.deltas.take_if(|_| !is_kept);
+    }
+
+    pub fn lacks_space(&self, now: Instant) -> bool {
+        now < self.lacks_space_until
+    }
+
+    /// How long the save that is under way has taken.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.saving_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Notes a change of the metadata. `None` if it was replaced as a whole.
+    pub fn follow(&mut self, delta: Option<&Bytes>) {
+        self.deltas.take_if(|it| delta.is_none_or(|delta| it.bytes_left < delta.len()));
+        if let Some((deltas, delta)) = self.deltas.as_mut().zip(delta) {
             deltas.bytes_left -= delta.len();
             deltas.unsaved.push(delta.clone());
         }
     }
 
-    /// Whether the disk lacks more than failovers, which is worth a write of its own.
-    pub fn is_due(&self, cluster: &Cluster) -> bool {
-        self.deltas.as_ref().is_none_or(|it| it.last_structural != last_structural(cluster))
-    }
-
-    /// What brings the copy up to date. `whole` keeps the encoded metadata for the other disks.
-    pub fn take_saves(&mut self, cluster: &Cluster, whole: &mut Option<Bytes>) -> Vec<SavedState> {
-        let last_structural = last_structural(cluster);
+    /// Brings the copy up to date, if it is short of `due`. `whole` keeps the encoded metadata
+    /// for the other disk.
+    pub fn begin_save(
+        &mut self,
+        cluster: &Cluster,
+        due: Position,
+        whole: &mut Option<Bytes>,
+        now: Instant,
+    ) -> Option<MetadataChange> {
+        let witness = cluster.witness()?;
+        let is_due = self.stored.is_none_or(|it| it.position < due);
+        if !is_due || self.saving_since.is_some() || self.lacks_space(now) {
+            return None;
+        }
+        (self.saving_since, self.has_file) = (Some(now), true);
         if let Some(deltas) = &mut self.deltas {
-            deltas.last_structural = last_structural;
-            return deltas.unsaved.drain(..).map(SavedState::Delta).collect();
+            let pieces = std::mem::take(&mut deltas.unsaved);
+            return Some(MetadataChange::Append(SavedMetadata { witness, pieces }));
         }
         let encode = || hawser_format::encode(cluster, cluster.feature_level());
         let whole = whole.get_or_insert_with(encode).clone();
         let bytes_left = whole.len().max(LEAST_DELTA_BYTES);
-        self.deltas = Some(Deltas { unsaved: Vec::new(), bytes_left, last_structural });
-        vec![SavedState::Full(whole)]
+        self.deltas = Some(Deltas { unsaved: Vec::new(), bytes_left });
+        Some(MetadataChange::Replace(SavedMetadata { witness, pieces: vec![whole] }))
     }
-}
 
-fn last_structural(cluster: &Cluster) -> Option<Position> {
-    cluster.witness().map(|it| it.last_structural)
+    pub fn take_outcome(&mut self, outcome: MetadataOutcome, now: Instant) {
+        self.saving_since.take_if(|_| outcome != MetadataOutcome::Corrupt);
+        match outcome {
+            MetadataOutcome::Saved(witness) => return self.stored = Some(witness),
+            MetadataOutcome::NoSpace => self.lacks_space_until = now + RETRY_AFTER,
+            MetadataOutcome::Gone | MetadataOutcome::Corrupt => self.stored = None,
+        }
+        self.deltas = None;
+    }
+
+    /// Gives up a copy that is not kept, once those that are have reached `kept`.
+    pub fn remove_if_behind(&mut self, kept: Position) -> Option<MetadataChange> {
+        let is_behind = self.stored.is_none_or(|it| it.position <= kept);
+        (self.has_file && is_behind && self.saving_since.is_none()).then(|| {
+            (self.has_file, self.stored) = (false, None);
+            MetadataChange::Remove
+        })
+    }
 }
 
 /// Encodes those of the `changes` that took the metadata from `before` to `cluster`.
 pub fn encode_delta(before: Position, changes: &[Arc<Change>], cluster: &Cluster) -> Option<Bytes> {
     let new = changes.iter().filter(|change| change.position.index > before.index);
     let delta: Delta = (before, new.cloned().collect());
-    (cluster.keeps_history() && !delta.1.is_empty())
-        .then(|| hawser_format::encode(&delta, cluster.feature_level()))
+    (!delta.1.is_empty()).then(|| hawser_format::encode(&delta, cluster.feature_level()))
 }
 
-/// The metadata that a disk has kept, as far as its pieces follow one another.
-pub fn decode(pieces: &[Bytes]) -> Option<Cluster> {
+/// The copy that a disk had when it was opened. It is decoded only if the controllers ask for it.
+#[derive(Debug)]
+pub struct FoundCopy {
+    saved: SavedMetadata,
+    decoded: OnceLock<Option<Arc<Cluster>>>,
+}
+
+impl FoundCopy {
+    pub fn new(saved: SavedMetadata) -> Self {
+        Self { saved, decoded: OnceLock::new() }
+    }
+
+    pub fn witness(&self) -> Witness {
+        self.saved.witness
+    }
+
+    /// `None` if another release wrote it, at a feature level that this one lacks.
+    pub fn decode(&self) -> Option<Arc<Cluster>> {
+        self.decoded.get_or_init(|| decode(&self.saved.pieces).map(Arc::new)).clone()
+    }
+}
+
+fn decode(pieces: &[Bytes]) -> Option<Cluster> {
     let (whole, deltas) = pieces.split_first()?;
     let mut cluster: Cluster = hawser_format::decode(whole).ok()?;
     for delta in deltas {
-        let delta = hawser_format::decode::<Delta>(delta).ok();
-        let Some((_, changes)) = delta.filter(|it| it.0 == cluster.position) else { break };
+        let (after, changes) = hawser_format::decode::<Delta>(delta).ok()?;
+        assert_eq!(after, cluster.position, "a copy of the metadata lacks a change");
         for change in changes {
             change.records.iter().for_each(|record| cluster.apply(record));
             cluster.reach(change.position);
         }
     }
     Some(cluster)
-}
-
-#[cfg(test)]
-mod tests {
-    use hawser_model::metadata::{EVIDENCE_LEVEL, Record};
-
-    use super::*;
-
-    #[test]
-    fn deltas_whose_whole_a_full_disk_has_given_up_are_no_copy() {
-        for (term, index) in (0..5).flat_map(|term| (0..300).map(move |index| (term, index))) {
-            let (position, records) =
-                (Position { term, index: index + 1 }, vec![Record::FeatureLevel(EVIDENCE_LEVEL)]);
-            let delta: Delta =
-                (Position { term, index }, vec![Change { position, records }.into()]);
-            assert!(decode(&[hawser_format::encode(&delta, EVIDENCE_LEVEL)]).is_none());
-        }
-    }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use hawser_access::Operation::{Alter, AlterConfigs, Create, Delete, Describe};
 use hawser_access::{Resource, Rights};
-use hawser_model::TopicId;
 use hawser_model::metadata::Cluster;
-use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Rejection, Reply, Request};
+use hawser_model::{ProducerId, TopicId};
+use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
+use hawser_protocol::peer::admin::{Rejection, Reply, Request, TransactionInDoubt};
+use hawser_protocol::peer::control::LEASE;
 
 use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
@@ -18,13 +19,47 @@ use crate::waiter::Waiter;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-pub fn ask(env: &mut Env, id: u64, rights: &Rights, request: Request) {
-    match authorize(&env.view.cluster, rights, &request)
-        .and_then(|()| check_sizes(env.view, &request))
-    {
-        Ok(()) => env.ask(request, TIMEOUT, Waiter::Operator(id)),
-        Err(why) => env.out.push(Effect::Answer { id, reply: Some(Reply::Forbidden(why)) }),
-    }
+pub fn ask(
+    env: &mut Env,
+    id: u64,
+    rights: &Rights,
+    request: Request,
+    in_doubt: impl FnOnce(&View, ProducerId) -> Vec<TransactionInDoubt>,
+) {
+    // A deleted topic's name is free only once the leases of silent brokers have run out.
+    let is_creation = matches!(request, Request::CreateTopics { .. });
+    let timeout = if is_creation { TIMEOUT + LEASE } else { TIMEOUT };
+    let checked = authorize(&env.view.cluster, rights, &request)
+        .and_then(|()| check_sizes(env.view, &request));
+    let reply = match (checked, request, env.controller.wait(env.view.now())) {
+        (Err(why), ..) => Reply::Forbidden(why),
+        (_, Request::Recover(consent), _) => {
+            env.controller.recover(env.view, env.out, consent);
+            Reply::Done
+        }
+        (_, Request::TransactionsInDoubt(producer), _) => {
+            Reply::TransactionsInDoubt(in_doubt(env.view, producer))
+        }
+        (_, Request::Status, Some(wait)) => Reply::Waiting(wait.clone().into()),
+        (_, Request::Operate { .. }, Some(wait)) if wait.has_a_command() => {
+            Reply::Waiting(wait.clone().into())
+        }
+        (_, request, _) => return env.ask(request, timeout, Waiter::Operator(id)),
+    };
+    env.out.push(Effect::Answer { id, reply: Some(reply) });
+}
+
+/// Whether this is how the command line finds the HTTP port. A broker that has not registered answers
+/// nothing else, since it has no metadata.
+pub fn looks_for_http_port(request: &kafka::Request) -> bool {
+    request.header.client_id.as_deref() == Some(kafka::client::CLIENT_ID)
+        && match &request.body {
+            RequestBody::Metadata(it) => it.topics.as_ref().is_some_and(Vec::is_empty),
+            RequestBody::DescribeConfigs(it) => {
+                matches!(&it.resources[..], [only] if crate::requests::is_own_address(only))
+            }
+            body => matches!(body, RequestBody::ApiVersions(_)),
+        }
 }
 
 fn check_sizes(view: &View, request: &Request) -> Result<(), Rejection> {
@@ -41,8 +76,10 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
     };
     let of_topic = |operation, id| rights.demand(operation, Resource::Topic(name(id)?));
     match request {
-        Request::Barrier | Request::Status => rights.demand(Describe, Resource::Cluster),
-        Request::Operate { .. } => rights.demand(Alter, Resource::Cluster),
+        Request::Barrier | Request::Status | Request::TransactionsInDoubt(_) => {
+            rights.demand(Describe, Resource::Cluster)
+        }
+        Request::Operate { .. } | Request::Recover(_) => rights.demand(Alter, Resource::Cluster),
         Request::SetThrottles(_) | Request::SetQuotas(_) => {
             rights.demand(AlterConfigs, Resource::Cluster)
         }

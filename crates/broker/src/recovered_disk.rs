@@ -1,7 +1,5 @@
 //! What recovery found on a disk, converted into the replicas that the broker will use.
 
-use std::sync::Arc;
-
 use hawser_model::metadata::{Cluster, SeveredLog, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
 use hawser_protocol::peer::control::OpenedDisk;
@@ -9,7 +7,7 @@ use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{OpenError, Recovered, RecoveredReplica};
 
 use crate::config::Settings;
-use crate::metadata_copy;
+use crate::metadata_copy::FoundCopy;
 
 #[derive(Debug)]
 pub struct RecoveredDisk {
@@ -17,7 +15,7 @@ pub struct RecoveredDisk {
     pub(crate) position: u64,
     pub(crate) closed_by: Option<BrokerEpoch>,
     pub(crate) witness: Option<Witness>,
-    pub(crate) metadata: Option<Arc<Cluster>>,
+    pub(crate) metadata: Option<FoundCopy>,
     pub(crate) lossy: bool,
     pub(crate) damaged_end: bool,
     pub(crate) corrupt: Vec<ReplicaId>,
@@ -38,7 +36,7 @@ impl RecoveredDisk {
             witness,
             lossy,
             damaged_end,
-            cut,
+            rows: _,
             replicas: all_found,
             metadata,
         } = recovered;
@@ -59,9 +57,7 @@ impl RecoveredDisk {
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
             replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
         }
-        corrupt.retain(|it| cut.as_ref().is_none_or(|cut| !cut.replicas.contains(it)));
-        let position = cut.map_or(position, |cut| cut.position);
-        let metadata = metadata_copy::decode(&metadata).map(Arc::new);
+        let metadata = metadata.map(FoundCopy::new);
         Ok(Self {
             disk,
             position,

@@ -31,7 +31,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{DeletionReason, Request};
 use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
-use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull};
+use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull, Step};
 
 use crate::backfills::Backfills;
 use crate::clock::Every;
@@ -75,6 +75,8 @@ pub struct ReplicaManager {
     /// The partitions whose bounds or leader have changed, for the fetches that wait on them.
     changed_partitions: Vec<PartitionId>,
     has_assigned_internal_topic: bool,
+    /// The leaders that are new, or have a new loss, and may have transactions in doubt.
+    unsearched_leaders: Vec<ReplicaId>,
 }
 
 /// What requests and coordinators use.
@@ -91,10 +93,15 @@ impl ReplicaManager {
         self.set_aside.len()
     }
 
-    /// Whether a leader can take another batch: its disk must not be full, and no batch whose
-    /// request has timed out may still be waiting to commit.
-    pub fn takes_records(&self, Leading { hosted, log, .. }: Leading) -> Result<(), ErrorCode> {
-        if self.disks.get(hosted.slot).is_full() {
+    /// Whether a leader can take a batch of this size: its disk must have the space, and no
+    /// batch whose request has timed out may still be waiting to commit.
+    pub fn takes_records(
+        &self,
+        Leading { hosted, log, .. }: Leading,
+        bytes: usize,
+    ) -> Result<(), ErrorCode> {
+        let disk = self.disks.get(hosted.slot);
+        if disk.is_full() || !disk.draw_credit(bytes) {
             Err(ErrorCode::KafkaStorageError)
         } else if hosted.waits.has_overdue_batch(log) {
             // Clients take this error to mean "not written", and retry after a pause.
@@ -199,6 +206,10 @@ impl ReplicaManager {
         self.changed_partitions.drain(..)
     }
 
+    pub fn take_unsearched_leaders(&mut self) -> Vec<ReplicaId> {
+        std::mem::take(&mut self.unsearched_leaders)
+    }
+
     /// Whether the leadership of an internal topic's partition may have changed since the last call.
     pub fn take_internal_topic_change(&mut self) -> bool {
         std::mem::take(&mut self.has_assigned_internal_topic)
@@ -218,11 +229,16 @@ impl ReplicaManager {
     }
 
     pub fn take_feed(&mut self, env: &Env, from: NodeId, feed: Feed) {
-        let before_cut = |hosted: &Hosted, keep| {
-            passed_over::set_skipped_tail_aside(&env.view.cluster, &mut self.disks, hosted, keep)
+        let admit = |hosted: &Hosted, step: &mut Step, bytes| {
+            if let Step::Accept { keep, .. } = step {
+                *keep = self.passed_over.before_cut(env.view, &mut self.disks, hosted, *keep);
+            }
+            // A follower that is known to lack space is sent only what commits cannot do without.
+            let has_asked = hosted.replica.follower().is_some_and(|it| it.has_free_space);
+            bytes == 0 || !has_asked || self.disks.get(hosted.slot).draw_credit(bytes)
         };
         let in_conflict = |replica_id| self.reports.changed(replica_id);
-        self.pulls.take_feed(env, &mut self.replicas, from, feed, before_cut, in_conflict);
+        self.pulls.take_feed(env, &mut self.replicas, from, feed, admit, in_conflict);
     }
 
     pub fn take_backlog_report(&mut self, view: &View, from: NodeId, report: BacklogReport) {
@@ -270,6 +286,9 @@ impl ReplicaManager {
             (ReadPage { replica_id, epoch, number }, outcome) => {
                 paging::resume(env, &mut self.replicas, replica_id, (epoch, number), outcome);
             }
+            (SetAside(replica_id), outcome) => {
+                self.passed_over.resume(env, &mut self.disks, replica_id, outcome)
+            }
             (ResumeBackfill, _) => self.backfills.end_pause(),
             (ServeChunk { key }, outcome) => {
                 let chunk = if let Outcome::Read(chunk) = outcome { Some(chunk) } else { None };
@@ -316,7 +335,8 @@ impl ReplicaManager {
         let elapsed = self.overload_detector.advance(peers, timeout, view.now());
         self.disks.tick(env, elapsed);
         for (slot, _) in self.disks.working().collect::<Vec<_>>() {
-            if self.disks.get_mut(slot).review_backlog(view) {
+            let disk = self.disks.get_mut(slot);
+            if disk.review_backlog(view) | disk.review_credit(view.now()) {
                 self.reconcile_each(env, self.replicas.on_disk(slot));
             }
         }
@@ -376,6 +396,11 @@ impl ReplicaManager {
     /// See [`Disks::follow_metadata`].
     pub fn copy_metadata(&mut self, delta: Option<&Bytes>) {
         self.disks.follow_metadata(delta);
+    }
+
+    /// See [`Disks::save_metadata`].
+    pub fn save_metadata(&mut self, view: &View, holds_writes: bool) {
+        self.disks.save_metadata(&view.cluster, holds_writes);
     }
 
     /// Sends what the step has staged as one write to each disk, and frees memory.

@@ -6,8 +6,6 @@
 //! replica (marks it as dirty), and from [`Replicas::settle_touched`], which is where it is settled.
 //! The few changes that have no consequences to settle each have a method of their own.
 
-use std::collections::BTreeSet;
-
 use hawser_model::metadata::Partition;
 use hawser_model::{
     Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
@@ -75,8 +73,6 @@ pub struct Replicas {
     to_touch: Vec<ReplicaId>,
     /// The sum of every replica's `producer_bytes`.
     producer_bytes: usize,
-    /// The replicas whose partitions have skipped offsets.
-    with_skips: BTreeSet<ReplicaId>,
 }
 
 impl Hosted {
@@ -130,14 +126,6 @@ impl Replicas {
         self.hosted.values().map(|hosted| &hosted.replica)
     }
 
-    pub fn note_skips(&mut self, replica_id: ReplicaId) {
-        self.with_skips.insert(replica_id);
-    }
-
-    pub fn leading_after_skips(&self) -> impl Iterator<Item = &LocalReplica> {
-        self.with_skips.iter().filter_map(|&id| Some(&self.as_leading(id)?.hosted.replica))
-    }
-
     pub fn on_disk(&self, slot: DiskSlot) -> Vec<(PartitionId, ReplicaId)> {
         let there = self.hosted.values().filter(|hosted| hosted.slot == slot);
         there.map(|hosted| (hosted.replica.partition, hosted.replica.id)).collect()
@@ -180,7 +168,6 @@ impl Replicas {
     }
 
     pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {
-        self.with_skips.remove(&replica_id);
         self.hosted.remove(&replica_id).inspect(|it| self.producer_bytes -= it.producer_bytes)
     }
 

@@ -12,7 +12,6 @@ mod describe_producers;
 mod fetch;
 mod find_coordinator;
 mod group_admin;
-mod kafkajs;
 mod list_offsets;
 mod listing;
 mod membership;
@@ -21,7 +20,9 @@ mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
+mod profile;
 mod purgatory;
+mod purpose;
 mod sasl;
 mod transaction_admin;
 mod transactions;
@@ -32,7 +33,6 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
-use hawser_coordinator::transactions::Software;
 use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
@@ -42,6 +42,7 @@ use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
 use crate::view::{Standing, View};
 use crate::waiter::{Outcome, RequestItem, SessionKey};
+pub use admin::describe_configs::is_own_address;
 use connections::{Connection, Connections};
 pub use context::Context;
 use context::{Progress, respond};
@@ -85,13 +86,14 @@ impl Requests {
         fetch::close_sessions(out, &mut self.fetches, connection);
     }
 
-    /// aiokafka dies if a closure crosses one of its lookups, and the handover will set many off. So
-    /// it is sent away beforehand.
+    /// The handover will set many lookups off, so clients that cannot lose one are sent away beforehand.
     pub fn begin_stop(&self, out: &mut Outbox) {
-        self.connections.of(Software::may_be_aiokafka).for_each(|it| out.push(Effect::Close(it)));
+        self.connections
+            .of(|it| it.answers_before_closing)
+            .for_each(|it| out.push(Effect::Close(it)));
     }
 
-    /// While the users and ACLs are in doubt, nobody whose rights come from them is served.
+    /// While the broker's lease is in doubt, only the admin is served.
     pub fn doubt_rights(&mut self, is_in_doubt: bool) {
         self.connections.are_rights_in_doubt = is_in_doubt;
     }
@@ -108,7 +110,8 @@ impl Requests {
             self.note_software(id.connection, &Greeting::new(it, request.header.version));
         }
         self.connections.note_use(cx, id.connection, &request);
-        let reviewed = self.connections.review(id.connection, cx.view.cluster.access());
+        let reviewed =
+            self.connections.review(id.connection, cx.view.cluster.access(), Some(&request.body));
         let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
         let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
@@ -117,12 +120,20 @@ impl Requests {
         match request.body {
             RequestBody::Produce(request) => self.purgatory.begin(cx, id, |cx| {
                 self.producers
-                    .handle(cx, sender.source, (&sender.user, &rights), version, request)
+                    .handle(
+                        cx,
+                        (sender.source, sender.profile),
+                        (&sender.user, &rights),
+                        version,
+                        request,
+                    )
                     .map(Waiting::Produce)
             }),
             RequestBody::Fetch(mut request) => {
                 let payer = sender.payer();
-                kafkajs::ignore_rack(sender.source.software, version, &mut request);
+                if sender.profile.ignores_rack {
+                    request.rack_id = Default::default();
+                }
                 // A session has one request at a time, so an earlier one is answered first.
                 if let Some(key) = self.fetches.find(id.connection, request.session_id) {
                     self.answer_fetch(cx, key, false);
@@ -185,7 +196,7 @@ impl Requests {
 
     fn answer_fetch(&mut self, cx: &mut Context, key: SessionKey, in_doubt: bool) {
         let Some(mut open) = self.fetches.session(key).open.take() else { return };
-        let reviewed = self.connections.review(open.id.connection, cx.view.cluster.access());
+        let reviewed = self.connections.review(open.id.connection, cx.view.cluster.access(), None);
         let Some((_, rights)) = reviewed else {
             cx.out().cancel(open.timer);
             return self.purgatory.begin(cx, open.id, |_| respond(Response::HangUp));
@@ -219,23 +230,23 @@ fn handle(
     request: Request,
 ) -> Progress<Waiting> {
     use RequestBody::*;
-    let (header, version, source) = (&request.header, request.header.version, sender.source);
+    let (header, version) = (&request.header, request.header.version);
+    let Connection { source, profile, .. } = *sender;
     if matches!(request.body, Metadata(_) | FindCoordinator(_)) && should_send_elsewhere(cx, sender)
     {
-        if !source.software.may_be_aiokafka() {
+        if !profile.answers_before_closing {
             return respond(Response::HangUp);
         }
-        // It asks a random broker each time, and dies if a lookup gets no answer.
         cx.out().push(Effect::Close(ConnectionId(source.connection)));
     }
-    let is_librdkafka = matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
-        Metadata(it) => {
-            metadata.handle(cx, rights, is_librdkafka, version, it).map(Waiting::Metadata)
+        Metadata(it) => metadata
+            .handle(cx, rights, profile.lists_departed_brokers, version, it)
+            .map(Waiting::Metadata),
+        FindCoordinator(it) => {
+            find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)
         }
-        FindCoordinator(it) => find_coordinator::handle(cx, rights, source.software, version, it)
-            .map(Waiting::FindCoordinator),
         ApiVersions(_) => respond(api_versions(version)),
         SaslHandshake(_) => respond(sasl::handshake()),
         SaslAuthenticate(_) => respond(sasl::authenticate()),
@@ -257,7 +268,7 @@ fn handle(
             offset_commit::handle(cx, source, &rights, version, it).map(Waiting::OffsetCommit)
         }
         OffsetFetch(it) => {
-            offset_fetch::handle(cx, &rights, is_librdkafka, version, it).map(Waiting::OffsetFetch)
+            offset_fetch::handle(cx, &rights, profile, version, it).map(Waiting::OffsetFetch)
         }
         OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
         ListGroups(it) => listing::groups(cx, rights, version, it).map(Waiting::Listing),
@@ -273,9 +284,13 @@ fn handle(
         AddOffsetsToTxn(it) => {
             transactions::add_offsets(cx, source, &rights, version, it).map(Waiting::Transaction)
         }
-        TxnOffsetCommit(it) => offset_commit::in_transaction(cx, source, &rights, version, it)
-            .map(Waiting::OffsetCommit),
-        EndTxn(it) => transactions::end(cx, source, &rights, version, it).map(Waiting::Transaction),
+        TxnOffsetCommit(it) => {
+            offset_commit::in_transaction(cx, (source, profile), &rights, version, it)
+                .map(Waiting::OffsetCommit)
+        }
+        EndTxn(it) => {
+            transactions::end(cx, (source, profile), &rights, version, it).map(Waiting::Transaction)
+        }
         WriteTxnMarkers(it) => respond(write_txn_markers::handle(cx, &rights, it)),
         ListTransactions(it) => {
             listing::transactions(cx, rights, version, it).map(Waiting::Listing)

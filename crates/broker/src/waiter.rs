@@ -10,7 +10,9 @@
 
 use bytes::Bytes;
 use hawser_coordinator::{Granted, Reply};
-use hawser_model::{Compaction, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
+use hawser_model::{
+    Compaction, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId, TransactionSerial,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
@@ -77,6 +79,8 @@ pub enum ReplicaTask {
         epoch: LeaderEpoch,
         number: u32,
     },
+    /// Goes on copying a dropped replica's records aside.
+    SetAside(ReplicaId),
     ResumeBackfill,
     /// Sends a chunk that was read for another replica's backfill.
     ServeChunk {
@@ -114,7 +118,7 @@ pub enum CoordinatorTask {
         to: NodeId,
         id: AskId,
     },
-    /// Tells a leader which of its overdue transactions the coordinator of this partition knows.
+    /// Tells a leader which of its open transactions the coordinator of this partition knows.
     AnswerSearch {
         to: NodeId,
         id: Box<(AskId, u32)>,
@@ -164,8 +168,9 @@ pub enum Outcome {
     Released(Result<(), ErrorCode>),
     /// A coordinator's reply to a deferred request.
     Replied(Box<Reply>),
-    /// Whether a transactional write may be appended.
-    Admitted(Result<(), ErrorCode>),
+    /// Whether a transactional write may be appended, and in which transaction if its coordinator
+    /// was asked.
+    Admitted(Result<Option<TransactionSerial>, ErrorCode>),
 }
 
 /// The write may or may not commit. The variants map to the two error codes that every client

@@ -10,23 +10,25 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, ClusterSecret, Controller};
+use hawser_model::metadata::{ClusterSecret, Controller};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
-use hawser_protocol::peer::control::{Registration, TimeReply};
+use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
-use crate::Effect;
-use crate::access_answers::AccessAnswers;
+use crate::counting::{Counting, can_count, last_structural, must_count};
 use crate::creation_queue::{Ask, CreationQueue};
-use crate::first_disks::FirstDisks;
+use crate::heard::full_controllers;
 use crate::image::MetadataImage;
+use crate::leases::Leases;
 use crate::log_start_batch::LogStartBatch;
 use crate::publisher::Publisher;
 use crate::quorum::{Complaint, Quorum};
+use crate::refusals::Refusals;
 use crate::served::is_harmless_to_repeat;
 use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overview};
+use crate::{Effect, waits};
 
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
 /// reach it, because brokers go on calling the standbys for a moment.
@@ -47,8 +49,11 @@ pub struct Active {
     /// The answers of this step, whose decisions have not been proposed yet.
     decided: Vec<Answer>,
     held: VecDeque<Held>,
-    access_answers: AccessAnswers,
-    first_disks: FirstDisks,
+    leases: Leases,
+    counting: Counting,
+    /// Committed answers, each with the structural change that must count first.
+    uncounted: BTreeMap<AskId, (u64, Answer)>,
+    pub refusals: Refusals,
     next_warning: Instant,
 }
 
@@ -57,6 +62,7 @@ struct Answer {
     id: AskId,
     reply: Reply,
     changes_access: bool,
+    must_count: bool,
 }
 
 /// Answers that wait for their decisions to commit, and for a majority to confirm that this
@@ -82,8 +88,6 @@ impl Active {
             out.push(alive(broker.id, image, None, None));
         }
         let (term, since) = (image.applied.term, pending.now());
-        let has_ended = |it: &&Broker| image.notes.has_ended(it);
-        let ended = Vec::from_iter(image.cluster.brokers().filter(has_ended).map(|it| it.id));
         let state_machine = StateMachine::new(id, pending, clocks, image, metadata_log_id);
         Self {
             id,
@@ -96,8 +100,10 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
-            access_answers: AccessAnswers::new(since, ended),
-            first_disks: FirstDisks::new(since, image),
+            leases: Leases::new(since, image.cluster.position.index),
+            counting: Counting::default(),
+            uncounted: BTreeMap::new(),
+            refusals: Refusals::default(),
             // In an ordinary founding the other voters store the log a moment later.
             next_warning: since + WARNING_INTERVAL,
         }
@@ -128,7 +134,7 @@ impl Active {
         quorum: &Quorum,
         out: &mut Vec<Effect>,
     ) {
-        self.access_answers.hear_from(now, from, &message);
+        self.leases.hear_from(now, from, &message);
         match message {
             // A new cluster serves no client until it can spare a controller.
             FromBroker::Register(_)
@@ -137,10 +143,17 @@ impl Active {
             {
                 self.warn_of_empty_voters(now, quorum);
             }
+            // Its disks may have another history, which its memory would then contradict.
+            FromBroker::Register(it)
+                if it.witness_report == WitnessReport::Opening(None) && it.disks.is_empty() => {}
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
-            FromBroker::Heartbeat(it) => self.heartbeat(now, from, &it, quorum.image(), out),
+            FromBroker::Heartbeat(mut it) => {
+                self.counting.hear(now, from, &mut it, &quorum.image().cluster);
+                self.heartbeat(now, from, &it, quorum.image(), out);
+            }
+            // The broker repeats it until it times out.
             FromBroker::Ask { request, .. }
-                if self.first_disks.holds_back(now, from, &request, &quorum.image().cluster) => {}
+                if must_count(&request) && !can_count(&quorum.image().cluster) => {}
             FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
                 let reply = self.state_machine.pending().notes().reply(id);
                 let changes_access = matches!(request, Request::ChangeAccess(_));
@@ -149,6 +162,7 @@ impl Active {
                     id,
                     reply,
                     changes_access,
+                    must_count: must_count(&request),
                 }));
             }
             FromBroker::Ask { id, request, .. } if CreationQueue::concerns(&request) => {
@@ -166,7 +180,7 @@ impl Active {
                 let relayed = FromController::Relayed { from, message, metadata_log_id };
                 out.push(Effect::tell(to, relayed));
             }
-            FromBroker::Metadata(_) => {}
+            FromBroker::Metadata(_) | FromBroker::Recover(_) => {}
         }
     }
 
@@ -203,16 +217,21 @@ impl Active {
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
         let changes_access = matches!(request, Request::ChangeAccess(_));
+        let must_count = must_count(&request);
         let mut reply = self.state_machine.ask(now, id, request, &quorum.heard(now));
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
-        self.decided.push(Answer { to: from, id, reply, changes_access });
+        self.decided.push(Answer { to: from, id, reply, changes_access, must_count });
     }
 
     fn add_controllers(&self, now: Instant, status: &mut Status, quorum: &Quorum) {
         status.active_controller = self.id;
         status.missing_controllers = quorum.missing(now);
+        status.full_controllers = full_controllers(&quorum.heard(now));
+        let too_few = || (!can_count(&quorum.image().cluster)).then(waits::for_half_of_the_brokers);
+        status.metadata_wait = self.refusals.wait(now, quorum).or_else(too_few);
+        status.transactions.position = quorum.image().cluster.position;
     }
 
     pub fn overview(&self, now: Instant, quorum: &Quorum) -> Overview {
@@ -276,7 +295,6 @@ impl Active {
     ) {
         let time = self.state_machine.tell_time(image, from, heartbeat.clock);
         out.push(alive(from, image, Some(heartbeat.clock.boot), time));
-        self.first_disks.hear(from, heartbeat);
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
             self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);
@@ -285,7 +303,6 @@ impl Active {
 
     pub fn peer_down(&mut self, now: Instant, node: NodeId) {
         self.publisher.forget(node);
-        self.access_answers.peer_down(now, node);
         self.state_machine.peer_down(now, node);
     }
 
@@ -306,15 +323,20 @@ impl Active {
         }
         let is_list_committed =
             self.state_machine.controllers() == quorum.image().cluster.controllers();
-        let is_held_back = self.first_disks.holds_back_voters(now.instant, &quorum.image().cluster);
-        if is_list_committed && !is_held_back && quorum.change_voters(now.instant) {
+        if is_list_committed && quorum.change_voters(now.instant) {
             self.state_machine.finish_controller_change();
+        }
+        let committed = &quorum.image().cluster;
+        if self.counting.counts(last_structural(committed)) {
+            self.state_machine.count_newcomers(committed.newcomers());
         }
         self.state_machine.note_time(quorum.image());
         let decisions = self.state_machine.finish_step(now);
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());
-            self.state_machine.proposed(quorum.last().index);
+            if self.state_machine.held_names().proposed(quorum.last().index) {
+                self.leases.await_index(quorum.last().index);
+            }
         }
         if !self.decided.is_empty() {
             let (index, confirmation) = (quorum.last().index, quorum.confirm());
@@ -336,20 +358,24 @@ impl Active {
             held.index <= image.applied.index && quorum.is_confirmed(held.confirmation)
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
-            let (position, metadata_log_id) =
-                (image.cluster.position, image.cluster.metadata_log_id());
-            for Answer { to, id, reply, changes_access } in held.answers {
-                let answer = FromController::Answer { id, position, reply, metadata_log_id };
-                match changes_access {
-                    true => {
-                        self.access_answers.hold(now, id, position.index, Effect::tell(to, answer))
-                    }
-                    false => out.push(Effect::tell(to, answer)),
-                }
+            for answer in held.answers {
+                let change = if answer.must_count { last_structural(&image.cluster) } else { 0 };
+                self.uncounted.entry(answer.id).or_insert((change, answer));
+            }
+        }
+        self.counting.advance(&image.cluster);
+        let (position, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
+        for (id, (_, answer)) in self.uncounted.extract_if(.., |_, it| self.counting.counts(it.0)) {
+            let Answer { to, reply, changes_access, .. } = answer;
+            let answer = FromController::Answer { id, position, reply, metadata_log_id };
+            match changes_access {
+                true => self.leases.hold(now, id, position.index, Effect::tell(to, answer)),
+                false => out.push(Effect::tell(to, answer)),
             }
         }
         let has_applied = |broker, index| self.publisher.has_applied(broker, index);
-        self.access_answers.release(now, &image.cluster, has_applied, out);
+        self.leases.release(now, &image.cluster, has_applied, out);
+        self.state_machine.held_names().free_up_to(self.leases.in_force());
     }
 }
 

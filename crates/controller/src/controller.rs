@@ -7,7 +7,8 @@ use hawser_model::metadata::ClusterSecret;
 use hawser_model::metadata::{self, Cluster};
 use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{FromBroker, FromController};
+use hawser_protocol::peer::admin::MetadataWait;
+use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -16,8 +17,8 @@ use crate::active::Active;
 use crate::clock::AwakeClock;
 use crate::quorum::Quorum;
 use crate::state_machine::{Clocks, PendingImage};
-use crate::witnesses::{self, Standing};
-use crate::{Effect, Event, Settings, Stored};
+use crate::witnesses::{Testimony, of_sender};
+use crate::{Effect, Event, Settings, Stored, refusals};
 
 /// A standby that takes over within this time of seeing a broker's process end still fences that
 /// broker at once.
@@ -95,9 +96,17 @@ impl Controller {
         self.quorum.awaited(self.clock.last_read())
     }
 
-    /// The `controller.accept_loss` that this controller's log asks for, if it does.
-    pub fn awaited_consent(&self) -> Option<u64> {
-        self.quorum.awaited_consent()
+    /// Whether this controller and all the others have started, and can go on only with brokers.
+    pub fn awaits_only_brokers(&self) -> bool {
+        self.quorum.awaits_only_brokers()
+    }
+
+    /// Why no controller is active, or why this one refuses a broker.
+    pub fn wait(&self) -> Option<MetadataWait> {
+        match &self.active {
+            Some(active) => active.refusals.wait(self.clock.last_read(), &self.quorum),
+            None => self.quorum.wait().cloned(),
+        }
     }
 
     /// Why this build cannot take part in the cluster, if it cannot. The process should then exit.
@@ -108,11 +117,6 @@ impl Controller {
     /// The metadata, as far as this controller knows it to be committed.
     pub fn cluster(&self) -> &Cluster {
         &self.quorum.image().cluster
-    }
-
-    /// Whether the broker has shown no disk since the quorum's restart.
-    pub fn is_unheard(&self, broker: NodeId) -> bool {
-        self.quorum.image().notes.is_unheard(broker)
     }
 
     /// The cluster's overview as of the last step. `None` unless this controller is the active one.
@@ -141,6 +145,7 @@ impl Controller {
         for event in events {
             self.handle(now, event, out);
         }
+        self.review_refusals(now, out);
         self.advance_quorum(now, out);
         self.follow_quorum(now, outside, out);
         if let Some(active) = &mut self.active {
@@ -199,85 +204,70 @@ impl Controller {
                 }
             }
             Event::Persisted => self.quorum.persisted(out),
+            Event::StoreFull(is_full) => self.quorum.is_store_full = is_full,
             Event::Stop => self.quorum.stop(now),
         }
     }
 
-    fn hear_broker(&mut self, now: Instant, from: NodeId, said: FromBroker, out: &mut Vec<Effect>) {
-        let testimony = witnesses::testimony(&said);
-        match &said {
-            FromBroker::Metadata(cluster) => {
-                return self.quorum.take_broker_metadata(cluster.clone());
-            }
-            FromBroker::Register(_) if testimony.is_none() => self.quorum.await_testimony(now),
-            _ => {}
-        }
-        if matches!(said, FromBroker::Register(_)) {
-            self.ended.remove(&from);
-        }
-        let of_disks = testimony.iter().flat_map(|it| it.seen.iter().copied());
-        let judge = |seen| (witnesses::standing(seen, self.quorum.image()), seen);
-        let worst = of_disks.chain(witnesses::of_sender(&said)).map(judge).max_by_key(|it| it.0);
-        if let Some(testimony) = testimony {
-            self.quorum.take_testimony(now, from, testimony);
-        }
-        match worst {
-            Some((Standing::Lost, seen)) if self.active.is_some() => {
-                tracing::error!(
-                    broker = %from, seen = ?seen.position,
-                    "a broker has seen decisions that the controllers have lost; stepping down"
-                );
-                self.quorum.halt_for(seen, out);
-                self.resign_if_deposed();
-            }
-            Some((Standing::Ahead, _)) => {}
-            _ if self.active.is_some() => return self.serve_broker(now, from, said, out),
-            Some((Standing::Foreign, _)) => return,
-            _ => {}
-        }
-        if said.hears(self.id) {
-            self.quorum.plead(now, from, out);
-        }
-        let needs_referral = match &said {
-            FromBroker::Heartbeat(heartbeat) => heartbeat.applied < self.cluster().position,
-            _ => matches!(said, FromBroker::Register(_)),
-        };
-        out.push(Effect::tell(from, FromController::Standby));
-        if needs_referral {
-            out.push(Effect::tell(from, FromController::Referral(self.announced.clone())));
-        }
-    }
-
-    /// Passes on to the active controller as much of a message as our history accounts for.
-    fn serve_broker(
+    fn hear_broker(
         &mut self,
         now: Instant,
         from: NodeId,
         mut said: FromBroker,
         out: &mut Vec<Effect>,
     ) {
-        let image = self.quorum.image();
-        let is_stranger = witnesses::of_sender(&said).is_some_and(|it| !image.accounts_for(it));
-        let disks = witnesses::withhold_disks(&mut said, image);
-        if (is_stranger || !disks.is_empty()) && now >= self.next_warning {
-            self.next_warning = now + WARNING_INTERVAL;
-            tracing::error!(
-                broker = %from, ?disks,
-                "a broker or its disks have seen metadata that contradicts the controllers', and \
-                 are not used; see docs/runbooks/controller.md"
-            );
-        }
-        match (&mut self.active, said) {
-            (Some(active), said) if !is_stranger => {
-                active.receive(now, from, said, &self.quorum, out)
+        let (testimony, image) = (Testimony::of(&said), self.quorum.image());
+        let is_ours = testimony.iter().flat_map(|it| &it.seen).all(|&it| image.accounts_for(it));
+        let is_report = matches!(said, FromBroker::Register(_) | FromBroker::Heartbeat(_));
+        match said {
+            FromBroker::Metadata(cluster) => return self.quorum.take_broker_metadata(cluster),
+            FromBroker::Recover(consent) => {
+                self.quorum.take_consent(now, *consent);
+                return self.resign_if_deposed();
             }
-            (_, FromBroker::Register(registration)) => {
-                let reason = "this broker's disks have seen metadata that the controllers lack, and \
-                              have not been changed; see docs/runbooks/controller.md";
-                let (boot, reason) = (registration.boot, reason.to_owned());
-                out.push(Effect::tell(from, FromController::Refused { boot, reason }));
-            }
+            FromBroker::Register(_) => drop(self.ended.remove(&from)),
             _ => {}
+        }
+        let looks_new = matches!(&said, FromBroker::Register(it)
+            if it.witness_report == WitnessReport::Opening(None) && !it.disks.is_empty());
+        if is_report && !looks_new {
+            self.quorum.take_testimony(now, from, testimony);
+        }
+        let logs = self.cluster().metadata_log_id().zip(of_sender(&said));
+        if let Some(active) = &mut self.active {
+            if active.refusals.admit(from, &mut said, &mut self.quorum) {
+                return active.receive(now, from, said, &self.quorum, out);
+            }
+        } else if logs.is_none_or(|(ours, theirs)| ours == theirs.metadata_log_id) {
+            if is_report {
+                self.quorum.plead(now, from, is_ours && said.hears(self.id), out);
+            }
+            let needs_referral = match &said {
+                FromBroker::Heartbeat(heartbeat) => heartbeat.applied < self.cluster().position,
+                _ => is_report,
+            };
+            out.push(Effect::tell(from, FromController::Standby));
+            if needs_referral {
+                out.push(Effect::tell(from, FromController::Referral(self.announced.clone())));
+            }
+        }
+        if let Some(wait) = self.wait().filter(|_| is_report) {
+            out.push(Effect::tell(from, refusals::explain(wait, &said, self.quorum.image())));
+        }
+    }
+
+    /// Reports the brokers that are refused, or makes way for the salvage that takes them back.
+    fn review_refusals(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        let Some(wait) = self.active.as_ref().and_then(|_| self.wait()) else { return };
+        if wait.recovery.is_some_and(|it| it.from.is_none() && self.quorum.has_consent(&it)) {
+            tracing::error!(
+                "a broker has seen failovers that the controllers have lost; stepping down"
+            );
+            self.quorum.halt(out);
+            self.resign_if_deposed();
+        } else if now >= self.next_warning {
+            self.next_warning = now + WARNING_INTERVAL;
+            tracing::error!("{}", wait.text);
         }
     }
 

@@ -7,7 +7,7 @@
 //! # Invariant
 //!
 //! Requests are let in oldest first, and the oldest never waits longer than [`LONGEST_PAUSE`].
-//! Only one that is *early*, since brokers have yet to report a deletion, lets others pass for a time.
+//! Only one that is *early*, since a deletion is not in force yet, lets others pass for a time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,12 +16,14 @@ use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::{Edit, Layout, Request};
 use hawser_protocol::peer::control::AskId;
 
+use crate::leases::LAPSES_AFTER;
+
 /// Once this many records have been made, the brokers get time to apply them.
 const RECORDS_AT_ONCE: usize = 1000;
 /// Brokers that are paused or cut off must not hold everything up.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// Long enough for a broker that has fallen silent to be fenced.
-const EARLY_FOR: Duration = Duration::from_secs(2);
+/// Long enough for the lease of a broker that has fallen silent to run out.
+const EARLY_FOR: Duration = LAPSES_AFTER.saturating_add(Duration::from_secs(2));
 /// Requests beyond this many are dropped, and their brokers send them again.
 const MOST_WAITING: usize = 1000;
 /// So are those that come while the waiting ones take this much memory.
@@ -74,8 +76,10 @@ impl CreationQueue {
         if self.pause.is_some() {
             return None;
         }
+        // Early requests must not take the room of others.
+        let is_crowded = self.waiting.len() > MOST_WAITING / 2;
         let is_due = |(ask, _, since): &(Ask, usize, Instant)| {
-            now - *since >= EARLY_FOR || !is_early(&ask.request)
+            is_crowded || now - *since >= EARLY_FOR || !is_early(&ask.request)
         };
         let place = self.waiting.iter().position(is_due)?;
         self.waiting.remove(place).map(|(ask, ..)| ask)

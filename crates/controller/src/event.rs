@@ -24,6 +24,8 @@ pub enum Event {
     },
     /// The oldest unfinished [`Effect::Persist`] is durable.
     Persisted,
+    /// News from [`Store::review_space`](crate::Store::review_space).
+    StoreFull(bool),
     /// The process is about to exit. If this controller is the active one, it hands over.
     Stop,
 }

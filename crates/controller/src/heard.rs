@@ -11,6 +11,12 @@ pub type HeardControllers = Vec<HeardController>;
 pub struct HeardController {
     pub id: NodeId,
     pub levels: FeatureLevels,
-    /// `None` for another controller, while the cluster is below feature level 3.
+    /// `None` if it has not told them.
     pub topic_defaults: Option<BTreeMap<String, String>>,
+    /// Its store has no space to grow.
+    pub is_full: bool,
+}
+
+pub fn full_controllers(heard: &HeardControllers) -> Vec<NodeId> {
+    heard.iter().filter(|it| it.is_full).map(|it| it.id).collect()
 }

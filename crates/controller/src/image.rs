@@ -5,19 +5,18 @@
 //!
 //! Only committed entries are applied to the image, and brokers are sent only what is in it.
 
-mod branches;
 mod salvage;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_format::{FeatureLevel, Unreadable};
+use hawser_format::{FeatureLevel, Format, Shape, Unreadable};
 use hawser_model::metadata::{Change, Cluster, Position, Record};
 use hawser_protocol::peer::status_query::ClusterEvent;
 
-pub use self::branches::{Branches, Testimony};
 use self::salvage::Salvage;
+pub use self::salvage::Versions;
 use crate::event_log::EventLog;
 use crate::item::Item;
 use crate::notes::{Note, Notes};
@@ -27,6 +26,10 @@ pub const LEAST_TERMS_SKIPPED: u64 = 8;
 const RECENT_RECORDS: usize = 50_000;
 /// So is one that has missed more bytes of the log. A topic's record alone may have 68 KiB.
 const RECENT_BYTES: usize = 32 << 20;
+
+/// The formats of the log's entries and of its snapshot.
+pub const ENTRY_SHAPE: Shape = Decisions::SHAPE;
+pub const SNAPSHOT_SHAPE: Shape = ImageSnapshot::SHAPE;
 
 /// One batch of decisions, which take effect together.
 #[derive(Clone, Debug, Default)]
@@ -100,7 +103,6 @@ impl MetadataImage {
     pub fn decode(snapshot: &Item) -> Result<Self, Unreadable> {
         let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage, follows_restart } =
             hawser_format::decode(&snapshot.data)?;
-        let notes = notes.unpacked()?;
         let recent = Recent { after: cluster.position.index, ..Recent::default() };
         let image =
             Self { cluster, notes, event_log, applied, terms, salvage, follows_restart, recent };
@@ -110,7 +112,7 @@ impl MetadataImage {
     pub fn snapshot(&self) -> Item {
         let snapshot = ImageSnapshot {
             cluster: self.cluster.clone(),
-            notes: self.notes.packed_for(self.cluster.feature_level()),
+            notes: self.notes.clone(),
             event_log: self.event_log.clone(),
             applied: self.applied,
             terms: self.terms.clone(),
@@ -188,7 +190,7 @@ hawser_format::schema! {
     struct ImageSnapshot {
         0 cluster: Arc<Cluster>, 1 notes: Notes, 2 event_log: EventLog, 3 applied: Position,
         4 terms: Vec<Position>, 5 salvage: Option<Salvage>,
-        6 follows_restart: bool [since 3, ignorable],
+        6 follows_restart: bool [optional],
     }
     struct Decisions { 0 records: Vec<Record>, 1 notes: Vec<Note>, 2 event_log: Vec<ClusterEvent> }
 }

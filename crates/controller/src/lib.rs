@@ -9,34 +9,36 @@
 //! - `state_machine` turns what brokers and operators say into records.
 //! - [`rules`] are the few pure functions on one partition that the durability guarantees rest on.
 
-mod access_answers;
 mod active;
+pub mod broker_quorum;
 mod clock;
-mod consent;
 mod controller;
+mod counting;
 mod creation_queue;
 mod event;
 mod event_log;
-mod first_disks;
 mod heard;
 mod image;
 mod item;
+mod leases;
 mod log_start_batch;
 mod membership;
 mod notes;
 mod publisher;
 mod quorum;
+mod refusals;
 pub mod rules;
 mod served;
 mod settings;
 mod state_machine;
 mod store;
 mod timekeeper;
+mod waits;
 mod wall_clocks;
 mod witnesses;
 
-pub use consent::loss_number;
 pub use controller::Controller;
 pub use event::{Effect, Event};
+pub use image::{ENTRY_SHAPE, SNAPSHOT_SHAPE};
 pub use settings::Settings;
-pub use store::{Extent, Store, Stored, Write};
+pub use store::{Store, Stored, Write};

@@ -8,22 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use hawser_format::Unreadable;
-use hawser_model::metadata::{Broker, Record};
-use hawser_model::{BrokerEpoch, DiskId, FeatureLevel, NodeId, Nonce, PartitionId, TopicId};
+use hawser_model::metadata::{Position, Record};
+use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
 use crate::served::{Forgotten, REMEMBERED_REPLIES};
 use crate::timekeeper::SteadyTime;
-
-/// The first feature level whose snapshots have a field for the forgotten requests.
-const FORGOTTEN_SINCE: FeatureLevel = FeatureLevel::new(3);
-/// Below it they are stored as the oldest reply, under this id. No request has serial number 0.
-const PACKED: AskId = AskId { boot: Nonce::new(0), serial: 0 };
-
-/// The brokers of one partition's holders.
-pub type Holders = BTreeSet<NodeId>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Notes {
@@ -44,25 +35,8 @@ pub struct Notes {
     answers: VecDeque<(AskId, Bytes)>,
     /// The requests that have dropped out of `answers`.
     forgotten: Forgotten,
-    /// The brokers that have shown no disk since the quorum was last restarted.
-    unheard: BTreeSet<NodeId>,
-    /// The disks of brokers that restarted while they were unheard, until each has been shown.
-    unheard_disks: BTreeSet<Place>,
-    /// The last process of each broker that a controller saw end, and has not heard since.
-    ended: BTreeMap<NodeId, Nonce>,
-    arrivals: BTreeMap<NodeId, Arrival>,
-    /// The names of deleted topics, under the holders of each partition of which none is known to
-    /// have heard of the deletion.
-    unheard_deletions: BTreeMap<Holders, BTreeSet<String>>,
-}
-
-/// When a broker joined the cluster. One that did so before this was noted has the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Arrival {
-    /// The broker epoch of its first registration.
-    pub epoch: BrokerEpoch,
-    /// That of the last broker whose arrival one of its disks is known to have stored, or its own.
-    pub last_stored: BrokerEpoch,
+    /// Where the log went on after the quorum last restarted, or recovered lost decisions.
+    restarted_at: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,11 +49,7 @@ pub enum Note {
     Rebalancing(bool),
     Time(SteadyTime),
     Answered(AskId, Bytes),
-    Unheard(NodeId, bool),
-    UnheardDisk(Place, bool),
-    Ended(NodeId, Option<Nonce>),
-    Arrival(NodeId, Arrival),
-    Deletion { holders: Holders, name: String, is_unheard: bool },
+    Restarted(Position),
 }
 
 impl Notes {
@@ -100,23 +70,7 @@ impl Notes {
             Note::Growing(topic, true) => drop(self.growing.insert(topic)),
             Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
-            Note::Unheard(broker, true) => drop(self.unheard.insert(broker)),
-            Note::Unheard(broker, false) => drop(self.unheard.remove(&broker)),
-            Note::UnheardDisk(place, true) => drop(self.unheard_disks.insert(place)),
-            Note::UnheardDisk(place, false) => drop(self.unheard_disks.remove(&place)),
-            Note::Ended(broker, Some(boot)) => drop(self.ended.insert(broker, boot)),
-            Note::Ended(broker, None) => drop(self.ended.remove(&broker)),
-            Note::Arrival(broker, arrival) => drop(self.arrivals.insert(broker, arrival)),
-            Note::Deletion { ref holders, ref name, is_unheard } => {
-                let names = self.unheard_deletions.entry(holders.clone()).or_default();
-                match is_unheard {
-                    true => names.insert(name.clone()),
-                    false => names.remove(name),
-                };
-                if names.is_empty() {
-                    self.unheard_deletions.remove(holders);
-                }
-            }
+            Note::Restarted(position) => self.restarted_at = position,
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -133,23 +87,6 @@ impl Notes {
         }
     }
 
-    /// The notes as a snapshot of that level stores them.
-    pub fn packed_for(&self, level: FeatureLevel) -> Self {
-        let mut notes = self.clone();
-        if level < FORGOTTEN_SINCE && notes.forgotten != Forgotten::default() {
-            notes.make_room_for_an_answer();
-            notes.answers.push_front((PACKED, hawser_format::encode(&notes.forgotten, level)));
-        }
-        notes
-    }
-
-    pub fn unpacked(mut self) -> Result<Self, Unreadable> {
-        if let Some((_, bytes)) = self.answers.pop_front_if(|(id, _)| *id == PACKED) {
-            self.forgotten = hawser_format::decode(&bytes)?;
-        }
-        Ok(self)
-    }
-
     /// Drops what was noted about a topic or broker that `record` removes.
     pub fn follow(&mut self, record: &Record) {
         match *record {
@@ -160,9 +97,6 @@ impl Notes {
             }
             Record::RemoveBroker(id) => {
                 self.draining.retain(|&(broker, _)| broker != id);
-                self.ended.remove(&id);
-                self.arrivals.remove(&id);
-                self.unheard_deletions.retain(|holders, _| !holders.contains(&id));
             }
             _ => {}
         }
@@ -191,33 +125,8 @@ impl Notes {
         self.pinned.get(&partition).copied()
     }
 
-    pub fn unheard(&self) -> &BTreeSet<NodeId> {
-        &self.unheard
-    }
-
-    pub fn is_unheard(&self, broker: NodeId) -> bool {
-        self.unheard.contains(&broker)
-    }
-
-    pub fn unheard_disks(&self) -> &BTreeSet<Place> {
-        &self.unheard_disks
-    }
-
-    pub fn unheard_deletions(&self) -> &BTreeMap<Holders, BTreeSet<String>> {
-        &self.unheard_deletions
-    }
-
-    pub fn has_ended(&self, broker: &Broker) -> bool {
-        self.ended.get(&broker.id) == Some(&broker.boot)
-    }
-
-    pub fn arrival(&self, broker: NodeId) -> Arrival {
-        self.arrivals.get(&broker).copied().unwrap_or_default()
-    }
-
-    /// The broker epochs in which brokers have arrived.
-    pub fn arrivals(&self) -> impl Iterator<Item = BrokerEpoch> {
-        self.arrivals.values().map(|arrival| arrival.epoch)
+    pub fn restarted_at(&self) -> Position {
+        self.restarted_at
     }
 
     pub fn is_growing(&self, topic: TopicId) -> bool {
@@ -256,14 +165,9 @@ hawser_format::schema! {
         0 positions: BTreeMap<Place, u64>, 1 draining: BTreeSet<(NodeId, Option<DiskId>)>,
         2 pinned: BTreeMap<PartitionId, usize>, 3 growing: BTreeSet<TopicId>, 4 rebalancing: bool,
         5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
-        12 forgotten: Forgotten [since 3, ignorable],
-        13 unheard: BTreeSet<NodeId> [since 3],
-        16 ended: BTreeMap<NodeId, Nonce> [since 3],
-        21 arrivals: BTreeMap<NodeId, Arrival> [since 3],
-        30 unheard_disks: BTreeSet<Place> [since 3],
-        37 unheard_deletions: BTreeMap<BTreeSet<NodeId>, BTreeSet<String>> [since 3],
+        12 forgotten: Forgotten [optional],
+        40 restarted_at: Position [optional],
     }
-    struct Arrival { 0 epoch: BrokerEpoch, 1 last_stored: BrokerEpoch }
     enum Note {
         0 Position(place: Place, value: u64),
         1 ForgetDisk(place: Place),
@@ -273,10 +177,6 @@ hawser_format::schema! {
         5 Rebalancing(value: bool),
         6 Time(time: SteadyTime),
         7 Answered(id: AskId, value: Bytes),
-        13 Unheard(broker: NodeId, value: bool) [since 3],
-        16 Ended(broker: NodeId, boot: Option<Nonce>) [since 3],
-        21 Arrival(broker: NodeId, arrival: Arrival) [since 3],
-        30 UnheardDisk(place: Place, value: bool) [since 3],
-        37 Deletion { 0 holders: BTreeSet<NodeId>, 1 name: String, 2 is_unheard: bool } [since 3],
+        40 Restarted(position: Position),
     }
 }

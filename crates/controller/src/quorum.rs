@@ -10,7 +10,6 @@ mod election;
 mod follower;
 mod guard;
 mod inbound;
-mod inquest;
 mod leader;
 mod leadership;
 mod link;
@@ -26,9 +25,10 @@ mod voters;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{BrokerState, Position};
-use hawser_model::{FeatureLevels, Instant, NodeId, Nonce};
+use hawser_model::metadata::Position;
+use hawser_model::{FeatureLevels, Instant, MetadataLogId, NodeId, Nonce};
 use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::{MetadataWait, Recovery};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -37,20 +37,21 @@ use self::complaints::Retreat;
 use self::election::PreVotes;
 use self::follower::Following;
 use self::guard::{Guard, Report};
-use self::inquest::Inquest;
 use self::leadership::Leadership;
 use self::link::Link;
 use self::message::Body;
 use self::raft::Raft;
+use self::recovery::LossSearch;
 use self::second_round::Ballot;
 use self::stall::StallWatch;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
 use crate::heard::{HeardController, HeardControllers};
-use crate::image::MetadataImage;
+use crate::image::{Decisions, MetadataImage};
 use crate::membership::Membership;
 use crate::store::Stored;
-use crate::{Effect, Settings};
+use crate::witnesses::{Roster, Testimony, Witnesses};
+use crate::{Effect, Settings, waits};
 
 const TICKS_PER_ELECTION_TIMEOUT: u32 = 4;
 const RECONSIDER_AFTER: Duration = Duration::from_secs(3);
@@ -66,8 +67,11 @@ pub struct Quorum {
     ballot: Ballot,
     image: MetadataImage,
     guard: Guard,
-    inquest: Option<Inquest>,
-    accept_loss: Option<u64>,
+    loss_search: Option<LossSearch>,
+    /// Why there has long been no leader.
+    wait: Option<MetadataWait>,
+    /// The roster of our log, when that ended here.
+    roster: (Position, Roster),
     /// Why this build cannot join the quorum, once that is known.
     refusal: Option<String>,
     reported_members: Option<ReportedMembers>,
@@ -82,12 +86,15 @@ pub struct Quorum {
     next_tick: Instant,
     next_warning: Instant,
     snapshot_bytes: u64,
+    pub is_store_full: bool,
     /// Those in our own file, which we tell the other controllers.
     topic_defaults: BTreeMap<String, String>,
     /// Of the latest message that we sent as a leader, in any term.
     serial: u64,
     next_slow_handover: Instant,
     last_retreat: Option<Retreat>,
+    /// The brokers whose last report said that they hear us.
+    callers: BTreeSet<NodeId>,
     /// A controller has started since we last had a leader. If its disk was restored, the next term
     /// may have been used before.
     has_seen_a_start: bool,
@@ -113,10 +120,11 @@ impl Quorum {
             following: None,
             pre_votes: None,
             ballot: Ballot::default(),
-            guard: Guard::new(id, settings.accept_loss),
-            inquest: None,
+            guard: Guard::new(id),
+            loss_search: None,
+            wait: None,
+            roster: Default::default(),
             refusal: None,
-            accept_loss: settings.accept_loss,
             reported_members: None,
             boot: Nonce::new(rng.random()),
             links: BTreeMap::new(),
@@ -130,7 +138,9 @@ impl Quorum {
             serial: 0,
             next_slow_handover: now,
             last_retreat: None,
+            callers: BTreeSet::new(),
             has_seen_a_start: true,
+            is_store_full: false,
             stopping: false,
             rng,
         }
@@ -154,9 +164,29 @@ impl Quorum {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        let is_new = self.last() == Position::default();
-        (self.may_lead() && self.leader().is_some())
-            || (is_new && self.guard.awaits_first_broker(self.members()))
+        let is_new = self.last() == Position::default() && self.guard.proof(None).is_none();
+        (self.may_lead() && self.leader().is_some()) || (is_new && self.awaits_only_brokers())
+    }
+
+    pub fn awaits_only_brokers(&self) -> bool {
+        self.guard.has_heard_all(self.members())
+    }
+
+    pub fn witnesses(&self) -> &Witnesses {
+        &self.guard.witnesses
+    }
+
+    /// `said` is `None` if the broker is still opening its disks.
+    pub fn take_testimony(&mut self, now: Instant, broker: NodeId, said: Option<Testimony>) {
+        self.guard.take_testimony(now, broker, said);
+    }
+
+    pub fn has_consent(&self, needed: &Recovery) -> bool {
+        self.guard.consent.1.covers(needed)
+    }
+
+    pub fn wait(&self) -> Option<&MetadataWait> {
+        self.wait.as_ref()
     }
 
     /// The members that the quorum cannot count on, because they are silent or write nothing.
@@ -170,8 +200,8 @@ impl Quorum {
         self.stall.is_stalled()
     }
 
-    /// A new leader has not watched its followers yet, and so needs their own word. That is not
-    /// sent below feature level 3, nor does it cover one that the leader's entries do not reach.
+    /// A new leader has not watched its followers yet, and so needs their own word. That does not
+    /// cover one that the leader's entries do not reach.
     fn has_stalled(&self, peer: NodeId) -> bool {
         let progress = self.leadership.as_ref().and_then(|it| it.followers.get(&peer));
         progress.is_some_and(|it| it.stall.is_stalled())
@@ -180,7 +210,7 @@ impl Quorum {
 
     /// The silent members, and those that a salvage waits for since later metadata lists them.
     pub fn awaited(&self, now: Instant) -> BTreeSet<NodeId> {
-        let listed = self.inquest.iter().flat_map(|it| it.listed.iter().copied());
+        let listed = self.loss_search.iter().flat_map(|it| it.listed.iter().copied());
         let others = listed.filter(|&id| id != self.raft.id()).chain(self.peers());
         others.filter(|&id| self.is_silent(now, id)).collect()
     }
@@ -195,11 +225,18 @@ impl Quorum {
         let others = self.peers().filter(|id| !missing.contains(id)).filter_map(|id| {
             let link = self.links.get(&id)?;
             let topic_defaults = link.their_topic_defaults.clone();
-            Some(HeardController { id, levels: link.their_levels?, topic_defaults })
+            Some(HeardController {
+                id,
+                levels: link.their_levels?,
+                topic_defaults,
+                is_full: link.is_full,
+            })
         });
         let (id, levels) = (self.raft.id(), FeatureLevels::SUPPORTED);
         let topic_defaults = Some(self.topic_defaults.clone());
-        others.chain([HeardController { id, levels, topic_defaults }]).collect()
+        others
+            .chain([HeardController { id, levels, topic_defaults, is_full: self.is_store_full }])
+            .collect()
     }
 
     pub fn refusal(&self) -> Option<&str> {
@@ -233,6 +270,9 @@ impl Quorum {
         self.flush(now, out);
         self.watch_store(now);
         self.forget_old_reports(now);
+        if now >= self.next_tick {
+            self.guard.forget_old(now);
+        }
         self.timer.turn = self.raft.members().voters.range(..self.raft.id()).count() as u32;
         if self.guard.is_surveying() {
             self.survey(now);
@@ -280,7 +320,24 @@ impl Quorum {
         }
     }
 
+    fn note_leader(&mut self) {
+        (self.loss_search, self.wait, self.has_seen_a_start) = (None, None, false);
+        self.guard.note_leader();
+    }
+
+    fn refresh_roster(&mut self) {
+        if self.roster.0 != self.last() {
+            let (cluster, last) = (&self.image.cluster, self.last());
+            self.roster = (last, Roster::of(cluster));
+            let unapplied = self.raft.entries_after(self.image.applied.index).iter();
+            let records =
+                unapplied.flat_map(|it| Decisions::decode(&it.data)).flat_map(|it| it.records);
+            records.for_each(|record| self.roster.1.follow(&record, cluster.topics().len() > 0));
+        }
+    }
+
     fn survey(&mut self, now: Instant) {
+        self.refresh_roster();
         let own = Report { members: self.members().clone(), ..self.report() };
         let Some(term) = self.guard.conclude(now, &own, &mut self.rng) else { return };
         self.raft.step_down(term);
@@ -290,23 +347,35 @@ impl Quorum {
     /// Puts `stored` in place of all that we have, and behaves as if restarted with it.
     fn start_from(&mut self, stored: Stored) {
         (self.boot, self.links) = (Nonce::new(self.rng.random()), BTreeMap::new());
-        (self.guard, self.inquest) = (Guard::new(self.raft.id(), self.accept_loss), None);
+        (self.loss_search, self.wait) = (None, None);
+        self.guard.restart();
         (self.leadership, self.following, self.pre_votes) = (None, None, None);
         self.image = MetadataImage::restore(&stored.snapshot);
         self.raft.replace(stored);
     }
 
     fn may_lead(&self) -> bool {
-        self.guard.may_lead(self.image.cluster.metadata_log_id(), self.last())
+        self.guard.may_lead(self.log_id(), self.last())
+    }
+
+    /// Ours or, while we have none, the one that an operator has chosen.
+    fn log_id(&self) -> Option<MetadataLogId> {
+        self.image.cluster.metadata_log_id().or(self
+            .guard
+            .consent
+            .1
+            .from
+            .map(|it| it.metadata_log_id))
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
         if self.timer.offline_for(now) > RECONSIDER_AFTER {
             self.guard.reconsider(self.last());
-            self.hold_inquest(now, out);
-            self.warn_of_waiting(now);
-        } else {
-            self.inquest = None;
+            if self.guard.is_surveying() {
+                self.guard.heed_brokers();
+            }
+            self.search_for_loss(now, out);
+            self.explain_wait(now);
         }
         if self.guard.is_surveying() {
             // Whoever else has spoken to us may know of a quorum that we have forgotten.
@@ -317,41 +386,37 @@ impl Quorum {
         }
     }
 
-    fn warn_of_waiting(&mut self, now: Instant) {
-        if now < self.next_warning {
-            return;
+    fn explain_wait(&mut self, now: Instant) {
+        let found = self.loss_search.as_ref().and_then(|it| it.wait.as_ref());
+        let wait = found.or(self.guard.wait.as_ref()).cloned();
+        let wait =
+            wait.unwrap_or_else(|| waits::for_controllers(&Vec::from_iter(self.awaited(now))));
+        if now >= self.next_warning {
+            self.next_warning = now + WARNING_INTERVAL;
+            match self.members().contains(self.raft.id()) {
+                true => tracing::warn!("{}", wait.text),
+                false => tracing::warn!(
+                    "this controller is not in the quorum; add it with `hawser controller add`, or stop it"
+                ),
+            }
         }
-        self.next_warning = now + WARNING_INTERVAL;
-        let last = self.last();
-        let missing: Vec<_> = self.awaited(now).into_iter().map(NodeId::get).collect();
-        match self.guard.proof(self.image.cluster.metadata_log_id()) {
-            _ if !self.members().contains(self.raft.id()) => tracing::warn!(
-                "this controller is not in the quorum; add it with `hawser controller add`, or stop it"
-            ),
-            Some(proof) if proof.position > last => tracing::error!(
-                ?last, seen = ?proof.position, ?missing,
-                "this controller's metadata is older than what others have seen; \
-                 start a controller that has the latest. If none has, start them all, with empty \
-                 disks for those that have lost theirs"
-            ),
-            _ if let Some((brokers, number)) = &self.guard.unheard => tracing::warn!(
-                ?missing, brokers = ?Vec::from_iter(brokers.iter().map(|it| it.get())),
-                "no active controller; waiting for voters or witnesses. Start a missing controller, \
-                 or these brokers. If they are gone, and no controller's disk was restored, restart \
-                 this controller with controller.accept_loss={number}"
-            ),
-            _ => tracing::warn!(?missing, "no active controller; waiting for voters or witnesses"),
-        }
+        self.wait = Some(wait);
     }
 
     fn report(&self) -> Report {
         let own = self.image.cluster.witness();
-        let proofs = own.into_iter().chain(self.guard.proof(self.image.cluster.metadata_log_id()));
+        let (log, witnesses) = (self.log_id(), &self.guard.witnesses);
+        let proofs = own.into_iter().chain(self.guard.proof(log));
+        let mut seen = witnesses.all().flat_map(|(_, said)| &said.seen);
         Report {
             term: self.raft.term(),
             last: self.last(),
             committed: proofs.max_by_key(|proof| proof.position),
-            witnesses: self.witnesses(),
+            roster: self.roster.1.clone(),
+            has_heard_brokers: witnesses.awaited(&self.roster.1, log).is_none()
+                && seen.all(|it| it.position <= self.last()),
+            is_surveying: self.guard.is_surveying(),
+            is_leader: self.is_leader(),
             is_salvaged: self.is_salvaged(),
             members: self.raft.members().clone(),
             controllers: self.image.cluster.controllers().to_vec(),
@@ -370,16 +435,6 @@ impl Quorum {
         self.image.resumed() == Some(self.last())
     }
 
-    fn witnesses(&self) -> Vec<NodeId> {
-        let all = || self.image.cluster.brokers().map(|broker| broker.id).collect();
-        Some(self.running_brokers()).filter(|it| !it.is_empty()).unwrap_or_else(all)
-    }
-
-    fn running_brokers(&self) -> Vec<NodeId> {
-        let brokers = self.image.cluster.brokers();
-        brokers.filter(|broker| broker.state != BrokerState::Fenced).map(|b| b.id).collect()
-    }
-
     fn seal(&self, to: NodeId, body: Body) -> Effect {
         let unused = Link::new(self.boot);
         let (link, cluster) = (self.links.get(&to).unwrap_or(&unused), &self.image.cluster);
@@ -387,7 +442,7 @@ impl Quorum {
             cluster.metadata_log_id(),
             body,
             &self.topic_defaults,
-            self.is_stalled(),
+            (self.is_stalled(), self.is_store_full),
             cluster.feature_level(),
         );
         Effect::Send { to, message: Message::Quorum(bytes) }

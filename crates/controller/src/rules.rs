@@ -12,31 +12,27 @@
 
 mod comparison;
 mod election;
+mod forcing;
 mod links;
 mod moves;
 mod proposal;
-mod rivals;
-mod skips;
 
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
 
-pub use comparison::{Comparison, Winner, compare};
+pub use comparison::{Comparison, Loss, compare, may_have_committed_unheard};
 pub use election::{Reopening, reopen, review, sever, take_final_commit};
+pub use forcing::{elect_winner, note_forced, skip_offsets};
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
-pub use rivals::{
-    has_rival_quorum, holds_up_election, may_be_outrun, possible_rivals, unheard_holders,
-};
-pub use skips::{Scatter, skip_offsets};
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Health {
-    /// The disk was replaced or removed, or the broker was removed. No election waits for this
-    /// replica. Outside elections, a failed disk counts as gone too.
+    /// An operator has removed the disk or the broker. No election waits for this replica. Outside
+    /// elections, a disk that has failed or been replaced counts as gone too.
     Gone,
     /// The broker is fenced, or has restarted and not opened the disk yet.
     Away,
@@ -53,30 +49,9 @@ pub trait Environment {
     /// The replica's position, if it has reported one since the partition lost its leader.
     fn report(&self, replica: &Replica) -> Option<Report>;
 
-    /// Whether the partition has been without a leader for as long as the operator agreed to wait
-    /// for every holder, so that two reports suffice.
-    fn has_comparison_wait_expired(&self) -> bool;
-
-    /// Whether nobody new has turned up for the election in a while. It then stops waiting for what
-    /// would only spare it a skip.
-    fn has_grace_expired(&self) -> bool {
-        true
-    }
-
-    /// Whether nothing has shown, since the quorum's restart, what the replica's disk has seen.
-    fn is_unheard(&self, _: &Replica) -> bool {
+    /// Whether a running replica is sure to supply the corrupt batches that have severed this one's log.
+    fn will_be_mended(&self, _: &Replica) -> bool {
         false
-    }
-
-    /// The active controller's term. It leaps by a random number at a restart of the quorum.
-    fn term(&self) -> u64 {
-        0
-    }
-
-    /// How many brokers are unheard or have an unheard disk, those that have just been removed or emptied
-    /// included. The count may stop at the partition's min ISR.
-    fn count_unheard(&self, _: &Partition) -> usize {
-        0
     }
 
     /// Whether the replica's report shows that it has this batch, and later ones of other epochs.
@@ -110,8 +85,6 @@ pub struct Report {
     pub reaches_commit_bound: bool,
     /// Its position with the batches that a corrupt one has severed from its log, if there are any.
     pub severed: Option<LogPosition>,
-    /// Whether it has led or followed since its disk was opened.
-    pub has_had_leader: bool,
 }
 
 /// Changes the leader, in a new epoch.

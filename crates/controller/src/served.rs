@@ -45,7 +45,11 @@ impl Forgotten {
 /// Whether a request changes nothing, or only moves a value in one direction.
 pub fn is_harmless_to_repeat(request: &Request) -> bool {
     match request {
-        Request::Barrier | Request::Status | Request::AdvanceLogStarts(_) => true,
+        Request::Barrier
+        | Request::Status
+        | Request::Recover(_)
+        | Request::TransactionsInDoubt(_)
+        | Request::AdvanceLogStarts(_) => true,
         Request::CreateTopics { validate_only, .. }
         | Request::CreatePartitions { validate_only, .. }
         | Request::AlterTopics { validate_only, .. } => *validate_only,

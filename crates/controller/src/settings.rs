@@ -40,13 +40,13 @@ pub struct Settings {
     /// The minimum time without a message from the active controller after which the others elect a
     /// new one.
     pub election_timeout: Duration,
-    /// How long an election among doubtful replicas waits for every holder to report, before two
-    /// reports suffice. `None` waits until each has reported or is known to be gone.
+    /// Standing consent to `hawser resume`: an offline partition goes on without its absent holders
+    /// once no replica has turned up for this long. `None` waits for them, or for an operator.
     ///
-    /// With a time, a partition whose holders all crashed comes back without an operator although
-    /// one stays away. That gain was not measured. It is off by default because two disks that were
-    /// restored from older images then lose acknowledged records. Set it only if such a loss is
-    /// better than the wait. See journal/who-may-lead.md.
+    /// With a time, a restart of everything needs no operator although a holder stays away. That gain
+    /// was not measured. It is off by default because a disk that was restored from an older image
+    /// then loses acknowledged records. Set it only where disks are never restored. See
+    /// journal/one-restart-rule.md.
     pub comparison_wait: Option<Duration>,
     /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
@@ -69,12 +69,6 @@ pub struct Settings {
     pub copyset_peers: u32,
     /// The least that the metadata log grows between two snapshots.
     pub snapshot_bytes: u64,
-    /// Agrees to one particular loss of metadata, by the number that the log gives for it.
-    ///
-    /// That lets controllers which have lost their disks go on. The gain has no figure. It is unset
-    /// by default because a controller that is merely late may still have that metadata. Set it
-    /// only when the controllers' runbook says so. See journal/bugs/lost-controller-disks.md.
-    pub accept_loss: Option<u64>,
 }
 
 impl Default for Settings {
@@ -101,7 +95,6 @@ impl Default for Settings {
             moves_per_broker: 8,
             copyset_peers: 14,
             snapshot_bytes: 1 << 20,
-            accept_loss: None,
         }
     }
 }

@@ -14,16 +14,16 @@
 //! state machine, so each can be tested with a pending image alone.
 
 mod access;
-mod arrivals;
 mod balance;
 mod brokers;
 mod confirmed_times;
 mod controllers;
-mod deletions;
 mod disks;
 mod drain;
 mod features;
 mod gaps;
+mod held_names;
+mod in_doubt;
 mod index;
 mod leadership;
 mod limits;
@@ -35,6 +35,7 @@ mod old_disks;
 mod operations;
 mod outcome;
 pub mod overview;
+mod passed_over;
 mod pending;
 mod placement;
 mod producer_ranges;
@@ -44,6 +45,7 @@ mod relief;
 mod repair;
 mod replicas;
 mod reporter;
+mod resume;
 mod spread;
 mod status;
 #[cfg(test)]
@@ -52,7 +54,6 @@ mod time;
 mod topic_defaults;
 mod topics;
 mod unclean;
-mod unheard;
 
 use std::time::Duration;
 
@@ -66,8 +67,8 @@ use self::access::change_access;
 use self::balance::Balancer;
 pub use self::brokers::Admission;
 use self::brokers::Sessions;
-use self::deletions::Deletions;
 use self::disks::Disks;
+use self::held_names::HeldNames;
 use self::limits::record_configs;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
@@ -76,7 +77,7 @@ use self::repair::Repair;
 use self::reporter::EventText;
 use self::status::StatusSources;
 pub use self::time::Clocks;
-use crate::heard::HeardControllers;
+use crate::heard::{HeardControllers, full_controllers};
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
 use crate::served::{self, is_harmless_to_repeat};
@@ -94,7 +95,7 @@ pub struct StateMachine {
     pending: PendingImage,
     sessions: Sessions,
     disks: Disks,
-    deletions: Deletions,
+    held_names: HeldNames,
     progress: ReplicaProgress,
     repair: Repair,
     balancer: Balancer,
@@ -130,7 +131,7 @@ impl StateMachine {
             pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
         if image.follows_restart {
-            unheard::note_restart(&mut pending);
+            disks::note_restart(&mut pending);
         }
         topic_defaults::record_first(&mut pending);
         pending.refresh_racks(placement::usable_brokers(&pending));
@@ -141,7 +142,7 @@ impl StateMachine {
         Self {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
-            deletions: Deletions::default(),
+            held_names: HeldNames::inheriting(&image.cluster),
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
             balancer: Balancer::default(),
@@ -190,8 +191,8 @@ impl StateMachine {
         if !self.sessions.hear(pending, id, heartbeat) {
             return;
         }
+        self.progress.transactions.take(id, heartbeat);
         self.progress.take_reports(pending, id, &heartbeat.replicas);
-        self.progress.take_passed_over(id, &heartbeat.passed_over);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
         }
@@ -201,15 +202,16 @@ impl StateMachine {
         }
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
-        // For a range that fell due while the feature level was too low, or that a salvage brought.
+        // For a range that a salvage or a migration brought.
         producer_ranges::renew_if_due(pending, id);
         pending.set_unreachable(id, &heartbeat.unreachable);
-        unheard::hear(pending, &self.disks, id, heartbeat);
-        self.deletions.hear(pending, id, heartbeat.applied.index);
-        arrivals::hear(pending, id, heartbeat.stored_before);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
-        heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));
+        for candidate in &heartbeat.candidates {
+            replicas::consider_candidate(pending, id, candidate);
+            resume::apply_standing_consent(pending, &self.progress, candidate.partition);
+        }
+        passed_over::hear(pending, &self.progress, heartbeat);
     }
 
     pub fn peer_down(&mut self, now: Instant, id: NodeId) {
@@ -221,8 +223,7 @@ impl StateMachine {
     pub fn finish_step(&mut self, Now { instant: now, wall }: Now) -> Decisions {
         let pending = &mut self.pending;
         pending.advance(now);
-        let level = pending.cluster().feature_level();
-        if let Some(secret) = self.offered_secret.take_if(|_| level >= ClusterSecret::SINCE) {
+        if let Some(secret) = self.offered_secret.take() {
             pending.record(Record::Secret(secret));
         }
         if self.liveness_check.is_due(now) {
@@ -231,8 +232,6 @@ impl StateMachine {
         if self.position_noting.is_due(now) {
             self.disks.note_positions(pending);
             self.progress.forget_dropped_replicas(pending);
-            unheard::forget_removed(pending);
-            self.deletions.forget_heard(pending);
         }
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
@@ -247,15 +246,18 @@ impl StateMachine {
         pending.take_decisions(wall)
     }
 
-    /// The decisions of the last step are in the log at this index.
-    pub fn proposed(&mut self, index: u64) {
-        self.deletions.proposed(index);
+    pub fn held_names(&mut self) -> &mut HeldNames {
+        &mut self.held_names
     }
 
-    /// Whether the request would be refused now, and not once running brokers have reported.
+    /// Whether the request would be refused now, and not once a deletion is in force.
     pub fn is_early(&self, request: &Request) -> bool {
+        let cluster = self.pending.cluster();
+        let is_held = |name| {
+            cluster.topic_named(name).is_none() && self.held_names.check(cluster, name).is_err()
+        };
         matches!(request, Request::CreateTopics { topics, .. }
-            if topics.iter().any(|it| deletions::is_name_soon_free(&self.pending, &it.name)))
+            if topics.iter().any(|it| is_held(&it.name)))
     }
 
     /// Serves an admin request that is not a repeat, and notes that it has.
@@ -267,6 +269,7 @@ impl StateMachine {
         heard: &HeardControllers,
     ) -> Reply {
         self.pending.advance(now);
+        self.pending.full_controllers = full_controllers(heard);
         let must_remember = !is_harmless_to_repeat(&request);
         let reply = self.serve(request, heard);
         if must_remember {
@@ -277,14 +280,14 @@ impl StateMachine {
     }
 
     fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
-        let Self { pending, progress, disks, deletions, clocks, .. } = self;
+        let Self { pending, sessions, progress, disks, held_names, clocks, .. } = self;
         match request {
-            Request::Barrier => Reply::Done,
+            Request::Barrier | Request::Recover(_) | Request::TransactionsInDoubt(_) => Reply::Done,
             Request::CreateTopics { topics, validate_only } => {
-                Reply::Created(topics::create_topics(pending, &topics, validate_only))
+                Reply::Created(topics::create_topics(pending, held_names, &topics, validate_only))
             }
             Request::DeleteTopics(ids) => {
-                let delete = |id| topics::delete_topic(pending, deletions, id);
+                let delete = |id| topics::delete_topic(pending, held_names, id);
                 Reply::Each(ids.into_iter().map(delete).collect())
             }
             Request::CreatePartitions { topics, validate_only } => {
@@ -298,7 +301,7 @@ impl StateMachine {
                 Reply::Done
             }
             Request::Operate { operations, dry_run } => {
-                let mut operator = Operator { progress, disks, clocks, heard, dry_run };
+                let mut operator = Operator { sessions, progress, disks, clocks, heard, dry_run };
                 Reply::Plans(operator.operate(pending, &operations))
             }
             Request::ChangeAccess(lists) => {
@@ -338,6 +341,13 @@ impl StateMachine {
 
     pub fn record_controllers(&mut self, controllers: Vec<Controller>) {
         controllers::record_controllers(&mut self.pending, controllers);
+    }
+
+    /// The registrations of these newcomers have counted.
+    pub fn count_newcomers(&mut self, newcomers: &[NodeId]) {
+        if !newcomers.is_empty() && newcomers == self.pending.cluster().newcomers() {
+            self.pending.record(Record::NewcomersCounted);
+        }
     }
 
     pub fn finish_controller_change(&mut self) {

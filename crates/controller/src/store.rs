@@ -13,7 +13,6 @@
 //! so a torn one cannot damage those before it. A new snapshot replaces the file by a rename.
 //! Zeros follow the last write: see [`files`].
 
-mod extent;
 mod files;
 
 use std::io;
@@ -26,7 +25,6 @@ use hawser_storage::fs::{
 };
 use hawser_storage::{OpenError, Owner};
 
-pub use self::extent::Extent;
 use self::files::Files;
 use crate::image::{Decisions, MetadataImage};
 use crate::item::Item;
@@ -41,7 +39,10 @@ pub struct Store {
     files: Files,
     label: Label,
     file: Arc<dyn File>,
+    /// Where the label and the snapshot end.
+    first_bytes: u64,
     end: u64,
+    is_full: bool,
     pause: Option<fn()>,
     _claim: Claim,
 }
@@ -103,7 +104,19 @@ impl Store {
         let (file, end) =
             until_it_fits(&files, pause, || replace_file(&files, &label, &everything))
                 .map_err(failed)?;
-        Ok((Self { files, label, file, end, pause, _claim: claim }, stored))
+        Ok((
+            Self {
+                files,
+                label,
+                file,
+                first_bytes: end,
+                end,
+                is_full: false,
+                pause,
+                _claim: claim,
+            },
+            stored,
+        ))
     }
 
     /// What the owner would find on opening a store. Of one that is in use, only a refusal means
@@ -117,11 +130,19 @@ impl Store {
         files::current(names).is_some()
     }
 
+    /// Whether the file system is too full for the metadata to grow, if that has changed since the
+    /// last call. A disk that cannot be asked fails at its next write.
+    pub fn review_space(&mut self) -> Option<bool> {
+        let is_full = !self.files.can_grow(self.first_bytes).ok()?;
+        (std::mem::replace(&mut self.is_full, is_full) != is_full).then_some(is_full)
+    }
+
     pub fn persist(&mut self, write: Write) -> io::Result<()> {
         if write.snapshot.is_some() {
             (self.file, self.end) = until_it_fits(&self.files, self.pause, || {
                 replace_file(&self.files, &self.label, &write)
             })?;
+            self.first_bytes = self.end;
             return Ok(());
         }
         let frame = frame(&write);
@@ -206,6 +227,9 @@ fn failed(error: io::Error) -> OpenError {
 }
 
 fn unreadable(why: Unreadable) -> OpenError {
+    if matches!(why, Unreadable::Level(level) if level < FeatureLevel::OLDEST) {
+        return OpenError::Refused(hawser_format::NEEDS_MIGRATION.into());
+    }
     OpenError::Refused(format!(
         "this build cannot read the metadata log: {why}. The log is intact and has not been \
          changed; start the release that wrote it"

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{AgeAdjustments, FeatureLevel, Instant, Interruption, Now, Timestamp};
+use hawser_model::{AgeAdjustments, Instant, Interruption, Now, Timestamp};
 use hawser_protocol::peer::control::Uptime;
 
 /// How often the cluster time is written to the log. A change of controller loses up to this much.
@@ -25,15 +25,12 @@ const LONGEST_STEP: Duration = Duration::from_secs(1);
 const SHORTEST_OUTAGE: Duration = Duration::from_secs(60);
 /// For how long after an outage it is reported, and can be confirmed.
 const OUTAGE_REMEMBERED_FOR: Duration = Duration::from_secs(24 * 3600);
-/// The first feature level that stores more of a note than its time.
-pub const FULL_NOTES_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// A note of the cluster time, as the active controller writes it to the metadata log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SteadyTime {
     pub time: Timestamp,
-    /// Zero until the cluster time has begun. A build of feature level 2 lets a greater number of
-    /// wall clocks than this overrule the time, unless it is at least three.
+    /// Zero until the cluster time has begun.
     agreeing_clocks: usize,
     pub adjustments: AgeAdjustments,
     /// The last moment at which most wall clocks agreed.
@@ -154,10 +151,9 @@ impl Timekeeper {
     }
 
     /// The note to write after `last`, if one is due.
-    pub fn next_note(&self, last: SteadyTime, level: FeatureLevel) -> Option<SteadyTime> {
+    pub fn next_note(&self, last: SteadyTime) -> Option<SteadyTime> {
         let SteadyTime { time, agreeing_clocks, .. } = self.current;
-        let bare = SteadyTime { time, agreeing_clocks, ..SteadyTime::default() };
-        let note = if level >= FULL_NOTES_SINCE { self.current } else { bare };
+        let note = self.current;
         let is_due = time - last.time >= NOTE_INTERVAL
             || (agreeing_clocks, note.adjustments) != (last.agreeing_clocks, last.adjustments)
             || self.paused_at.is_some_and(|paused| (last.time..time).contains(&paused));
@@ -174,9 +170,9 @@ impl Dated {
 
 hawser_format::schema! {
     struct SteadyTime {
-        0 time: Timestamp, 1 agreeing_clocks: usize, 2 adjustments: AgeAdjustments [since 3],
-        3 last_dated: Option<Dated> [since 3], 4 before_outage: Option<Dated> [since 3],
-        5 confirmed: Option<Timestamp> [since 3],
+        0 time: Timestamp, 1 agreeing_clocks: usize, 2 adjustments: AgeAdjustments [optional],
+        3 last_dated: Option<Dated> [optional], 4 before_outage: Option<Dated> [optional],
+        5 confirmed: Option<Timestamp> [optional],
     }
     struct Dated { 0 time: Timestamp, 1 wall: Timestamp }
 }

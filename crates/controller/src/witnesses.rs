@@ -1,36 +1,150 @@
-//! Judges a broker's message by the metadata that its sender, and each of its disks, has acted on.
-//!
-//! # Invariant
-//!
-//! The state machine hears only of brokers and disks that our history accounts for. The epochs and
-//! ids of any other would mean something else than ours.
+//! What brokers have lately said of the metadata that they, and their disks, have acted on.
 
-use hawser_model::metadata::Witness;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::metadata::{Broker, Cluster, DiskState, Record, Witness};
+use hawser_model::{DiskId, Instant, MetadataLogId, NodeId, Nonce};
 use hawser_protocol::peer::control::{FromBroker, WitnessReport};
 
-use crate::image::{MetadataImage, Testimony};
+use crate::broker_quorum::{Showing, may_decide};
 
-/// How a witness stands to the committed log, from the least troubling to the most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
-    Accounted,
-    /// It is of another cluster.
-    Foreign,
-    /// It is of a branch with structural changes that we lack, and we have made others since.
-    Diverged,
-    /// It is of a branch that we lack, and that a salvage may allow for.
-    Lost,
-    /// It is beyond our log. Either we lag, or we have lost it.
-    Ahead,
+/// Reports and testimony are repeated several times in this span, and lapse after it.
+pub const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
+/// Long enough for every running node to notice that no controller answers, and to speak up.
+pub const WAIT_FOR_ANY_TO_SPEAK: Duration = Duration::from_millis(800);
+
+/// The brokers that a log lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    /// Each with the disks that it last used.
+    pub brokers: BTreeMap<NodeId, Vec<DiskId>>,
+    /// See [`Cluster::newcomers`].
+    pub newcomers: Vec<NodeId>,
 }
 
-pub fn standing(seen: Witness, image: &MetadataImage) -> Standing {
-    match image.cluster.metadata_log_id() {
-        Some(ours) if ours != seen.metadata_log_id => Standing::Foreign,
-        _ if image.accounts_for(seen) => Standing::Accounted,
-        ours if ours.is_none() || seen.position > image.applied => Standing::Ahead,
-        _ if image.may_reconcile(seen) => Standing::Lost,
-        _ => Standing::Diverged,
+#[derive(Clone, Debug, Default)]
+pub struct Testimony {
+    pub boot: Nonce,
+    /// Of each disk that is not attached yet, and last of its memory.
+    pub seen: Vec<Witness>,
+    /// The versions of the metadata that it would send if it were asked, that of its disks first.
+    pub offered: Vec<Witness>,
+    /// Of a process that has not registered: its open disks, and how many more it cannot open.
+    pub disks: Option<(Vec<DiskId>, usize)>,
+    /// The sessions of the disks that it is using.
+    pub disk_sessions: Vec<Nonce>,
+}
+
+#[derive(Default)]
+pub struct Witnesses {
+    heard: BTreeMap<NodeId, (Instant, Testimony)>,
+    /// Since when some broker has been heard without a break.
+    heard_since: Option<Instant>,
+    have_had_time: bool,
+    /// The brokers that are still opening their disks and may have used ones, and when each last said so.
+    opening: BTreeMap<NodeId, Instant>,
+}
+
+impl Witnesses {
+    pub fn hear(&mut self, now: Instant, broker: NodeId, testimony: Option<Testimony>) {
+        match testimony {
+            Some(testimony) => {
+                self.heard.insert(broker, (now, testimony));
+                self.heard_since.get_or_insert(now);
+                self.opening.remove(&broker);
+            }
+            None => drop(self.opening.insert(broker, now)),
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.heard.retain(|_, (at, _)| now - *at < EVIDENCE_LIFE);
+        self.opening.retain(|_, at| now - *at < EVIDENCE_LIFE);
+        self.heard_since.take_if(|_| self.heard.is_empty());
+        self.have_had_time = self.heard_since.is_some_and(|at| now - at >= WAIT_FOR_ANY_TO_SPEAK);
+    }
+
+    pub fn of(&self, broker: NodeId) -> Option<&Testimony> {
+        self.heard.get(&broker).map(|(_, said)| said)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (NodeId, &Testimony)> + Clone {
+        self.heard.iter().map(|(&broker, (_, said))| (broker, said))
+    }
+
+    /// A broker of another cluster is no witness to ours.
+    pub fn of_log(&self, log: MetadataLogId) -> impl Iterator<Item = (NodeId, &Testimony)> + Clone {
+        self.all().filter(move |(_, said)| said.is_of(Some(log)))
+    }
+
+    fn showing(&self, broker: NodeId, disks: &[DiskId], log: Option<MetadataLogId>) -> Showing {
+        match self.heard.get(&broker).filter(|it| it.1.is_of(log)).map(|it| &it.1.disks) {
+            // It joined us without a disk, and those that it has opened since have another history.
+            None if disks.is_empty() && self.heard.contains_key(&broker) => Showing::WhatIsLeft,
+            None => Showing::Nothing,
+            Some(Some((opened, unreadable))) => Showing::of(disks, opened, *unreadable),
+            // Its memory has all that any of its disks was given.
+            Some(None) => Showing::OwnDisks,
+        }
+    }
+
+    /// The brokers that restarted controllers wait for, or `None` if they may go on.
+    pub fn awaited(&self, roster: &Roster, log: Option<MetadataLogId>) -> Option<Vec<NodeId>> {
+        // A new cluster looks just like one whose controllers were all emptied, until its brokers have
+        // opened their disks. One that is new itself may be the first of many that are not.
+        if roster.brokers.is_empty() {
+            let mut ours = self.all().filter(|it| it.1.is_of(log));
+            let has_one = ours.any(|it| self.showing(it.0, &[], log) != Showing::Nothing);
+            let may_found = has_one && self.have_had_time && self.opening.is_empty();
+            return (!may_found).then(|| self.opening.keys().copied().collect());
+        }
+        let settled = roster.brokers.keys().filter(|it| !roster.newcomers.contains(it));
+        let show = |&id| Some(self.showing(id, roster.brokers.get(&id)?, log));
+        let shown = Vec::from_iter(settled.chain(&roster.newcomers).filter_map(show));
+        let silent = self.silent(roster, log);
+        let is_due = silent.is_empty() || self.have_had_time;
+        (!is_due || !may_decide(&shown, roster.newcomers.len())).then_some(silent)
+    }
+
+    /// The brokers that have not reported.
+    pub fn silent(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
+        let brokers = roster.brokers.iter();
+        brokers
+            .filter(|it| self.showing(*it.0, it.1, log) == Showing::Nothing)
+            .map(|it| *it.0)
+            .collect()
+    }
+}
+
+impl Testimony {
+    /// `None` if the message is not one that testifies, or the broker is still opening its disks.
+    pub fn of(said: &FromBroker) -> Option<Self> {
+        let own = of_sender(said);
+        match said {
+            FromBroker::Register(it) if matches!(it.witness_report, WitnessReport::Seen(_)) => {
+                Some(Self {
+                    boot: it.boot,
+                    seen: Vec::from_iter(own),
+                    offered: Vec::from_iter(it.metadata_copy),
+                    disks: Some((it.disks.clone(), it.unreadable_disks as usize)),
+                    disk_sessions: Vec::new(),
+                })
+            }
+            FromBroker::Heartbeat(it) => {
+                let of_disks = it.opened_disks.iter().filter_map(|disk| disk.witness);
+                let offered = it.metadata_copy.into_iter().chain(own).collect();
+                let seen = of_disks.chain(own).collect();
+                let in_use = it.disks.iter().filter(|disk| disk.state.is_in_use());
+                let disk_sessions = in_use.map(|disk| disk.disk_session).collect();
+                Some(Self { boot: it.clock.boot, seen, offered, disks: None, disk_sessions })
+            }
+            _ => None,
+        }
+    }
+
+    fn is_of(&self, log: Option<MetadataLogId>) -> bool {
+        log.is_none_or(|log| self.seen.iter().all(|it| it.metadata_log_id == log))
     }
 }
 
@@ -42,33 +156,45 @@ pub fn of_sender(said: &FromBroker) -> Option<Witness> {
         FromBroker::Ask { witness, .. } | FromBroker::Relay { witness, .. } => {
             return witness.as_deref().copied();
         }
-        FromBroker::Metadata(cluster) => return cluster.witness(),
+        FromBroker::Metadata(_) | FromBroker::Recover(_) => return None,
     };
-    if let WitnessReport::Seen(seen) = report { seen } else { None }
+    let (WitnessReport::Seen(seen) | WitnessReport::Opening(seen)) = report;
+    seen
 }
 
-/// `None` if the message is not one that testifies, or the broker cannot do so yet.
-pub fn testimony(said: &FromBroker) -> Option<Testimony> {
-    let own = of_sender(said);
-    match said {
-        FromBroker::Register(it) if it.witness_report != WitnessReport::NotYet => {
-            let offered = Vec::from_iter(it.metadata_copy);
-            Some(Testimony { boot: it.boot, seen: Vec::from_iter(own), offered })
+impl Roster {
+    pub fn of(cluster: &Cluster) -> Self {
+        let brokers = cluster.brokers().map(|it| (it.id, last_used_disks(it))).collect();
+        Self { brokers, newcomers: cluster.newcomers().to_vec() }
+    }
+
+    /// Follows a record that may not be committed.
+    pub fn follow(&mut self, record: &Record, has_topics: bool) {
+        match record {
+            Record::Broker(it) => {
+                let is_new = self.brokers.insert(it.id, last_used_disks(it)).is_none();
+                self.newcomers.extend((is_new && has_topics).then_some(it.id));
+            }
+            Record::RemoveBroker(id) => {
+                self.brokers.remove(id);
+                self.newcomers.retain(|it| it != id);
+            }
+            Record::NewcomersCounted => self.newcomers.clear(),
+            _ => {}
         }
-        FromBroker::Heartbeat(it) => {
-            let of_disks = it.opened_disks.iter().filter_map(|disk| disk.witness);
-            let in_memory = own.filter(|own| own.position == it.applied);
-            let offered = it.metadata_copy.into_iter().chain(in_memory).collect();
-            Some(Testimony { boot: it.clock.boot, seen: of_disks.chain(own).collect(), offered })
-        }
-        _ => None,
     }
 }
 
-/// Takes the disks that must not be attached out of a heartbeat, and returns their paths.
-pub fn withhold_disks(said: &mut FromBroker, image: &MetadataImage) -> Vec<String> {
-    let FromBroker::Heartbeat(heartbeat) = said else { return Vec::new() };
-    let disks = &mut heartbeat.opened_disks;
-    let withheld = disks.extract_if(.., |it| it.witness.is_some_and(|it| !image.accounts_for(it)));
-    withheld.map(|disk| disk.path).collect()
+/// A disk that was retired or has failed stays in the metadata.
+fn last_used_disks(broker: &Broker) -> Vec<DiskId> {
+    let last_user = broker.disks.values().map(|disk| disk.broker_epoch).max();
+    let used = broker.disks.iter().filter(|(_, disk)| {
+        Some(disk.broker_epoch) == last_user
+            && !matches!(disk.state, DiskState::Failed | DiskState::Replaced)
+    });
+    used.map(|(&id, _)| id).collect()
+}
+
+hawser_format::schema! {
+    struct Roster { 0 brokers: BTreeMap<NodeId, Vec<DiskId>>, 1 newcomers: Vec<NodeId> }
 }

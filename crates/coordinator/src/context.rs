@@ -1,14 +1,10 @@
 //! The inputs that a coordinator gets with each request, and the outputs that it produces.
 
-use std::collections::BTreeMap;
-
 use hawser_model::metadata::Cluster;
-use hawser_model::{
-    ClusterNow, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
-};
+use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
-use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Sought};
+use hawser_protocol::peer::transaction::{Claim, Delivery, OpenTransaction};
 
 use crate::{Entry, Name, Settings, Workload};
 
@@ -43,11 +39,6 @@ pub struct Output {
     /// Transaction markers to send. Each is output again until all its partitions have committed
     /// it.
     pub deliveries: Vec<Delivery>,
-    /// The partitions whose leaders are to be asked for their open transactions. That need not wait.
-    pub surveyed: Vec<PartitionId>,
-    /// The producers whose traces are sought, and the partitions to ask, each with the number of those
-    /// producers that it has answered for. That need not wait either.
-    pub inquiry: (Vec<Sought>, BTreeMap<PartitionId, u32>),
 }
 
 /// Identifies a request that may have to wait for others. It gets exactly one [`Reply`], unless the
@@ -60,11 +51,8 @@ pub enum Reply {
     Joined(JoinGroupResponse),
     Synced(SyncGroupResponse),
     Granted(Granted),
-    /// To a partition's leader: the transaction may write there, after these markers.
-    GrantedAfter(Granted, Vec<EarlierMarker>),
-    /// Those of the producers asked about whose transaction is open, or still awaits a marker, and
-    /// the last markers of all.
-    Unfinished(Vec<ProducerId>, Vec<EarlierMarker>),
+    /// Those of the open transactions asked about whose producer id this coordinator has issued.
+    Claims(Vec<(OpenTransaction, Claim)>),
     Refused(ErrorCode),
 }
 

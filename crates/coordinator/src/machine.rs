@@ -9,11 +9,8 @@ pub trait Machine: Default {
     /// Applies the next entry of the log.
     fn replay(&mut self, entry: &Entry) -> Result<(), Unreadable>;
 
-    /// Entries that followed those replayed so far were lost in an unclean election.
+    /// Entries that followed those replayed so far may have been lost.
     fn replay_truncation(&mut self) {}
-
-    /// The log skips offsets here, so entries that followed those replayed so far may be lost.
-    fn replay_skip(&mut self) {}
 
     /// Starts the timers, once the whole log is replayed.
     fn resume(&mut self, context: &mut Context);

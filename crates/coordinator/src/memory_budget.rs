@@ -27,7 +27,6 @@ pub const TOPIC_NAME_BYTES: usize = 64;
 pub const ASSIGNED_PARTITION_BYTES: usize = 64;
 pub const TRANSACTION_BYTES: usize = 512;
 pub const TRANSACTION_PARTITION_BYTES: usize = 16;
-pub const REMEMBERED_MARKER_BYTES: usize = 48;
 
 pub const ADVICE: &str = "this coordinator is full; stop whoever makes so many groups or transactional ids, \
                           or raise broker.coordinator.memory_bytes";

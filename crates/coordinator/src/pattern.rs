@@ -7,6 +7,8 @@
 //! pattern is refused. A library's DFA builder bounds only the size of its result, which can take
 //! seconds to reach, so the subset construction is done here, where its steps are counted.
 
+mod re2;
+
 use std::collections::BTreeMap;
 
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
@@ -139,7 +141,7 @@ impl Pattern {
 /// `None` if that takes more work than the meter allows.
 fn compile(text: &str, meter: &mut Meter) -> Result<Option<Pattern>, String> {
     let Some(()) = meter.spend(text.len() * TEXT_WORK) else { return Ok(None) };
-    let text = &escape_quotations(text);
+    let Some(text) = &re2::rewrite(text, meter) else { return Ok(None) };
     let ast = ast::parse::Parser::new().parse(text).map_err(|it| it.kind().to_string())?;
     ast::visit(&ast, NoUnicodeFlag)?;
     let mut translator = TranslatorBuilder::new().unicode(false).utf8(false).build();
@@ -150,25 +152,6 @@ fn compile(text: &str, meter: &mut Meter) -> Result<Option<Pattern>, String> {
     let nfa = thompson::Compiler::new().configure(config).build_from_hir(&hir).ok();
     let fits = meter.spend(nfa.as_ref().map_or(most_bytes, NFA::memory_usage));
     Ok(fits.and(nfa).and_then(|nfa| Pattern::determinize(&nfa, meter)))
-}
-
-/// Rewrites each `\Q...\E`, which Java's `Pattern.quote` makes and the parser does not know.
-fn escape_quotations(mut rest: &str) -> String {
-    let mut escaped = String::new();
-    while let Some((before, after)) = rest.split_once('\\') {
-        escaped.push_str(before);
-        if let Some(quotation) = after.strip_prefix('Q') {
-            let (quoted, after) = quotation.split_once(r"\E").unwrap_or((quotation, ""));
-            regex_syntax::escape_into(quoted, &mut escaped);
-            rest = after;
-        } else {
-            let mut characters = after.chars();
-            escaped.push('\\');
-            escaped.extend(characters.next());
-            rest = characters.as_str();
-        }
-    }
-    escaped + rest
 }
 
 struct Meter {
@@ -267,12 +250,25 @@ mod tests {
         assert_eq!(names.map(|name| pattern.matches(name)), [true, false, true, true, false]);
     }
 
-    // A known bug: journal/bugs/patterns-that-kafka-takes-are-refused.md
     #[test]
-    #[should_panic(expected = "was refused")]
-    fn every_class_that_kafka_takes_is_taken() {
-        for text in [r"[\w-.]+", r"\pL+"] {
-            assert!(compiled(text).is_ok(), "{text} was refused");
+    fn every_class_that_kafka_takes_means_what_it_means_there() {
+        for (text, matched, other) in [
+            (r"[\w-.]+", "a-1._", "a,"),
+            (r"\pL+", "Scans", "scans1"),
+            (r"[\p{Lu}\d-]+", "A-1", "a"),
+            (r"\PL\p{^Ll}\P{^N}", "-A1", "-a1"),
+            (r"[^\p{Greek}]", "a", ""),
+            (r"[a-c&&b]+", "ac&", "d"),
+            (r"[+--a~~]+", ",~-", "."),
+            (r"[]a[]+", "[a]", "b"),
+            (r"[a-c-e]+", "b-e", "d"),
+            (r"[[:digit:]\x41-\x43]+", "1B", "D"),
+        ] {
+            let pattern = compiled(text).unwrap_or_else(|why| panic!("{text}: {why:?}"));
+            assert!(pattern.matches(matched) && !pattern.matches(other), "{text}");
+        }
+        for text in ["[", "[a", "[a-", r"\p", r"\p{Nope}", r"[\p{L", "[z-a]", "\\"] {
+            assert!(matches!(compiled(text), Err(BadPattern::Invalid(_))), "{text}");
         }
     }
 

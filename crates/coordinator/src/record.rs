@@ -77,11 +77,7 @@ impl Record {
     }
 
     pub(crate) fn with_extras(self, extras: &impl Format) -> Self {
-        self.with_extras_at(FeatureLevel::OLDEST, extras)
-    }
-
-    pub(crate) fn with_extras_at(self, level: FeatureLevel, extras: &impl Format) -> Self {
-        Self { extras: Some(hawser_format::encode(extras, level)), ..self }
+        Self { extras: Some(hawser_format::encode(extras, FeatureLevel::OLDEST)), ..self }
     }
 
     /// Gives the record a value without fields, for a type whose key says all that there is to say.
@@ -131,7 +127,9 @@ impl Record {
     }
 
     pub(crate) fn read_extras<T: Format>(&self) -> Result<T, Unreadable> {
-        Ok(hawser_format::decode(self.extras.as_ref().ok_or(Unreadable::Layout("header"))?)?)
+        Ok(hawser_format::decode_in_batch(
+            self.extras.as_ref().ok_or(Unreadable::Layout("header"))?,
+        )?)
     }
 }
 

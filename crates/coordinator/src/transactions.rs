@@ -7,31 +7,29 @@
 //! An open transaction is aborted at its timeout, and the marker of one that has ended is sent
 //! repeatedly, by whichever broker leads the coordinator's partition, until every added partition
 //! has committed it.
+//!
+//! After a loss that cannot hold, and nothing is guessed. The producer id is *retired*: its
+//! transactional id gets a new one, and what the old one has left open waits for an operator.
 
 mod admin;
-mod inquiry;
 mod late_calls;
-mod marker_history;
 mod marker_window;
 mod record;
-mod retired;
 mod state;
-mod survey;
 mod transaction;
 
 pub use admin::Filter;
-pub use late_calls::{MAY_BE_LATE, Software, Source};
+pub use late_calls::{MAY_BE_LATE, Source};
 pub use state::Call;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Instant, PartitionId, ProducerId};
+use hawser_model::Instant;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Trace};
+use hawser_protocol::peer::transaction::{Delivery, OpenTransaction};
 
 use self::late_calls::LateCalls;
-use self::state::{Phase, State};
-use self::survey::{Knowledge, Survey};
+use self::state::State;
 use self::transaction::{Caller, Shared, Transaction, memory_size};
 use crate::memory_budget::{Charge, of_listed};
 use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
@@ -39,7 +37,7 @@ use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
 #[derive(Debug, Default)]
 pub struct Transactions {
     ids: BTreeMap<Name, Transaction>,
-    /// While loading: the ids whose latest state may have been lost in an unclean election.
+    /// While loading: the ids whose latest state may have been lost.
     stale: BTreeSet<Name>,
     shared: Shared,
 }
@@ -98,28 +96,18 @@ impl Transactions {
         Reply::Granted(transaction.state().granted())
     }
 
-    /// Replies with those of these producers whose transaction is open, or still awaits a marker,
-    /// and with the last markers of all. Each comes with the partitions where it was open at a skip.
-    pub fn find_unfinished(
-        &self,
-        context: &mut Context,
-        ticket: Ticket,
-        asked: &BTreeMap<ProducerId, Vec<PartitionId>>,
-    ) {
-        let states = self.ids.values().map(Transaction::state);
-        let now = context.now.instant;
-        let unfinished = states.filter(|it| {
-            it.unfinished().is_some() || it.may_have_committed(&self.shared.survey, now)
-        });
-        let producers = unfinished.map(|it| it.marker().map_or(it.producer, |it| it.producer).id);
-        let found = producers.filter(|id| asked.contains_key(id)).collect();
-        let mut markers = Vec::new();
-        for history in self.ids.values().map(|it| &it.state().markers) {
-            let skipped = history.producer().and_then(|id| asked.get(&id));
-            markers.extend(history.before(skipped.into_iter().flatten()));
-            markers.extend(history.last().filter(|it| asked.contains_key(&it.marker.producer.id)));
+    /// Replies with a claim to each of these transactions whose producer id is known here.
+    pub fn claim(&mut self, context: &mut Context, ticket: Ticket, open: &[OpenTransaction]) {
+        let (mut asked, mut claims) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        open.iter().for_each(|&it| asked.entry(it.producer).or_default().push(it));
+        for transaction in self.ids.values_mut() {
+            let own = transaction.state().producer_ids().filter_map(|id| asked.remove(&id));
+            for open in Vec::from_iter(own.flatten()) {
+                claims.push((open, transaction.claim(context, &mut self.shared, open)));
+            }
         }
-        context.out.replies.push((ticket, Reply::Unfinished(found, markers)));
+        context.out.replies.push((ticket, Reply::Claims(claims)));
+        self.send_markers(context);
     }
 
     /// The leaders of these partitions have committed a transaction's marker.
@@ -130,55 +118,8 @@ impl Transactions {
         self.send_markers(context);
     }
 
-    /// Takes a leader's answer to this coordinator's survey.
-    pub fn note_open(
-        &mut self,
-        context: &mut Context,
-        open: &BTreeMap<PartitionId, Vec<OpenTransaction>>,
-    ) {
-        for (&partition, open) in open {
-            for (id, open) in self.shared.survey.take_answer(partition, open) {
-                if let Some(transaction) = self.ids.get_mut(&id) {
-                    transaction.note_open(context, &mut self.shared, partition, open);
-                }
-            }
-        }
-        self.go_on_with_survey(context);
-        self.send_markers(context);
-    }
-
-    /// Takes a leader's answer to this coordinator's question for traces.
-    pub fn note_traces(
-        &mut self,
-        context: &mut Context,
-        answers: &BTreeMap<PartitionId, (u32, Vec<Trace>)>,
-    ) {
-        for (id, trace) in self.shared.survey.take_traces(answers) {
-            if let Some(transaction) = self.ids.get_mut(&id) {
-                transaction.note_trace(context, &mut self.shared, trace);
-            }
-        }
-        self.go_on_with_survey(context);
-        self.send_markers(context);
-    }
-
-    fn go_on_with_survey(&mut self, context: &mut Context) {
-        self.shared.survey.ask_if_due(context);
-        for id in self.shared.survey.take_gathered(context.now.instant) {
-            if let Some(transaction) = self.ids.get_mut(&id) {
-                transaction.go_on(context, &mut self.shared);
-            }
-        }
-    }
-
     /// Ends each event: sends as many markers as the window has room for.
     fn send_markers(&mut self, context: &mut Context) {
-        for (id, retired) in std::mem::take(&mut self.shared.retired) {
-            // A crash may have cut the log between the two records of an earlier try.
-            if let Some(mut earlier) = self.ids.insert(id, retired) {
-                earlier.release(&mut self.shared);
-            }
-        }
         while let Some(id) = self.shared.window.pop() {
             let transaction = self.ids.get_mut(&id).expect("only an idle id expires");
             transaction.send_markers(context, &mut self.shared);
@@ -188,7 +129,7 @@ impl Transactions {
 
 fn check(context: &Context, id: &str, call: &Call) -> Result<(), ErrorCode> {
     match call {
-        _ if id.is_empty() || retired::is_reserved(id) => Err(ErrorCode::InvalidRequest),
+        _ if id.is_empty() => Err(ErrorCode::InvalidRequest),
         Call::Init { timeout, .. }
             if timeout.is_zero() || *timeout > context.settings.max_transaction_timeout =>
         {
@@ -218,33 +159,18 @@ impl Machine for Transactions {
         self.stale = self.ids.keys().cloned().collect();
     }
 
-    fn replay_skip(&mut self) {
-        self.ids.values_mut().for_each(Transaction::note_skip);
-    }
-
     fn resume(&mut self, context: &mut Context) {
         for (id, transaction) in &mut self.ids {
             transaction.distrust_open_connections(context);
             match self.stale.remove(id) {
-                true => transaction.start_afresh(context, &mut self.shared),
+                true => transaction.resume_after_loss(context, &mut self.shared),
                 false => transaction.resume(context, &mut self.shared),
             }
         }
-        let states = self.ids.iter().map(|(id, it)| (id, it.state()));
-        let doubted = states.filter(|it| it.1.knowledge != Knowledge::Whole);
-        let ids = doubted.clone().map(|(id, it)| (it.producer.id, id.clone()));
-        self.shared.survey = Survey::begin(context, ids.collect());
-        for (_, state) in doubted.filter(|it| matches!(it.1.phase, Phase::Open { .. })) {
-            self.shared.survey.inquire(state.sought(), context.now.instant);
-        }
-        self.shared.survey.ask_if_due(context);
         self.send_markers(context);
     }
 
     fn wake(&mut self, context: &mut Context) {
-        if self.shared.survey.next_wake().is_some_and(|due| due <= context.now.instant) {
-            self.go_on_with_survey(context);
-        }
         while context.workload.admits_timer()
             && let Some(id) = self.shared.alarms.pop_due(context.now.instant)
         {
@@ -257,6 +183,6 @@ impl Machine for Transactions {
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        self.shared.alarms.next().into_iter().chain(self.shared.survey.next_wake()).min()
+        self.shared.alarms.next()
     }
 }

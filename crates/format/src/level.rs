@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 pub struct FeatureLevel(u16);
 
 impl FeatureLevel {
-    /// The oldest level that this build reads and writes. Level 1 stands for the formats of
-    /// development builds before there were feature levels.
-    pub const OLDEST: Self = Self(2);
+    /// The oldest level that this build reads and writes. `hawser migrate` converts the data of levels
+    /// 2 and 3.
+    pub const OLDEST: Self = Self(4);
     /// The newest level that this build reads and writes, and the one at which it starts a cluster.
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
 
     pub const fn new(level: u16) -> Self {
         Self(level)
@@ -21,6 +21,11 @@ impl FeatureLevel {
 
     pub const fn get(self) -> u16 {
         self.0
+    }
+
+    /// Whether a value that has been read could have been written at this level.
+    pub fn admits(self, value: &impl crate::Format) -> bool {
+        self == Self::NEWEST || crate::check(value, self).is_ok()
     }
 }
 

@@ -24,8 +24,12 @@ use bytes::{Bytes, BytesMut};
 pub use level::{FeatureLevel, FeatureLevels};
 pub use reader::{Fields, Reader, Unreadable};
 pub use schema::{Field, Shape, Variant, is_default};
-pub use values::Octets;
+pub use values::{Obsolete, Octets};
 pub use writer::{TooNew, Writer};
+
+/// Why a node refuses a disk of an earlier release.
+pub const NEEDS_MIGRATION: &str = "it has the format of an earlier release. It is intact and has not been changed; \
+    with the node stopped, run `hawser migrate --config FILE`";
 
 /// A type that can be stored or sent. Implement it with [`schema!`].
 pub trait Format: Sized {
@@ -72,6 +76,17 @@ pub fn check(value: &impl Format, level: FeatureLevel) -> Result<(), TooNew> {
 pub fn decode<T: Format>(bytes: &[u8]) -> Result<T, Unreadable> {
     let mut from = Reader::new(bytes);
     FeatureLevel::read(&mut from)?;
+    read_to_end(from)
+}
+
+/// Like [`decode`], for a value in a batch. A batch is never rewritten, so its level may be any earlier one.
+pub fn decode_in_batch<T: Format>(bytes: &[u8]) -> Result<T, Unreadable> {
+    let mut from = Reader::new(bytes);
+    let level = FeatureLevel::new(u16::read(&mut from)?);
+    if level > FeatureLevel::NEWEST { Err(Unreadable::Level(level)) } else { read_to_end(from) }
+}
+
+fn read_to_end<T: Format>(mut from: Reader) -> Result<T, Unreadable> {
     let value = T::read(&mut from)?;
     from.rest().is_empty().then_some(value).ok_or(Unreadable::Malformed)
 }

@@ -28,7 +28,7 @@ pub enum Shape {
 pub struct Field {
     pub number: u8,
     pub name: &'static str,
-    /// The feature level that added it, or 0 if it has always been there.
+    /// The feature level that added it. If it has always been there, 0, or 1 if it is optional.
     pub since: u16,
     pub shape: Shape,
 }
@@ -56,12 +56,12 @@ pub struct Variant {
 /// hawser_format::schema! {
 ///     struct Berth {
 ///         0 ship: ShipId, 1 at: Point, 2 cargo: Cargo,
-///         3 pilot: Option<String> [since 3],
-///         4 wind: u8 [since 3, ignorable],
+///         3 pilot: Option<String> [since 5],
+///         4 wind: u8 [since 5, ignorable],
 ///     }
 ///     newtype ShipId(u64)
 ///     fixed Point { x: i32, y: i32 }
-///     enum Cargo { 0 Empty, 1 Grain(tons: u32), 2 Boxes { 0 count: u32 }, 3 Ore(tons: u32) [since 3] }
+///     enum Cargo { 0 Empty, 1 Grain(tons: u32), 2 Boxes { 0 count: u32 }, 3 Ore(tons: u32) [since 5] }
 /// }
 /// ```
 ///
@@ -75,7 +75,8 @@ pub struct Variant {
 ///
 /// A field with `since` is left out while it has its default value, and is given that value when it
 /// is missing. At an earlier level any other value is an error, or is dropped if the field is
-/// `ignorable`. Only a field whose reader can do without it may be ignorable.
+/// `ignorable`. Only a field whose reader can do without it may be ignorable. A field marked
+/// `[optional]` is left out in the same way, at every level.
 #[macro_export]
 macro_rules! schema {
     ($($kind:ident $name:ident $body:tt)*) => {$(
@@ -211,6 +212,7 @@ macro_rules! schema {
     };
 
     (@is_written $to:ident $name:ident $field:ident []) => { true };
+    (@is_written $to:ident $name:ident $field:ident [optional]) => { !$crate::is_default($field) };
     (@is_written $to:ident $name:ident $field:ident [since $level:literal]) => {
         !$crate::is_default($field) && $to.require_level($level, stringify!($name::$field))
     };
@@ -225,11 +227,12 @@ macro_rules! schema {
     };
 
     (@read_field $fields:ident $from:ident $number:literal) => { $fields.required($from, $number) };
-    (@read_field $fields:ident $from:ident $number:literal since $($rest:tt)*) => {
+    (@read_field $fields:ident $from:ident $number:literal $($mark:tt)+) => {
         $fields.or_default($from, $number)
     };
 
     (@level) => { 0 };
+    (@level optional) => { 1 };
     (@level since $level:literal $(, ignorable)?) => { $level };
 
     (@count) => { 0 };

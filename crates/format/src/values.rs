@@ -241,3 +241,19 @@ impl Format for FeatureLevels {
         Ok(Self { oldest: FeatureLevel::new(oldest), newest: FeatureLevel::new(newest) })
     }
 }
+
+/// A field that stored records may still have, and whose value means nothing any more. It is never written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Obsolete;
+
+impl Format for Obsolete {
+    const SHAPE: Shape = Shape::Fixed("Obsolete", &[]);
+
+    fn write(&self, to: &mut Writer) {
+        to.begin_array(0);
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        Ok(from.cbor.skip().map(|()| Self)?)
+    }
+}

@@ -1,20 +1,26 @@
 //! The subcommands, a module to each. They reach a cluster through `remote`, and print with `show`.
 
+mod acl;
 mod cluster;
 mod consume;
 mod controller;
 mod demo;
+mod dev;
 mod disk;
 mod fault;
 mod features;
 mod group;
+mod migrate;
 mod node;
 mod operate;
 mod pair;
 mod produce;
 mod quota;
+mod resume;
 mod status;
 mod topic;
+mod transaction;
+mod user;
 mod verify;
 
 use std::process::ExitCode;
@@ -29,6 +35,8 @@ use signal_hook::consts::SIGPIPE;
 pub enum Command {
     /// Run a local cluster that loses a disk and a broker under load, and keeps every record
     Demo(demo::Arguments),
+    /// Run a cluster of one process for development, with no configuration
+    Dev(dev::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
     /// Start or stop a cluster on this machine
@@ -44,14 +52,24 @@ pub enum Command {
     Consume(consume::Arguments),
     /// Show consumer groups and their lag, or move their offsets
     Group(group::Arguments),
+    /// List the transactions that a loss has left in doubt, or commit or abort them
+    Transaction(transaction::Arguments),
+    /// List, set or delete users and their passwords
+    User(user::Arguments),
+    /// List, add or remove ACLs
+    Acl(acl::Arguments),
     /// List, set or remove client quotas
     Quota(quota::Arguments),
     /// List, add or remove controllers
     Controller(controller::Arguments),
     /// Show the cluster's feature level, or raise it after an upgrade
     Features(features::Arguments),
+    /// Bring a stopped node's disks from an earlier release to the current format
+    Migrate(migrate::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
+    /// Let offline partitions go on without the brokers or disks that they wait for
+    Resume(resume::Arguments),
     /// Compare the committed contents of every replica
     Verify(verify::Arguments),
     /// Open a disk (a log directory) on a running broker, or dump a disk of a stopped broker
@@ -64,12 +82,13 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    if !matches!(command, Command::Node(_) | Command::Demo(_)) {
+    if !matches!(command, Command::Node(_) | Command::Dev(_) | Command::Demo(_)) {
         // When the output is piped into `head`, exit quietly, as other Unix commands do.
         signal_hook::flag::register_conditional_default(SIGPIPE, Arc::new(true.into()))?;
     }
     match command {
         Command::Demo(arguments) => demo::run(&arguments)?,
+        Command::Dev(arguments) => dev::run(&arguments)?,
         Command::Node(arguments) => node::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),
@@ -77,10 +96,15 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Produce(arguments) => produce::run(&arguments)?,
         Command::Consume(arguments) => consume::run(&arguments)?,
         Command::Group(arguments) => group::run(&arguments)?,
+        Command::Transaction(arguments) => transaction::run(arguments)?,
+        Command::User(arguments) => user::run(arguments)?,
+        Command::Acl(arguments) => acl::run(arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,
         Command::Controller(arguments) => controller::run(arguments)?,
         Command::Features(arguments) => features::run(arguments)?,
+        Command::Migrate(arguments) => migrate::run(&arguments)?,
         Command::Operate(command) => operate::run(command)?,
+        Command::Resume(arguments) => resume::run(arguments)?,
         Command::Verify(arguments) => return verify::run(&arguments),
         Command::Disk(command) => return disk::run(command),
         Command::Fault(arguments) => fault::run(arguments)?,

@@ -7,6 +7,7 @@ mod id;
 mod leader_gaps;
 pub mod metadata;
 mod offset;
+mod offset_set;
 mod producer;
 mod schema;
 pub mod text;
@@ -20,13 +21,14 @@ pub use hawser_format::{FeatureLevel, FeatureLevels};
 pub use id::{DiskId, MetadataLogId, NodeId, Nonce, PartitionId, ReplicaId, TopicId};
 pub use leader_gaps::{LeaderGap, LeaderGaps};
 pub use offset::Offset;
+pub use offset_set::{OffsetSet, intersection};
 pub use producer::{
     ProducerEpoch, ProducerId, ProducerIdentity, ProducerRange, Recreation, Sequence,
     TransactionSerial,
 };
 pub use time::{Instant, Now, Timestamp};
 pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
-pub use topic_settings::{SettingValue, TOPIC_SETTINGS, TopicSetting};
+pub use topic_settings::{Codec, Intake, SettingValue, TOPIC_SETTINGS, TopicSetting};
 
 /// A hash map whose order depends only on its history, so that a simulation replays exactly.
 /// Its hash is not keyed: where a client picks the keys freely, use a `BTreeMap`.

@@ -25,7 +25,7 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use controller::{Controller, ControllerState};
-pub use evidence::{CommitBound, EVIDENCE_LEVEL, Evidence, OffsetSkip, SeveredLog};
+pub use evidence::{CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog};
 pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, TornTransaction, Truncation,
     WriteOff, count_brokers,

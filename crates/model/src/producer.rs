@@ -18,6 +18,11 @@ number! {
 }
 signed_on_the_wire!(ProducerEpoch, i16);
 
+impl ProducerEpoch {
+    /// No transactional producer is given this epoch, so a marker that has it fences every one.
+    pub const LAST: Self = Self(i16::MAX as u16);
+}
+
 number! {
     /// Numbers a producer's records within one partition and epoch. Wraps to 0 after `i32::MAX`.
     Sequence(u32), "{}"

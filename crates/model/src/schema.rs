@@ -59,8 +59,9 @@ schema! {
         9 LogStart(id: PartitionId, start: LogStart),
         10 Access(change: Box<AccessChange>),
         11 FeatureLevel(level: FeatureLevel),
-        12 Secret(secret: ClusterSecret) [since 3],
-        13 TopicDefaults(configs: BTreeMap<String, String>) [since 3],
+        12 Secret(secret: ClusterSecret),
+        13 TopicDefaults(configs: BTreeMap<String, String>),
+        14 NewcomersCounted,
     }
 }
 
@@ -73,7 +74,7 @@ schema! {
         0 id: NodeId, 1 broker_epoch: BrokerEpoch, 2 boot: Nonce, 3 state: BrokerState,
         4 rack: Option<String>, 5 kafka: Address, 6 peer: Address, 7 disks: BTreeMap<DiskId, Disk>,
         8 feature_levels: FeatureLevels,
-        9 chosen_range: Option<ProducerRange> [since 3],
+        9 chosen_range: Option<ProducerRange> [optional],
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {
@@ -91,7 +92,7 @@ schema! {
     struct TopicSettings {
         0 overrides: BTreeMap<String, String>, 1 min_isr: u8, 2 max_batch_bytes: u32,
         3 timestamps: TimestampKind, 4 cleanup: Cleanup, 5 retention: Retention,
-        6 compaction: Compaction,
+        6 compaction: Compaction, 7 intake: crate::Intake [optional],
     }
     enum TimestampKind { 0 CreateTime, 1 LogAppendTime }
     struct Cleanup { 0 delete: bool, 1 compact: bool }
@@ -109,23 +110,31 @@ schema! {
         0 version: PartitionEpoch, 1 epoch: LeaderEpoch, 2 leader: Option<ReplicaId>,
         3 replicas: Vec<Replica>, 4 min_isr: u8, 5 known_committed: LogPosition, 6 start: LogStart,
         7 written_off: Option<Box<WriteOff>>, 8 moving: Option<Box<Move>>,
-        9 evidence: Evidence [since 3], 10 skips: Vec<OffsetSkip> [since 3],
-        20 leader_gaps: LeaderGaps [since 3],
+        9 evidence: Evidence [optional], 10 skips: Vec<OffsetSkip> [optional],
+        20 leader_gaps: LeaderGaps [optional],
     }
     struct LeaderGaps { 0 gaps: Vec<LeaderGap> }
     struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }
     struct Evidence {
-        0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>, 2 joined: Vec<ReplicaId>,
-        3 severed: Vec<SeveredLog> [since 3], 4 has_lost_rival: bool [since 3],
+        0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>,
+        3 severed: Vec<SeveredLog> [optional], 5 forced: Vec<ForcedElection> [optional],
+        6 set_aside: Vec<SetAside> [optional], 7 may_list_former_holders: bool [optional],
     }
+    struct ForcedElection {
+        0 epoch: LeaderEpoch, 1 last_batch: LogPosition, 2 committed: Offset, 3 resumed_at: Offset,
+    }
+    struct SetAside { 0 replica_id: ReplicaId, 1 broker: NodeId, 2 disk: DiskId, 3 offsets: Range<Offset> }
     struct SeveredLog { 0 replica_id: ReplicaId, 1 reach: LogPosition }
     struct CommitBound { 0 holder: ReplicaId, 1 last: LogPosition }
-    struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset, 3 is_written_off: bool }
+    struct OffsetSkip { 0 epoch: LeaderEpoch, 1 from: LogPosition, 2 to: Offset }
     struct Replica { 0 id: ReplicaId, 1 node: NodeId, 2 disk: DiskId, 3 state: ReplicaState }
     enum ReplicaState { 0 InSync, 1 Eligible, 2 Doubtful, 3 Behind }
     struct WriteOff {
         0 gaps: Vec<Range<Offset>>, 1 truncation: Option<Truncation>,
-        2 hidden: Vec<TornTransaction> [since 3],
+        2 hidden: Vec<TornTransaction> [optional],
+        3 in_doubt: Vec<TornTransaction> [optional],
+        4 unmarked: Vec<TornTransaction> [optional],
+        5 committed: Vec<TornTransaction> [optional],
     }
     struct TornTransaction { 0 producer: ProducerId, 1 offsets: Range<Offset> }
     struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }

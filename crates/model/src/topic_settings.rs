@@ -1,5 +1,6 @@
 //! Topic configs, in parsed form.
 
+mod intake;
 mod names;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use intake::{Codec, Intake};
 pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
 
 /// A topic's settings, with the cluster's defaults filled in.
@@ -21,6 +23,7 @@ pub struct TopicSettings {
     pub cleanup: Cleanup,
     pub retention: Retention,
     pub compaction: Compaction,
+    pub intake: Intake,
 }
 
 /// Whose clock a record's timestamp comes from.
@@ -102,6 +105,7 @@ impl Default for TopicSettings {
                 tombstone_age: WEEK / 7,
                 dirty_thousandths: 500,
             },
+            intake: Intake::default(),
         }
     }
 }

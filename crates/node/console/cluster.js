@@ -35,7 +35,7 @@ export function digest({ overview, brokers: brokerStats, ...report }) {
   const disks = brokers.flatMap((broker) => broker.disks);
   const places = new Map(disks.map((disk) => [disk.key, disk]));
   const stale_since = report.now - report.stale_since > ELECTION_MS ? report.stale_since : null;
-  const cluster = { ...report, ...status, brokers, disks, places, topics, events, stale_since };
+  const cluster = { ...status, ...report, brokers, disks, places, topics, events, stale_since };
   return { ...cluster, verdict: stale_since ? NO_CONTROLLER : judge(cluster) };
 }
 
@@ -55,7 +55,7 @@ function digestBroker(broker, stats) {
 }
 
 /** Rates the cluster's health by the same rules as `hawser status`. */
-function judge({ totals, brokers, disks, missing_controllers }) {
+function judge({ totals, brokers, disks, missing_controllers, transactions }) {
   const tally = (items, state) => sum(items, (item) => item.state === state);
   const troubles = [
     [totals.offline, "partition", "offline"],
@@ -69,6 +69,8 @@ function judge({ totals, brokers, disks, missing_controllers }) {
       DISK_STATES[state].words,
     ]),
     [totals.under_replicated, "partition", "under-replicated"],
+    [transactions.in_doubt, "transaction", "in doubt"],
+    [transactions.searching.length, "broker", "searching for transactions in doubt"],
     [totals.poorly_spread, "partition", "in too few racks"],
   ];
   const found = troubles.filter(([number]) => number > 0);

@@ -12,13 +12,14 @@ mod throttle;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
 use hawser_access::{Accounts, Refused, Rights, Secret, User};
 use hawser_model::metadata::{Access, AccessVersion, Cluster};
-use parking_lot::RwLock;
+use hawser_protocol::peer::control::LEASE;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -37,6 +38,8 @@ pub struct Authenticator {
     /// The SASL mechanisms on offer. Empty if only certificates are accepted.
     pub mechanisms: BTreeSet<Mechanism>,
     known: RwLock<Known>,
+    /// When this node last knew its users and ACLs to be in force.
+    vouched_at: Mutex<Option<Instant>>,
     throttle: LoginThrottle,
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
@@ -61,8 +64,7 @@ impl Authenticator {
             return Ok(None);
         }
         let security = &config.security;
-        let names = security.super_users.iter().map(|it| it.strip_prefix("User:").unwrap_or(it));
-        let mut accounts = Accounts::new(names.map(str::to_owned).collect(), rand::random());
+        let mut accounts = Accounts::new(security.super_users.0.clone(), rand::random());
         if let Some(path) = &security.admin_password_file {
             let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, password);
@@ -83,6 +85,7 @@ impl Authenticator {
                 access: Access::default(),
                 has_cluster_secret: false,
             }),
+            vouched_at: Mutex::default(),
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
@@ -109,6 +112,17 @@ impl Authenticator {
             *known =
                 Known { accounts, access: access.clone(), has_cluster_secret: secret.is_some() };
         }
+    }
+
+    /// The broker says after each step whether it has its lease. On a node without one, the
+    /// controller vouches for as long as it is part of a working quorum.
+    pub fn vouch(&self, has_lease: bool) {
+        *self.vouched_at.lock() = has_lease.then(Instant::now);
+    }
+
+    /// Whether this user may have lost a right without this node's knowing.
+    pub fn doubts(&self, user: &User) -> bool {
+        !user.needs_no_metadata() && self.vouched_at.lock().is_none_or(|at| at.elapsed() >= LEASE)
     }
 
     /// `None` if the user's login has been revoked.

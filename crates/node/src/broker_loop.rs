@@ -33,6 +33,8 @@ pub struct BrokerLoop {
     pub authenticator: Option<Arc<Authenticator>>,
     /// Notified when the broker is ready to accept clients.
     pub ready: Arc<Notify>,
+    /// Notified when the command line must get through before that.
+    pub awaits_operator: Arc<Notify>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -60,6 +62,7 @@ impl BrokerLoop {
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
             if let Some(authenticator) = &self.authenticator {
                 authenticator.learn(broker.cluster());
+                authenticator.vouch(broker.has_lease());
             }
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
@@ -89,7 +92,11 @@ impl BrokerLoop {
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
             Effect::Limit(quotas) => self.answers.limit(quotas),
+            Effect::Intakes(topics) => self.answers.set_intakes(topics),
             Effect::Ready => self.ready.notify_one(),
+            // Without the metadata, a user's login would be refused, which is fatal to most clients.
+            Effect::AwaitsOperator if self.authenticator.is_some() => {}
+            Effect::AwaitsOperator => self.awaits_operator.notify_one(),
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
         }

@@ -8,6 +8,7 @@ mod check;
 mod keys;
 mod security;
 mod source;
+mod super_users;
 mod value;
 
 use std::collections::BTreeSet;
@@ -120,6 +121,8 @@ pub struct ClientLimits {
 #[derive(Clone, Debug)]
 pub struct ProcessSettings {
     pub log_level: tracing::Level,
+    /// Each line of the log is a JSON object, for collectors. By default it is text, for people.
+    pub log_json: bool,
     /// The most threads that take over the sockets when the broker's own thread is saturated.
     pub network_threads: u32,
     /// The least time from one of the broker's steps to the next, while many clients are active.
@@ -225,6 +228,7 @@ impl Default for ProcessSettings {
     fn default() -> Self {
         Self {
             log_level: tracing::Level::INFO,
+            log_json: false,
             network_threads: 4,
             batching_interval: Duration::from_millis(1),
             fsync_interval: Duration::from_millis(2),

@@ -95,7 +95,7 @@ impl ControllerLoop {
         let mut controller =
             Controller::new(id, self.contacts.clone(), settings, stored, seed, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
-        let (mut stop_by, mut is_ready) = (None, false);
+        let (mut stop_by, mut is_ready, mut has_caught_up) = (None, false, false);
         let is_broker = self.lifecycle.state().broker.is_some();
         loop {
             let now = clock::now();
@@ -109,7 +109,10 @@ impl ControllerLoop {
                 self.lifecycle.fail(reason.to_owned());
                 return None;
             }
-            if controller.has_caught_up() && !std::mem::replace(&mut is_ready, true) {
+            has_caught_up |= controller.has_caught_up();
+            // Brokers may be started only once the controllers are ready.
+            let has_started = has_caught_up || controller.awaits_only_brokers();
+            if has_started && !std::mem::replace(&mut is_ready, true) {
                 self.lifecycle.advance(Role::Controller, Phase::Running);
             }
             if !is_broker {
@@ -117,8 +120,11 @@ impl ControllerLoop {
             }
             // Until the controller has caught up, its metadata may still let in a user who has
             // since been deleted.
-            if let Some(authenticator) = self.authenticator.as_ref().filter(|_| is_ready) {
+            if let Some(authenticator) = self.authenticator.as_ref().filter(|_| has_caught_up) {
                 authenticator.learn(controller.cluster());
+                if !is_broker && controller.has_caught_up() {
+                    authenticator.vouch(true);
+                }
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

@@ -6,7 +6,7 @@
 //! every disk has been read and none has one. A disk that may not be written counts as unread,
 //! since that is how a mount point looks without its disk.
 
-pub mod rivals;
+pub mod sightings;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -18,13 +18,14 @@ use hawser_storage::{OpenError, Owner};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use self::rivals::Sighting;
+use self::sightings::Sighting;
 use crate::config::Config;
 use crate::disks::folders::{CONTROLLER_FOLDER, Folders};
 use crate::mailbox::Mailbox;
 use crate::{process, shortage, threads};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
+const SPACE_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Once a store has been found, a disk that takes longer than this is not searched for a second.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const ATTEMPT: &str = "use the controller's disk";
@@ -134,9 +135,7 @@ impl ControllerStore {
                 Ok(self.disks[0].join(CONTROLLER_FOLDER))
             }
             ([], None) => Ok(self.disks[0].clone()),
-            (several, _) => {
-                rivals::settle(several, &self.disks, &self.owner).map_err(OpenError::Failed)
-            }
+            (several, _) => Err(OpenError::Failed(sightings::refusal(several))),
         }
     }
 
@@ -181,7 +180,7 @@ impl ControllerStore {
                         folder.display()
                     )));
                 }
-                None => return (rivals::distinct(found), unreadable),
+                None => return (sightings::distinct(found), unreadable),
             }
         }
     }
@@ -201,12 +200,19 @@ fn persist(
     writes: &mpsc::Receiver<Write>,
     events: &Mailbox<Event>,
 ) -> Result<(), OpenError> {
-    for first in writes {
+    loop {
+        if let Some(is_full) = store.review_space() {
+            events.send(Event::StoreFull(is_full));
+        }
+        let first = match writes.recv_timeout(SPACE_REVIEW_INTERVAL) {
+            Ok(first) => first,
+            Err(mpsc::RecvTimeoutError::Timeout) => continue,
+            Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),
+        };
         let waiting: Vec<_> = writes.try_iter().collect();
         let count = 1 + waiting.len();
         let write = waiting.into_iter().fold(first, Write::followed_by);
         store.persist(write)?;
         events.send_all((0..count).map(|_| Event::Persisted));
     }
-    Ok(())
 }

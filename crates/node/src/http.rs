@@ -27,13 +27,13 @@ use crate::controller_store::ControllerStore;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, plain};
 use crate::process;
 use crate::relay::Relay;
 use crate::status_query::StatusCollector;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// The content type of the same metrics text for a browser or an old scraper.
+/// The content type of the metrics for a browser or an old scraper.
 const PLAIN_METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// Time for the HTTP response to leave before a simulated power cut kills the process.
 const EXIT_DELAY: Duration = Duration::from_millis(5);
@@ -112,7 +112,8 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
             status_collector.own_lags(),
             status_collector.own_overview()
         );
-        node.metrics.text(broker_metrics, lags, overview)
+        let text = node.metrics.text(broker_metrics, lags, overview);
+        if is_open { text } else { plain::from_open_metrics(&text) }
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())
 }

@@ -50,6 +50,7 @@ mod status_query;
 mod threads;
 mod tls;
 
+pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;
 pub use preflight::check;
-pub use tls::crypto_provider;
+pub use tls::{crypto_provider, pem_files};

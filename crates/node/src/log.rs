@@ -24,13 +24,14 @@ const QUEUE_LINES: usize = 4096;
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
-pub fn start(level: tracing::Level) {
+pub fn start(level: tracing::Level, as_json: bool) {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES).lossy(true);
     let (queue, writer) = queue.thread_name("log").finish(Escaping(io::stderr()));
     *WRITER.lock() = Some(writer);
     DROPPED.get_or_init(|| queue.error_counter());
     let log = tracing_subscriber::fmt().with_max_level(level).with_target(false);
-    log.with_writer(queue).log_internal_errors(false).init();
+    let log = log.with_writer(queue).log_internal_errors(false);
+    if as_json { log.json().flatten_event(true).init() } else { log.init() }
 }
 
 /// Escapes each log event into one line. Every call to `write` is given one whole event.

@@ -6,6 +6,7 @@
 mod broker;
 mod cluster;
 mod groups;
+pub mod plain;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -48,7 +48,7 @@ const HELPER_THREADS: usize = 32;
 
 /// Runs a node until it is told to stop, or cannot go on. Call it once, from the main thread.
 pub fn run(config: &Config) -> Result<()> {
-    let open_files = process::prepare(config.process.log_level);
+    let open_files = process::prepare(&config.process);
     if config.authenticates_clients() {
         process::keep_files_private();
     }

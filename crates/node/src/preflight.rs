@@ -17,7 +17,7 @@ use hawser_storage::{Owner, peek_at_owner};
 use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::controller_store::misplaced;
-use crate::controller_store::rivals::{self, Sighting, read_only};
+use crate::controller_store::sightings::{self, Sighting, read_only};
 use crate::disks::folders::{CONTROLLER_FOLDER, Verdict, judge_labels};
 use crate::socket::Port;
 use crate::tls::Tls;
@@ -34,18 +34,17 @@ pub fn check(config: &Config) -> Result<()> {
         Port::check(address, setting)?;
     }
     check_disks(config)?;
-    if config.has_role(Role::Controller) { check_rival_stores(config) } else { Ok(()) }
+    if config.has_role(Role::Controller) { check_for_a_second_store(config) } else { Ok(()) }
 }
 
-fn check_rival_stores(config: &Config) -> Result<()> {
+fn check_for_a_second_store(config: &Config) -> Result<()> {
     let ((sender, verdict), disks) = (mpsc::channel(), config.disks.clone());
-    let owner = Owner { cluster: config.cluster.clone(), node: config.id };
     threads::spawn_small("check".to_owned(), move || {
         let folders = disks.iter().flat_map(|it| [it.clone(), it.join(CONTROLLER_FOLDER)]);
         let sightings = folders.filter(|it| has_store(it)).filter_map(|it| Sighting::of(&it).ok());
-        let found = rivals::distinct(sightings.collect());
+        let found = sightings::distinct(sightings.collect());
         if found.len() > 1 {
-            let _ = sender.send(rivals::oldest_first(&found, &disks, &owner).map(drop));
+            let _ = sender.send(Err(sightings::refusal(&found)));
         }
     })?;
     verdict.recv_timeout(DISK_TIMEOUT).unwrap_or(Ok(())).map_err(|why| anyhow!(why))

@@ -11,14 +11,15 @@ use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process,
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
 
+use crate::config::ProcessSettings;
 use crate::lifecycle::{Lifecycle, State};
 use crate::{log, open_files};
 
 thread_local!(static IS_CONTAINED: Cell<bool> = const { Cell::new(false) });
 
 /// Starts the log, makes panics abort, and raises the limit on open files. Returns that limit.
-pub fn prepare(log_level: tracing::Level) -> u64 {
-    log::start(log_level);
+pub fn prepare(settings: &ProcessSettings) -> u64 {
+    log::start(settings.log_level, settings.log_json);
     abort_on_panic();
     raise_open_file_limit()
 }
@@ -80,7 +81,7 @@ pub fn die() {
     kill_process(getpid(), Signal::KILL).expect("a process may kill itself");
 }
 
-/// SIGTERM and Ctrl-C.
+/// SIGTERM and Ctrl-C. SIGHUP is ignored, since hooks send it to have certificates read again.
 pub struct StopSignals {
     terminate: unix::Signal,
     interrupt: unix::Signal,
@@ -88,6 +89,8 @@ pub struct StopSignals {
 
 impl StopSignals {
     pub fn new() -> std::io::Result<Self> {
+        // The handler outlasts the stream.
+        drop(unix::signal(SignalKind::hangup())?);
         let terminate = unix::signal(SignalKind::terminate())?;
         Ok(Self { terminate, interrupt: unix::signal(SignalKind::interrupt())? })
     }

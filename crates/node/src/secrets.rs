@@ -7,7 +7,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use hawser_access::{NodeSecret, Secret};
 
 use crate::config::Config;
@@ -15,9 +15,7 @@ use crate::config::Config;
 pub fn read(setting: &str, path: &Path) -> Result<Secret> {
     let complaint = |what| format!("setting `{setting}`: {what}");
     let contents = std::fs::read(path).with_context(|| complaint("cannot read that file"))?;
-    let secret = Secret::from_file_contents(contents);
-    ensure!(!secret.expose().is_empty(), complaint("that file is empty"));
-    Ok(secret)
+    Secret::from_file_contents(&contents).map_err(|why| anyhow!(complaint(why)))
 }
 
 pub fn node_secret(config: &Config) -> Result<Option<NodeSecret>> {

@@ -6,7 +6,11 @@
 //! So a certificate is renewed without a restart, and one that is half written or wrong leaves the
 //! old one in service. No stranger's handshake runs on a thread that carries requests or heartbeats.
 
+mod callers;
 mod credentials;
+pub mod pem_files;
+mod proof;
+mod renewal;
 
 use std::io;
 use std::sync::Arc;
@@ -23,14 +27,17 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use self::credentials::Credentials;
 pub use self::credentials::crypto_provider;
-use self::credentials::{Alternatives, Credentials, Pems};
-use crate::config::{Config, TlsFiles};
+use self::renewal::Loader;
+use crate::config::Config;
 use crate::socket::Socket;
 use crate::threads;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+/// Files that are refused would stop the next start, so the warning is repeated each minute.
+const REFUSALS_PER_WARNING: u64 = 30;
 
 pub struct Tls {
     current: RwLock<Credentials>,
@@ -43,18 +50,14 @@ pub struct Tls {
 
 impl Tls {
     /// `None` if the configuration does not ask for TLS.
-    pub fn start(Config { tls: files, security, .. }: &Config) -> Result<Option<Arc<Self>>> {
-        if files.certificate.is_none() {
+    pub fn start(config: &Config) -> Result<Option<Arc<Self>>> {
+        if config.tls.certificate.is_none() {
             return Ok(None);
         }
-        let alternatives = Alternatives {
-            passwords: !security.sasl.is_empty(),
-            node_secret: security.node_secret_file.is_some(),
-        };
-        let pems = Pems::read(files)?;
-        let tls = Arc::new(Self::new(pems.credentials(alternatives)?)?);
-        let (reloaded, files) = (Arc::clone(&tls), files.clone());
-        let reload = move || reloaded.reload(&files, pems, alternatives);
+        let mut loader = Loader::new(config);
+        let tls = Arc::new(Self::new(loader.load(None)?.expect("none were loaded before"))?);
+        let reloaded = Arc::clone(&tls);
+        let reload = move || reloaded.reload(loader);
         threads::spawn_small("certificates".to_owned(), reload)?;
         Ok(Some(tls))
     }
@@ -107,21 +110,21 @@ impl Tls {
         self.current.read().peers.clone().expect("links ask only if they are covered")
     }
 
-    fn reload(&self, files: &TlsFiles, loaded: Pems, alternatives: Alternatives) {
-        let mut seen = Some(loaded);
+    fn reload(&self, mut loader: Loader) {
+        let mut refusals = 0u64;
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
-            let pems = Pems::read(files);
-            if pems.as_ref().ok() == seen.as_ref() {
-                continue;
-            }
-            seen = None;
-            match pems.and_then(|pems| seen.insert(pems).credentials(alternatives)) {
-                Ok(credentials) => {
+            let outcome = loader.load(Some(&self.current.read()));
+            refusals = if outcome.is_ok() { 0 } else { refusals + 1 };
+            match outcome {
+                Ok(Some(credentials)) => {
                     *self.current.write() = credentials;
                     tracing::info!("reloaded the TLS files");
                 }
-                Err(error) => tracing::warn!("keeping the old TLS files: {error:#}"),
+                Err(error) if refusals % REFUSALS_PER_WARNING == 1 => {
+                    tracing::warn!("keeping the old TLS files: {error:#}");
+                }
+                _ => {}
             }
         }
     }
@@ -160,7 +163,9 @@ pub mod tests {
     use tokio_rustls::rustls::client::Resumption;
     use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, Stream};
 
+    use super::credentials::{Alternatives, Pems};
     use super::*;
+    use crate::config::TlsFiles;
 
     /// Its certificate names `localhost`, and is its own authority.
     pub fn tls() -> Tls {

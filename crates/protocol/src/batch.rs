@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A batch's records are checked once, when a client's bytes become a [`Submitted`]. After that
-//! they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
+//! A batch's records are checked once, when a client's bytes become a [`Submitted`]. Once it is
+//! in its topic's codec, they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
 //! lies beside them in the [`BatchHeader`], and is put in front of them again on the way out.
 
 mod allowance;
@@ -12,6 +12,7 @@ mod build;
 mod check;
 mod compression;
 mod fingerprint;
+mod intake;
 mod invalid;
 mod keyless;
 mod layout;
@@ -115,6 +116,8 @@ pub struct Submitted {
     pub contents: Contents,
     /// A compacted topic accepts the batch only if there are none.
     pub keyless: Keyless,
+    /// Why its topic takes it only if it is a retry. See [`Self::take_in`].
+    pub objection: Option<kafka_protocol::ResponseError>,
     pub fingerprints: Fingerprints,
     pub body: Bytes,
 }

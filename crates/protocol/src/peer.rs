@@ -97,11 +97,11 @@ hawser_format::schema! {
         9 StatusQuery(message: status_query::Message),
         10 Ping,
         11 Pong,
-        15 AccessVersion(claim: control::AccessClaim) [since 3],
-        16 AccessReport(report: Box<control::AccessReport>) [since 3],
-        25 RangeDelayed(request: backfill::RangeRequest) [since 3],
-        29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> } [since 3],
-        30 Fenced(position: Position) [since 3],
+        15 AccessVersion(claim: control::AccessClaim),
+        16 AccessReport(report: Box<control::AccessReport>),
+        25 RangeDelayed(request: backfill::RangeRequest),
+        29 Detour { 0 from: NodeId, 1 to: NodeId, 2 message: Box<transaction::Message> },
+        30 Fenced(position: Position),
     }
     enum Channel { 0 Control, 1 Live, 2 Bulk }
 }

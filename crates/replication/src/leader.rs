@@ -13,8 +13,8 @@ mod subscription;
 
 use bytes::Bytes;
 use hawser_model::metadata::{OffsetSkip, Partition, Replica, ReplicaState};
-use hawser_model::{BrokerEpoch, ClusterNow, Instant, LeaderEpoch, Offset, ReplicaId, Timestamp};
-use hawser_protocol::batch::{Outcome, Submitted};
+use hawser_model::{BrokerEpoch, Instant, LeaderEpoch, Offset, ProducerId, ReplicaId, Timestamp};
+use hawser_protocol::batch::Submitted;
 use hawser_protocol::peer::control::{Joiner, Proposal};
 use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
@@ -204,22 +204,16 @@ impl Leader {
         base
     }
 
-    /// Aborts the open transactions after an unclean election that may have lost the log's last
-    /// batches. Such a transaction may have ended long ago, with an outcome that no coordinator
-    /// remembers. Left open, it would hold back the last stable offset for ever, or be committed
-    /// along with its producer's next transaction.
-    pub fn abort_truncated_transactions(&self, log: &mut Log, now: ClusterNow) {
-        if self.confirmed.aborts_due_at() != Some(log.end()) {
-            return;
-        }
-        for producer in log.producers_in_transaction() {
-            // The marker uses up no serial number, so one that a coordinator still has to send is
-            // accepted.
-            let serial = producer.last_marker().unwrap_or_default();
-            let marker =
-                Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now.wall);
-            self.append(log, marker, now.latest);
-        }
+    /// See [`Partition::loss_end`].
+    pub fn loss_end(&self) -> Option<Offset> {
+        self.confirmed.loss_end()
+    }
+
+    /// Whether the producer has a transaction open since before a loss. The lost records may have had
+    /// its marker, so the producer's next marker may be that of another transaction. It is in doubt:
+    /// nothing more of that producer id may be appended, except for an operator's decision.
+    pub fn spans_loss(&self, log: &Log, producer: ProducerId) -> bool {
+        self.loss_end().is_some_and(|end| log.open_since(producer).is_some_and(|first| first < end))
     }
 
     pub fn advance_commit(&self, log: &mut Log) {

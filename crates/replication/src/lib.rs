@@ -13,7 +13,6 @@ mod compaction;
 mod durability;
 mod exchange;
 mod follower;
-mod gaps;
 mod leader;
 mod log;
 mod producer_state;
@@ -26,6 +25,8 @@ pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, Peer, Pending};
-pub use log::{Limits, Log, RetrySearch};
-pub use producer_state::{PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict};
+pub use log::{Limits, Log, RetrySearch, is_given_up};
+pub use producer_state::{
+    Finding, PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict,
+};
 pub use replica::{LocalReplica, Role};

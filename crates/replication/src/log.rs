@@ -18,12 +18,14 @@ mod scanning;
 mod severed;
 mod start;
 mod torn;
+mod written_off;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use hawser_format::Unreadable;
-use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, ReplicaId};
+use hawser_model::metadata::{Partition, WriteOff};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, OffsetSet, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
@@ -31,9 +33,9 @@ use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
 use self::torn::TornSearch;
+pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
-use crate::gaps::Gaps;
 use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
@@ -47,8 +49,6 @@ pub struct Limits {
     /// recovery replays.
     pub replay_bytes: u64,
     pub producer_expiry: Duration,
-    /// How many of the expired producers that cannot be archived keep their whole state.
-    pub expired_producers: usize,
     /// How many producers a page of the archive has.
     pub page_producers: usize,
     /// How many producers the table may have before idle ones are archived. This bounds the time
@@ -70,21 +70,20 @@ pub struct Log {
     /// The last epoch in which this replica, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
     adopted: Option<LeaderEpoch>,
-    has_had_leader: bool,
     /// The batches that are in memory: all uncommitted ones, and the latest committed ones.
     tail: Tail,
     severed: Vec<SeveredBatch>,
     /// The batches that were severed until a leader accepted this replica.
     spares: Vec<SeveredBatch>,
-    gaps: Gaps,
+    gaps: OffsetSet,
     torn_search: Option<Box<TornSearch>>,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
     pub(crate) compaction: Compaction,
     producer_state: ProducerState,
     lookups: Lookups,
-    /// The offsets that unclean elections have given up, as the metadata has them.
-    pub(crate) written_off: Vec<Range<Offset>>,
+    /// What unclean elections have given up, as the metadata has it.
+    pub(crate) written_off: Option<Box<WriteOff>>,
     /// Set if the saved producer state was corrupt. `producer_state` is then incomplete and must be
     /// neither used nor saved. This rebuild replaces it if an unclean election chooses this
     /// replica.
@@ -137,7 +136,7 @@ impl Log {
         replay.iter().for_each(|batch| producer_state.apply(batch));
         producer_state.trim(start);
 
-        let mut gaps = Gaps::default();
+        let mut gaps = OffsetSet::default();
         found.missing.into_iter().for_each(|gap| gaps.add(gap));
         let mut tail = Tail::empty_at(committed);
         found.uncommitted.into_iter().for_each(|batch| tail.push(batch));
@@ -148,7 +147,6 @@ impl Log {
             committed,
             committed_in: None,
             adopted,
-            has_had_leader: false,
             durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
             severed: found.severed,
@@ -161,7 +159,7 @@ impl Log {
             uncommitted: Uncommitted::default(),
             producer_state,
             lookups: Lookups::default(),
-            written_off: Vec::new(),
+            written_off: None,
             rebuild,
             scanned: start,
             // Any replay makes a save due, or repeated restarts would replay more and more.
@@ -257,9 +255,15 @@ impl Log {
             .collect()
     }
 
-    /// Whether the replica has led, or caught up with a leader's epoch, since its disk was opened.
-    pub fn has_had_leader(&self) -> bool {
-        self.has_had_leader
+    /// The offset from which this log may differ from its partition's, if an operator has forced an
+    /// election since it last led or followed.
+    pub fn passed_over_from(&self, partition: &Partition) -> Option<Offset> {
+        let forced =
+            partition.evidence.forced.iter().find(|it| it.epoch > self.position().epoch)?;
+        let last = forced.last_batch;
+        // Two logs that share a batch share all before it.
+        let (epoch, end) = self.epochs.end_of(last.epoch, self.end());
+        Some(if epoch == Some(last.epoch) { end.min(last.end) } else { forced.committed })
     }
 
     pub fn epochs(&self) -> &Epochs {
@@ -358,7 +362,6 @@ impl Log {
     }
 
     pub(crate) fn adopt(&mut self, epoch: LeaderEpoch) {
-        self.has_had_leader = true;
         if !self.has_adopted(epoch) {
             self.adopted = Some(epoch);
             self.changes.push(Change::Adopt { replica_id: self.replica_id, epoch });

@@ -14,35 +14,32 @@ mod epochs;
 mod expired;
 mod overtaken;
 mod paged;
+mod place;
 mod producer;
 mod producer_table;
 mod rebuild;
 mod transactions;
 mod transfer;
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_format::{FeatureLevel, Format, Unreadable};
+use hawser_format::{FeatureLevel, Format, Shape, Unreadable};
 use hawser_model::{ClusterNow, Offset, ProducerId, Set, Timestamp};
 use hawser_protocol::batch::BatchHeader;
-use hawser_storage::{PAGES_SINCE, SavedState};
+use hawser_storage::SavedState;
 
 pub use archive::Archive;
 use archive::Index;
 pub use epochs::Epochs;
 use expired::Expired;
 use overtaken::{Overtaken, OvertakenBatch};
-pub use producer::{Producer, Verdict};
+pub use producer::{Finding, Producer, Verdict};
 use producer_table::ProducerTable;
 pub use rebuild::Rebuild;
 use transactions::Aborted;
 pub use transactions::Transactions;
 pub use transfer::{Incoming, Transfer};
-
-/// The first feature level at which a state can say that it has forgotten aborted transactions.
-pub(crate) const FORGETS_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// A new full state is saved once the deltas exceed this multiple of the last one's size.
 const DELTAS_PER_FULL: usize = 2;
@@ -67,6 +64,9 @@ pub struct ProducerState {
     pub(crate) archive: Archive,
     pub(crate) expired: Expired,
     pub(crate) overtaken: Overtaken,
+    /// Whether the topic is known to keep its producers' timestamps. Otherwise a retry may need its
+    /// original's log append time, which is then kept, although it makes the saved state longer.
+    pub(crate) has_create_times: bool,
     /// No producer that wrote at or after this offset has been dropped from `producers`.
     remembers_from: Offset,
     /// When the last batch was appended.
@@ -102,12 +102,15 @@ hawser_format::schema! {
     struct Saved {
         0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
         3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
-        6 archive: Vec<Bytes> [since 3], 7 listed_from: Offset [since 3],
-        12 index: Index [since 3],
+        6 archive: Vec<Bytes> [optional], 7 listed_from: Offset [optional],
+        12 index: Index [optional],
     }
 }
 
 impl ProducerState {
+    /// The format of a full state, and of a delta.
+    pub const PART_SHAPE: Shape = SavedPart::SHAPE;
+
     /// An empty state for a log whose producer state is lost. Any producer may have written before
     /// `committed`.
     pub fn with_unknown_history(committed: Offset) -> Self {
@@ -117,7 +120,8 @@ impl ProducerState {
     pub fn apply(&mut self, batch: &BatchHeader) {
         self.log_time = batch.appended_at;
         self.epochs.apply(batch);
-        if let Some((base, fingerprint)) = self.producers.apply(batch, &self.expired)
+        if let Some((base, fingerprint)) =
+            self.producers.apply(batch, &self.expired, !self.has_create_times)
             && self.epochs.began_after(base)
         {
             let overtaken = OvertakenBatch { base, fingerprint, by: batch.base };
@@ -155,12 +159,12 @@ impl ProducerState {
 
     /// A producer has expired once it has not written for `expiry`, unless it has a transaction
     /// open. It may still come back with a retry. So they are archived, whenever they fill a page of
-    /// `page` producers. If there is no archive yet, the latest `kept` stay in the table.
+    /// `page` producers.
     /// Returns the numbers and bodies of the new pages, which must be saved.
     pub fn sweep(
         &mut self,
         expiry: Duration,
-        (page, kept): (Option<usize>, usize),
+        page: usize,
         now: ClusterNow,
         committed: Offset,
     ) -> Vec<(u32, Bytes)> {
@@ -169,16 +173,8 @@ impl ProducerState {
             let last_seen = self.producers.last_seen(producer);
             (self.swept_at - last_seen).min(now.age_of(last_seen)) > expiry
         });
-        if let Some(page) = page {
-            expired.truncate(expired.len() / page * page);
-            return self.archive(&expired, page, committed);
-        }
-        if expired.len() > kept {
-            expired.select_nth_unstable_by_key(kept, |it| Reverse((it.last_seen, it.id)));
-            expired[kept..].iter().for_each(|producer| self.expired.add(producer));
-            self.remove(&expired[kept..], committed);
-        }
-        Vec::new()
+        expired.truncate(expired.len() / page * page);
+        self.archive(&expired, page, committed)
     }
 
     /// Archives the half of the producers that has been silent longest, whether or not they have
@@ -272,13 +268,7 @@ impl ProducerState {
             index: archive.index,
             listed_from: listed_from.unwrap_or_default(),
         };
-        // Only a cluster of these levels has an archive, or forgets.
-        let levels = [
-            (!saved.archive.is_empty()).then_some(PAGES_SINCE),
-            listed_from.and(Some(FORGETS_SINCE)),
-        ];
-        let level = levels.into_iter().flatten().max().unwrap_or(FeatureLevel::OLDEST);
-        hawser_format::encode_with(level, size, |part| {
+        hawser_format::encode_with(FeatureLevel::OLDEST, size, |part| {
             part.begin_array(2);
             saved.write(part);
             part.list(producers.into_iter());

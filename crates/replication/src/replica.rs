@@ -35,8 +35,7 @@ impl LocalReplica {
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
     pub fn assign(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         self.take_role(partition, has_free_space, now);
-        self.log.written_off =
-            partition.written_off.iter().flat_map(|it| it.gaps.clone()).collect();
+        self.log.written_off.clone_from(&partition.written_off);
         let start = self.log.deleted_by(partition.start);
         if self.leader().is_some() {
             // Only committed records are deleted, but this replica may not have heard that they

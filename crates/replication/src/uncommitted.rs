@@ -22,7 +22,7 @@ pub struct Uncommitted {
 #[derive(Debug)]
 struct Writer {
     producer: Producer,
-    in_transaction: bool,
+    open_since: Option<Offset>,
     last_batch: Offset,
 }
 
@@ -33,13 +33,15 @@ impl Uncommitted {
         let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
             producer: (producer_state.producers.get(stamp.id).copied())
                 .unwrap_or_else(|| producer_state.expired.first_state(stamp)),
-            in_transaction: producer_state.transactions.open_since(stamp.id).is_some(),
+            open_since: producer_state.transactions.open_since(stamp.id),
             last_batch: batch.base,
         });
-        writer.producer.apply(stamp, batch);
+        writer.producer.apply(stamp, batch, !producer_state.has_create_times);
         writer.last_batch = batch.base;
-        if batch.contents.kind != Kind::Plain {
-            writer.in_transaction = batch.contents.kind == Kind::Transactional;
+        match batch.contents.kind {
+            Kind::Plain => {}
+            Kind::Transactional => _ = writer.open_since.get_or_insert(batch.base),
+            Kind::Marker { .. } => writer.open_since = None,
         }
     }
 
@@ -67,10 +69,10 @@ impl Uncommitted {
         self.writers.keys().copied()
     }
 
-    pub fn in_transaction(&self, producer_state: &ProducerState, id: ProducerId) -> bool {
+    pub fn open_since(&self, producer_state: &ProducerState, id: ProducerId) -> Option<Offset> {
         match self.writers.get(&id) {
-            Some(writer) => writer.in_transaction,
-            None => producer_state.transactions.open_since(id).is_some(),
+            Some(writer) => writer.open_since,
+            None => producer_state.transactions.open_since(id),
         }
     }
 }

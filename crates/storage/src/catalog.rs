@@ -17,27 +17,28 @@ mod transient;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::BatchHeader;
 
 use self::log::NewSegments;
 pub use self::log::{Log, Source, Uncommitted};
-use self::lost::LOST_SINCE;
 pub use self::lost::Lost;
 pub use self::pages::Page;
 pub use self::sequel::Sequel;
-use crate::command::METADATA_COPY;
-use crate::disk_format::DiskFormat;
-use crate::journal::BLOCK;
+use crate::command::Completion;
+use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
+use crate::metadata_file::MetadataFile;
 use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
-use crate::segment::MOST_JOURNAL_FILES;
+use crate::segment::{MOST_JOURNAL_FILES, Segment};
 
 /// The durable [`Contents`], and what is kept about them only in memory.
+#[derive(Default)]
 pub struct Catalog {
     pub contents: Contents,
     pub options: Options,
@@ -54,10 +55,10 @@ pub struct Catalog {
     /// The logs that still have the batches from a corrupt uncommitted one on, each with that batch's
     /// offset. To the broker they end there, so they are truncated before it next changes their end.
     pub severed: BTreeMap<ReplicaId, Offset>,
-    /// The ranges that have been found corrupt, until the broker has been told.
-    pub unreported: Vec<(ReplicaId, Range<Offset>)>,
-    /// Whether corruption has opened a gap that no checkpoint has yet. A restart would forget it.
-    pub has_new_gap: bool,
+    /// The ranges that have been found corrupt or readable again, until the broker has been told.
+    pub unreported: Vec<Completion>,
+    /// Whether damage has been marked or cleared since the last checkpoint.
+    pub has_new_marks: bool,
     /// Files that nothing refers to any more, until maintenance has removed them.
     pub garbage: Vec<Name>,
     /// The segment files that a fill is appending to. Such a file must not be removed even if
@@ -69,6 +70,7 @@ pub struct Catalog {
     pub segments: u64,
     /// Set while recovery applies the group commits of an earlier run.
     pub is_replaying: bool,
+    pub metadata_file: MetadataFile,
 }
 
 #[derive(Default)]
@@ -92,7 +94,8 @@ pub struct Contents {
     /// write clears it.
     pub lost_tails: Vec<ReplicaId>,
     pub logs: BTreeMap<ReplicaId, Log>,
-    pub format: DiskFormat,
+    /// The feature level at which the disk writes. It rises only by an entry in the journal.
+    pub level: FeatureLevel,
     /// Whether recovery has found the journal's end damaged. The broker's next write clears it.
     pub damaged_end: bool,
 }
@@ -102,7 +105,7 @@ hawser_format::schema! {
         0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
         3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
         7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
-        9 format: DiskFormat [since 3], 10 damaged_end: bool [since 3],
+        10 damaged_end: bool, 17 level: FeatureLevel,
     }
 }
 
@@ -138,6 +141,8 @@ pub struct Survey {
     pub stored_bytes: u64,
     /// The sealed files that nothing refers to.
     pub unused: Vec<JournalId>,
+    /// Those that are kept only for their corrupt batches.
+    pub only_damaged: Vec<JournalId>,
     /// The size of the journal files that are not unused. What this exceeds `unsorted_bytes` by is
     /// mostly waste: batches that have been deleted or sorted, and padding.
     pub kept_bytes: u64,
@@ -162,8 +167,9 @@ impl Contents {
     /// that a checkpoint is as it was written, and bad memory may have damaged it before that.
     pub fn is_consistent(&self) -> bool {
         let is_known = |id: &FileId| *id < self.next_file;
-        self.head.byte.is_multiple_of(BLOCK)
-            && DiskFormat::admits(self.format.level, self)
+        self.head.byte >= BLOCK
+            && self.head.byte.is_multiple_of(BLOCK)
+            && self.level.admits(self)
             && self.sealed.keys().all(|&file| file < self.head.file)
             && self.logs.values().all(|log| {
                 log.is_consistent(self.head) && log.history.segments().keys().all(is_known)
@@ -175,23 +181,7 @@ impl Catalog {
     pub fn new(contents: Contents, options: Options) -> Self {
         let changed = BTreeSet::from_iter(contents.logs.keys().copied());
         let unsaved = changed.iter().map(|&replica_id| (replica_id, JournalId(0))).collect();
-        Self {
-            contents,
-            options,
-            policies: BTreeMap::new(),
-            changed,
-            emptied: BTreeSet::new(),
-            unsaved,
-            early_starts: BTreeMap::new(),
-            severed: BTreeMap::new(),
-            unreported: Vec::new(),
-            has_new_gap: false,
-            garbage: Vec::new(),
-            growing: Vec::new(),
-            outlined: BTreeSet::new(),
-            segments: 0,
-            is_replaying: false,
-        }
+        Self { contents, options, changed, unsaved, ..Self::default() }
     }
 
     pub fn head(&self) -> JournalPosition {
@@ -263,11 +253,8 @@ impl Catalog {
                     contents.lost_tails.clear();
                 }
                 Entry::Continue(next) => next_file = Some(next),
-                Entry::Raise(format) => {
-                    self.contents.format = format;
-                    format.key.into_iter().for_each(|key| self.retire_file_id(key.files_from));
-                }
-                Entry::Sorted(..) | Entry::GroupCommit | Entry::Bare => {}
+                Entry::Raise(level) => self.contents.level = level,
+                Entry::Sorted(..) | Entry::GroupCommit | Entry::Bare | Entry::End(_) => {}
             }
         }
         self.contents.head.byte = layout.end;
@@ -294,10 +281,6 @@ impl Catalog {
             LogEntry::Stored(_, segment) => {
                 self.retire_file_id(segment.id);
                 self.growing.retain(|&name| name != segment.name(replica_id));
-            }
-            LogEntry::SaveFull(_) | LogEntry::SaveDelta(_) if replica_id == METADATA_COPY => {
-                let new = || Log::new(Default::default());
-                self.contents.logs.entry(replica_id).or_insert_with(new);
             }
             LogEntry::LostTail(_) => self.contents.lost_tails.push(replica_id),
             _ => {}
@@ -335,24 +318,30 @@ impl Catalog {
         self.outlined.insert(sealed.file);
     }
 
-    /// Marks the outlines as garbage that recovery has no use for, given a checkpoint in this file.
+    /// Gives up the outlines that recovery has no use for, given a checkpoint in this file.
     /// It reads the batches since each replica's last save, which may lie two files before that.
-    pub fn drop_outlines(&mut self, checkpointed: JournalId) {
+    pub fn drop_outlines(&mut self, checkpointed: JournalId) -> Vec<Name> {
         let sealed = &self.contents.sealed;
         let oldest = sealed.range(..checkpointed).nth_back(1).map(|(&id, _)| id);
         let is_useless = |id: &JournalId| Some(*id) < oldest || !sealed.contains_key(id);
-        self.garbage.extend(self.outlined.extract_if(.., is_useless).map(Name::Outline));
+        self.outlined.extract_if(.., is_useless).map(Name::Outline).collect()
     }
 
     /// Turns corrupt batches into a gap, unless they have moved since they were read.
     pub fn lose(&mut self, corruption: Corruption) {
         let replica_id = corruption.replica_id;
-        let remembers = self.contents.format.level >= LOST_SINCE;
-        let lost =
-            self.update(replica_id, |log| log.lose(corruption, remembers)).unwrap_or_default();
-        // A checkpoint that cannot say where the batches lay would give them up for good.
-        self.has_new_gap |= remembers && !lost.is_empty();
-        self.unreported.extend(lost.into_iter().map(|range| (replica_id, range)));
+        let lost = self.update(replica_id, |log| log.lose(corruption)).unwrap_or_default();
+        self.has_new_marks |= !lost.is_empty();
+        self.unreported
+            .extend(lost.into_iter().map(|range| Completion::Corrupt { replica_id, range }));
+    }
+
+    /// See [`Log::restore`].
+    pub fn restore(&mut self, replica_id: ReplicaId, lost: Lost, read: Segment) {
+        if self.update(replica_id, |log| log.restore(lost, read)) == Some(true) {
+            self.has_new_marks = true;
+            self.unreported.push(Completion::Reread { replica_id, range: read.range() });
+        }
     }
 
     /// Goes through every segment of every replica, so it is not for each write or read.
@@ -388,7 +377,7 @@ impl Catalog {
             match Some(file) <= needed_through {
                 true => survey.kept_bytes += bytes,
                 // Sorting would not free it, so it does not count as waste.
-                false if with_lost.contains(&file) => {}
+                false if with_lost.contains(&file) => survey.only_damaged.push(file),
                 false => survey.unused.push(file),
             }
         }
@@ -405,8 +394,7 @@ impl Catalog {
         let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, MOST_JOURNAL_FILES);
         let limits = self.policy(replica_id).limits(&self.options, self.crowd_around(replica_id));
         let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
-        let keyed_from = self.contents.format.key.map(|key| key.files_from).unwrap_or_default();
-        let mut new = NewSegments { limits, most_files, is_replaying, keyed_from, next_file };
+        let mut new = NewSegments { limits, most_files, is_replaying, next_file };
         let changed = self.update(replica_id, |log| change(log, &mut new));
         self.contents.next_file = new.next_file;
         let changed = changed.unwrap_or_else(|| Err("precedes its creation".into()));

@@ -24,7 +24,7 @@ use crate::opening::OpenError;
 const TEMPORARY: &str = "checkpoint.draft";
 const MAGIC: &[u8; 8] = b"HAWSERCK";
 /// The version of the disk's fixed layouts. The envelope that holds it must never change.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// The magic, the checksum of the rest, the version and the size of the contents.
 const ENVELOPE_BYTES: usize = 24;
 const CHECKED_FROM: usize = 12;
@@ -34,7 +34,7 @@ const TRAILER_BYTES: usize = 8;
 /// The checkpoint's serial number, the label and the catalog.
 pub type Stored = ((u64, Label), Contents);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct CheckpointFiles {
     /// The index of a file that is known to be intact.
     intact: usize,
@@ -83,7 +83,7 @@ impl CheckpointFiles {
 
     pub fn encode(&mut self, label: &Label, contents: &Contents) -> Vec<u8> {
         self.serial += 1;
-        let stored = hawser_format::encode_with(contents.format.level, 0, |to| {
+        let stored = hawser_format::encode_with(contents.level, 0, |to| {
             to.begin_array(2);
             (self.serial, label.clone()).write(to);
             contents.write(to);
@@ -118,17 +118,13 @@ impl CheckpointFiles {
     }
 }
 
-/// Overwrites in place, and keeps the file larger than it needs to be, so that a full disk can
-/// usually take a checkpoint.
+/// Overwrites in place, so that only growth takes space.
 fn overwrite(fs: &dyn FileSystem, file_index: usize, bytes: &[u8]) -> io::Result<()> {
     let existing = if_found(fs.open(CHECKPOINT_FILES[file_index], Access::Buffered))?;
     let is_new = existing.is_none();
     let file =
         existing.map_or_else(|| fs.create(CHECKPOINT_FILES[file_index], Access::Buffered), Ok)?;
     let (size, needed) = (file.size()?, bytes.len() as u64);
-    if size < needed + needed / 4 {
-        unless_full(file.allocate(needed + needed / 2))?;
-    }
     file.write_at(0, bytes)?;
     if size > (4 * needed).max(1 << 20) {
         unless_full(file.resize(2 * needed))?;
@@ -178,7 +174,9 @@ fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
 
 fn decode(file_index: usize, bytes: &[u8]) -> Result<Option<Loaded>, OpenError> {
     let Some((version, whole)) = open_envelope(bytes) else { return Ok(None) };
-    if version != FORMAT_VERSION {
+    if version < FORMAT_VERSION {
+        return Err(OpenError::Refused(hawser_format::NEEDS_MIGRATION.into()));
+    } else if version > FORMAT_VERSION {
         return Err(OpenError::Refused(format!(
             "it has format {version}, and this program knows only format {FORMAT_VERSION}; \
              run the release that wrote it"

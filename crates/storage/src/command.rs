@@ -23,8 +23,7 @@ use hawser_model::{Compaction, CompactionMarks, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
-/// The first feature level that has pages.
-pub const PAGES_SINCE: FeatureLevel = FeatureLevel::new(3);
+use crate::work_queue::WorkQueue;
 
 /// A write's sequence number. They begin at 1 each time that a disk is opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +38,8 @@ pub enum Command {
     /// Applies the changes in order. `witness` identifies the metadata that they were decided on,
     /// and becomes durable with them.
     Write { ticket: Ticket, witness: Witness, changes: Vec<Change> },
+    /// Changes the disk's copy of the cluster's metadata. It has no order with respect to writes.
+    Metadata(MetadataChange),
     /// Reads from the batch that contains `range.start`: at least that batch, then as many as fit
     /// in `max_bytes` and begin before `range.end`. It may stop early, as at a missing range.
     Read {
@@ -58,6 +59,9 @@ pub enum Command {
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
     Fill { replica_id: ReplicaId, chunk: Chunk },
+    /// Like a fill, but stores the batch only if it has the very header of the one that was found
+    /// corrupt there. The log is then as it was, however far the batch's source has been compacted.
+    Mend { replica_id: ReplicaId, batch: Batch },
     /// Gives the cluster time, against which segments' ages are measured. The machine's own wall
     /// clock is never used for that. Until this is given, nothing expires by age.
     SetTime(ClusterNow),
@@ -84,6 +88,26 @@ pub enum Command {
     Compact { replica_id: ReplicaId, order: CompactionOrder },
 }
 
+impl Command {
+    /// The queue to which the command gives work. `None` if it only sets something.
+    pub fn work_queue(&self) -> Option<WorkQueue> {
+        match self {
+            Self::Write { .. } | Self::SetLevel(_) | Self::SetAside { .. } => {
+                Some(WorkQueue::Journal)
+            }
+            Self::Read { .. }
+            | Self::ReadHeaders { .. }
+            | Self::ReadPage { .. }
+            | Self::FindTime { .. } => Some(WorkQueue::Reads),
+            Self::Fill { .. } | Self::Mend { .. } | Self::Compact { .. } => {
+                Some(WorkQueue::Maintenance)
+            }
+            Self::Metadata(_) => Some(WorkQueue::Metadata),
+            Self::SetTime(_) | Self::SetLeaderGaps { .. } | Self::Retain { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct CompactionOrder {
     /// Records in this range replace earlier ones with the same key. The log before it is compacted
@@ -91,8 +115,8 @@ pub struct CompactionOrder {
     pub dirty: Range<Offset>,
     /// The aborted transactions that reach into `dirty`, from their first batch to their marker.
     pub aborted: Vec<(ProducerId, Range<Offset>)>,
-    /// The offsets that unclean elections have given up. A transaction's batch that has been read
-    /// again there counts as aborted, since its outcome may be unknown.
+    /// The offsets that unclean elections have given up. A batch that has been read again there
+    /// counts as aborted, since the other replicas lack it.
     pub written_off: Vec<Range<Offset>>,
     /// Tombstones before this offset are dropped, as are markers that have no record left. It is at
     /// most the start of `dirty`. The last record before the end of `dirty` is kept even so.
@@ -123,7 +147,7 @@ pub enum Change {
     /// Saves the producer state as of `at`, which is a batch boundary and counts as committed.
     Save { replica_id: ReplicaId, at: Offset, state: SavedState },
     /// Saves a page of the archive of expired producers, which storage does not interpret, and drops
-    /// any later pages. It needs [`PAGES_SINCE`].
+    /// any later pages.
     SavePage { replica_id: ReplicaId, number: u32, page: Bytes },
     /// Moves the log's end up to `at` (or leaves it there) and saves the producer state as of
     /// there. All before `at` counts as committed, and the skipped offsets become a gap. The log
@@ -143,23 +167,48 @@ pub enum Change {
     /// Discards the records before this committed offset, which become a gap until they are
     /// backfilled.
     Forget { replica_id: ReplicaId, before: Offset },
-    /// Saves the broker's copy of the cluster's metadata, to be returned by recovery.
-    SaveMetadata(SavedState),
     /// The last write before a clean shutdown.
     Close { broker_epoch: BrokerEpoch },
 }
 
-/// The copy of the metadata is kept as the saved state of a log without batches, which has this id.
-/// No replica has it.
-pub const METADATA_COPY: ReplicaId = ReplicaId::new(1 << 63);
-
-/// Encoded producer state or metadata, which storage does not interpret.
+/// Encoded producer state, which storage does not interpret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SavedState {
     /// Replaces all that was saved.
     Full(Bytes),
     /// Adds to what was saved.
     Delta(Bytes),
+}
+
+/// Encoded pieces that bring the metadata up to `witness`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedMetadata {
+    pub witness: Witness,
+    pub pieces: Vec<Bytes>,
+}
+
+hawser_format::schema! {
+    struct SavedMetadata { 0 witness: Witness, 1 pieces: Vec<Bytes> }
+}
+
+#[derive(Clone, Debug)]
+pub enum MetadataChange {
+    Replace(SavedMetadata),
+    Append(SavedMetadata),
+    Remove,
+}
+
+/// What has become of the copy of the metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetadataOutcome {
+    /// Answers a save, which is durable.
+    Saved(Witness),
+    /// Answers a save that did not fit. What was saved before is kept.
+    NoSpace,
+    /// Answers a save that could not be appended, since the file is gone or was cut.
+    Gone,
+    /// The scrub has found the file corrupt. This answers no save.
+    Corrupt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,6 +260,7 @@ pub enum Completion {
         ticket: Ticket,
         position: u64,
     },
+    Metadata(MetadataOutcome),
     /// Every byte of the chunk has passed its checksum. Its range begins at or before the offset
     /// asked for and ends after it.
     Read {
@@ -233,7 +283,8 @@ pub enum Completion {
         id: ReadId,
         result: Result<Bytes, ReadError>,
     },
-    /// Answers a fill, once it is durable. `stored` is false if the disk had no free space.
+    /// Answers a fill, once it is durable. `stored` is false if the disk had no free space, or a
+    /// [`Command::Mend`] brought another batch.
     Filled {
         replica_id: ReplicaId,
         range: Range<Offset>,
@@ -245,8 +296,8 @@ pub enum Completion {
         replica_id: ReplicaId,
         range: Range<Offset>,
     },
-    /// A range that was corrupt could be read after all, and has been stored anew. That was before
-    /// any [`Change::Forget`] that is not durable yet.
+    /// A range that was corrupt could be read after all. That was before any
+    /// [`Change::Forget`] that is not durable yet.
     Reread {
         replica_id: ReplicaId,
         range: Range<Offset>,
@@ -297,8 +348,10 @@ pub enum Completion {
     CatchingUp,
     /// The journal has reserved space, or begun a file, for a group commit that is still to come.
     Prepared,
-    /// The disk has run out of free space (true), or has enough again (false). Writes may wait
-    /// meanwhile.
+    /// The broker may have this many bytes of batches on their way to the disk. It has no credit
+    /// until it is told, and each value replaces the last.
+    Credit(u64),
+    /// The disk has no space to spare and wants no new records (true), or has enough again (false).
     Full(bool),
     /// The disk has failed and is offline. No completion follows, and nothing is retried.
     Failed {

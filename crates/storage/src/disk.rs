@@ -15,6 +15,7 @@ use std::sync::{Arc, MutexGuard};
 use hawser_model::{DiskId, Instant, Now};
 use parking_lot::{Condvar, Mutex};
 
+use crate::allocator::Class;
 use crate::command::{Command, Completion};
 use crate::files::Files;
 use crate::fs::{BadSectorFileSystem, Claim, FileSystem, is_full};
@@ -55,29 +56,23 @@ impl Disk {
         now: Now,
     ) -> Result<(Self, Recovered), OpenError> {
         let _claim = recovery::claim(&*fs)?;
-        let Opened { files, machine, recovered } =
+        let Opened { files, mut machine, recovered } =
             recovery::open(BadSectorFileSystem::over(fs), owner, fresh_id, &options, now)?;
+        files.folder.reserve.replenish(machine.allocator.grant(Class::Freeing))?;
+        machine.allocator.note_job(files.folder.reserve.available_bytes(), true);
         let (inbox, bells, has_failed, is_stopped) = Default::default();
         let disk =
             Self { files, machine: machine.into(), inbox, bells, has_failed, is_stopped, _claim };
-        // Recovery has queued a group commit. It is written now, so that what is about to be
-        // reported can never be mistaken for a torn tail.
+        // Recovery may have cut logs. That is journaled before it is reported, if there is space.
         while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
+        disk.machine(&mut Vec::new())?.allocator.report_afresh();
+        disk.ring(WorkQueue::Journal);
         Ok((disk, recovered))
     }
 
     /// Queues a command. Never waits for I/O, even if the disk hangs.
     pub fn submit(&self, command: Command) {
-        let queue = match command {
-            Command::Write { .. } | Command::SetLevel(_) => Some(WorkQueue::Journal),
-            Command::Read { .. }
-            | Command::ReadHeaders { .. }
-            | Command::ReadPage { .. }
-            | Command::FindTime { .. } => Some(WorkQueue::Reads),
-            Command::Fill { .. } | Command::Compact { .. } => Some(WorkQueue::Maintenance),
-            Command::SetAside { .. } => Some(WorkQueue::Journal),
-            Command::SetTime(_) | Command::SetLeaderGaps { .. } | Command::Retain { .. } => None,
-        };
+        let queue = command.work_queue();
         if !self.has_failed.load(Ordering::Acquire) {
             self.inbox.lock().push(command);
             queue.into_iter().for_each(|queue| self.ring(queue));
@@ -118,7 +113,7 @@ impl Disk {
         match queue {
             WorkQueue::Journal => Some(self.machine.lock().ok()?.next_commit_at()),
             WorkQueue::Maintenance => Some(self.machine.lock().ok()?.next_maintenance_at()),
-            WorkQueue::Reads => None,
+            WorkQueue::Reads | WorkQueue::Metadata => None,
         }
     }
 
@@ -168,7 +163,8 @@ impl Disk {
         let took = self.files.folder.fs.stopwatch() - began_at;
 
         let mut machine = self.machine(out)?;
-        machine.finish(job, Outcome { began: now, took, had_space }, out);
+        let available_bytes = self.files.folder.reserve.available_bytes();
+        machine.finish(job, Outcome { began: now, took, had_space, available_bytes }, out);
         let roused = machine.roused_by(queue);
         drop(machine);
         roused.into_iter().for_each(|queue| self.ring(queue));

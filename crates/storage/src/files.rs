@@ -3,11 +3,9 @@
 use crate::folder::Folder;
 use crate::journal::Indexes;
 use crate::options::Options;
-use crate::signposts::Signposts;
 
 pub struct Files {
     pub folder: Folder,
     pub indexes: Indexes,
-    pub signposts: Signposts,
     pub options: Options,
 }

@@ -4,44 +4,47 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use hawser_format::FeatureLevel;
 use hawser_model::DiskId;
 use parking_lot::RwLock;
 
-use crate::disk_format::DiskFormat;
-use crate::frame::Salt;
+use crate::frame::{Key, Salt};
 use crate::fs::{Access, File, FileSystem, Space, if_found};
-use crate::name::{CHECKPOINT_FILES, JournalPosition, Name};
+use crate::name::{CHECKPOINT_FILES, Name};
 use crate::opening::Owner;
+use crate::reserve::Reserve;
 
 /// What never changes about a disk.
 #[derive(Clone, Debug)]
 pub struct Label {
     pub disk: DiskId,
     pub owner: Owner,
+    pub key: Key,
 }
 
 hawser_format::schema! {
-    struct Label { 0 disk: DiskId, 1 owner: Owner }
+    struct Label { 0 disk: DiskId, 1 owner: Owner, 2 key: Key }
 }
 
 pub struct Folder {
     pub fs: Arc<dyn FileSystem>,
     pub label: Label,
+    pub reserve: Reserve,
     /// The catalog's, for the jobs that cannot look at the catalog.
-    format: RwLock<DiskFormat>,
+    level: RwLock<FeatureLevel>,
 }
 
 impl Folder {
-    pub fn new(fs: Arc<dyn FileSystem>, label: Label, format: DiskFormat) -> Self {
-        Self { fs, label, format: format.into() }
+    pub fn new(fs: Arc<dyn FileSystem>, label: Label, level: FeatureLevel) -> Self {
+        Self { reserve: Reserve::new(fs.clone()), fs, label, level: level.into() }
     }
 
-    pub fn set_format(&self, format: DiskFormat) {
-        *self.format.write() = format;
+    pub fn set_level(&self, level: FeatureLevel) {
+        *self.level.write() = level;
     }
 
     pub fn salt(&self, name: Name) -> Salt {
-        Salt::new(self.label.disk, *self.format.read(), name)
+        Salt::new(self.label.key, *self.level.read(), name)
     }
 
     pub fn list(&self) -> io::Result<BTreeSet<Name>> {
@@ -72,10 +75,6 @@ impl Folder {
         file.write_at(position, bytes)?;
         file.sync()?;
         Ok(file)
-    }
-
-    pub fn is_keyed(&self, at: JournalPosition) -> bool {
-        self.salt(Name::Journal(at.file)).scheme(at.byte).is_keyed()
     }
 
     /// A file's size, which is zero if it is gone.

@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use aligned::{AlignedBuffer, BLOCK_BYTES};
+pub use aligned::{AlignedBuffer, BLOCK, BLOCK_BYTES};
 pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Damage, Image, MemoryFileSystem};
@@ -87,6 +87,11 @@ pub trait File: Send + Sync {
     /// Grows the file to this size, and reserves the space if the file system can.
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.resize(size)
+    }
+
+    /// Gives back the space of these whole blocks, if the file system can. They may then read as zeros.
+    fn punch_hole(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
     }
 
     /// Makes the file's bytes and size durable, but not its name.

@@ -6,115 +6,155 @@
 //!
 //! # Invariant
 //!
-//! A group commit begins only when the one before is fsynced, and on a fresh block, so a block that
-//! holds a durable group commit is never written with anything else. Space is reserved, durably,
-//! before it is written to, and at least one block of it is left after the last group commit. A file
-//! begins with an empty group commit, and is named by its predecessor only once that is durable.
+//! A file and its [`outline`] get all their space when they are made, and its predecessor names it only
+//! once both are durable. Each write to either ends in an *end mark*, and begins on the one before.
+//! The two files are written in turn, each only while the other's end mark is durable. So the journal's
+//! end is marked at every instant, and an acknowledged group commit is not: see the [`table`].
+//!
+//! A group commit begins on a fresh block, so a block that holds a durable one is never written with
+//! anything else.
 
-pub mod durable_end;
 pub mod group_commit;
 mod index;
 mod indexes;
-pub mod mending;
-pub mod outline;
+mod outline;
 pub mod replay;
+mod size;
+pub mod table;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use parking_lot::Mutex;
 
 use self::group_commit::Layout;
 pub use self::index::Run;
 pub use self::indexes::{Indexes, Rescan};
-use self::outline::Outline;
+pub use self::size::Size;
 use crate::folder::Folder;
-use crate::fs::{Access, BLOCK_BYTES, File, if_found, unless_full};
+use crate::frame::{self, Salt};
+use crate::fs::{Access, BLOCK, File, if_found, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::record::{Entry, Record};
 
-pub const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The name of a journal file while it is being restored.
 const DRAFT: &str = "journal.draft";
 
-/// The file that is being written.
+/// Writes that must precede the next group commit. They are repeated until they have found space.
+type Repair = Arc<dyn Fn(&Folder) -> io::Result<()> + Send + Sync>;
+
+/// The file that is being written, and its outline.
 #[derive(Clone)]
 pub struct OpenFile {
-    pub file: Arc<dyn File>,
-    pub reserved_bytes: u64,
-    pub outline: Outline,
+    pub size: Size,
+    /// Where the outline's end mark lies.
+    outlined_bytes: u64,
+    /// The journal file and the outline, once they are [prepared](Self::prepare).
+    files: Option<[Arc<dyn File>; 2]>,
+    /// Clones share them, so that they outlast a job that finds no space.
+    repairs: Arc<Mutex<VecDeque<Repair>>>,
 }
 
 impl OpenFile {
-    /// Makes a file ready for group commits from its second block on.
-    ///
-    /// A `spare` file is renamed for it. Writing over blocks that have been written before changes
-    /// none of the file system's metadata, which on ext4 saves two thirds of an fsync's operations.
-    /// What is left in it cannot be misread, because tags depend on the file's number. Only a
-    /// keyed disk reuses files that have held batches, or a client could leave group commits there.
-    pub fn create(
-        folder: &Folder,
-        id: JournalId,
-        spare: Option<Name>,
-        headroom_bytes: u64,
-    ) -> io::Result<Self> {
-        let name = Name::Journal(id);
-        if let Some(spare) = spare {
-            if_found(folder.fs.rename(&spare.to_string(), &name.to_string()))?;
-        }
-        let (file, outline) = (folder.open_or_create(name)?, Outline::open(folder, id, 0..0)?);
-        let mut new = Self { file, reserved_bytes: 0, outline };
-        let begun = new.reserve(BLOCK + headroom_bytes).and_then(|()| {
-            group_commit::write(folder, &*new.file, id.at(0), &[], &mut BytesMut::new())
-        });
-        if let Err(error) = begun {
-            folder.remove(name)?;
-            folder.remove(Name::Outline(id))?;
-            return Err(error);
-        }
-        folder.fs.sync_folder()?;
-        Ok(new)
+    /// Describes files that [`Self::create`] makes, and does no I/O.
+    pub fn of_size(size: Size) -> Self {
+        Self { size, outlined_bytes: 0, files: None, repairs: Arc::default() }
     }
 
-    /// Cuts off what lies beyond a sealed file's last group commit. Besides the reservation, that may
-    /// be intact frames of a torn write, which a rebuilt index would take for batches of the log.
-    pub fn seal(file: &dyn File, end: u64) -> io::Result<()> {
-        if file.size()? > end {
-            unless_full(file.resize(end))?;
+    /// Makes a file and its outline, ready for group commits from the second block on.
+    ///
+    /// The `spares` are renamed for them. Writing over blocks that have been written before changes
+    /// none of the file system's metadata, which on ext4 saves two thirds of an fsync's operations.
+    /// What is left in them cannot be misread, because tags depend on the file's number.
+    pub fn create(folder: &Folder, id: JournalId, size: Size, spares: &[Name]) -> io::Result<Self> {
+        assert_eq!(size, size.holding(Size::default()), "such a file has no room for a write");
+        let (journal, outline) = (Name::Journal(id), Name::Outline(id));
+        // An attempt that then found no space may have left a group commit which names the file.
+        let may_be_named =
+            if_found(folder.fs.open(&journal.to_string(), Access::Buffered))?.is_some();
+        let make = |name: Name, size: u64, mut bytes: BytesMut| {
+            let file = folder.open_or_create(name)?;
+            if file.size()? > size { file.resize(size) } else { file.allocate(size) }?;
+            mark_end(folder.salt(name), 0, id.at(BLOCK), &mut bytes);
+            file.write_at(0, &bytes).and_then(|()| file.sync())
+        };
+        let reuse = |spare: &Name| {
+            let name = if matches!(spare, Name::Journal(_)) { journal } else { outline };
+            if_found(folder.fs.rename(&spare.to_string(), &name.to_string())).map(drop)
+        };
+        let mut first = BytesMut::new();
+        group_commit::encode(folder.salt(journal), 0, &[], &mut first);
+        let made = (spares.iter().filter(|_| !may_be_named).try_for_each(reuse))
+            .and_then(|()| make(journal, size.journal, first))
+            .and_then(|()| make(outline, size.outline, BytesMut::new()));
+        spares.iter().try_for_each(|&unused| folder.remove(unused))?;
+        if made.is_err() && !may_be_named {
+            folder.remove(journal).and_then(|()| folder.remove(outline))?;
         }
+        made.and_then(|()| folder.fs.sync_folder())?;
+        let mut new = Self::of_size(size);
+        new.prepare(folder, id).map(|()| new)
+    }
+
+    /// Erases what lies beyond a sealed file's last group commit: batches from its earlier use, which
+    /// may have been deleted, and frames of a torn write, which a rebuilt index would take for
+    /// batches of the log. A file that is far from full gives the space back.
+    pub fn seal(folder: &Folder, end: JournalPosition) -> io::Result<()> {
+        let Some(file) = folder.open(Name::Journal(end.file), Access::Buffered)? else {
+            return Ok(());
+        };
+        let rest = file.size()?.saturating_sub(end.byte);
+        unless_full(match rest > end.byte / 16 {
+            true => file.resize(end.byte),
+            false => file.write_at(end.byte, &vec![0; rest as usize]),
+        })?;
         file.sync()
     }
 
-    /// If somebody has deleted the file, copies its first `end` bytes from the descriptor to a new
-    /// file of its name, and goes on in that.
-    fn restore_if_deleted(&mut self, folder: &Folder, end: JournalPosition) -> io::Result<()> {
-        if !self.file.is_deleted()? {
-            return Ok(());
+    /// Whether a group commit of this size fits at the head, and leaves room to seal the file.
+    pub fn fits(&self, head_bytes: u64, request: Size) -> bool {
+        let needed = self.used(head_bytes).needed_for(request);
+        needed.journal <= self.size.journal && needed.outline <= self.size.outline
+    }
+
+    /// The size for the next file, if this one is sealed now and such a request is waiting.
+    pub fn next_size(&self, head_bytes: u64, request: Size, options: &Options) -> Size {
+        self.used(head_bytes).successor(options).holding(request)
+    }
+
+    /// Whether an idle disk should not keep this file.
+    pub fn is_oversized(&self, options: &Options) -> bool {
+        self.size.journal > Size::least(options).journal
+    }
+
+    pub fn add_repair(&self, repair: impl Fn(&Folder) -> io::Result<()> + Send + Sync + 'static) {
+        self.repairs.lock().push_back(Arc::new(repair));
+    }
+
+    /// While it has, the files may lag behind the catalog, and nothing else may change them.
+    pub fn has_repairs(&self) -> bool {
+        !self.repairs.lock().is_empty()
+    }
+
+    /// Does the repairs and opens the files, which have this number.
+    pub fn prepare(&mut self, folder: &Folder, id: JournalId) -> io::Result<()> {
+        let next = || self.repairs.lock().front().cloned();
+        while let Some(repair) = next() {
+            repair(folder)?;
+            self.repairs.lock().pop_front();
         }
-        folder.inspect()?;
-        let name = Name::Journal(end.file).to_string();
-        tracing::warn!(disk = %folder.label.disk, name, "restoring the open journal file");
-        let mut bytes = vec![0; end.byte as usize];
-        self.file.read_at(0, &mut bytes)?;
-        let file = folder.fs.create(DRAFT, Access::Buffered)?;
-        file.write_at(0, &bytes)?;
-        let mut copy = Self { file, reserved_bytes: 0, outline: self.outline.clone() };
-        copy.reserve(self.reserved_bytes)?;
-        folder.fs.rename(DRAFT, &name)?;
-        folder.fs.sync_folder()?;
-        *self = copy;
+        if self.files.is_none() {
+            let open = |name: Name| folder.fs.open(&name.to_string(), Access::Buffered);
+            self.files = Some([open(Name::Journal(id))?, open(Name::Outline(id))?]);
+        }
         Ok(())
     }
 
-    /// Makes sure that the first `bytes` of the file can be written however full the disk gets.
-    pub fn reserve(&mut self, bytes: u64) -> io::Result<()> {
-        self.reserved_bytes = reserve(&*self.file, bytes)?;
-        Ok(())
-    }
-
-    /// Writes and fsyncs one group commit, and then its outline. If the disk has no space even to
-    /// [note](durable_end) that it has no outline, it must not be reported, and is written again later.
+    /// Writes and fsyncs one group commit, and then its outline. A file system that copies on write
+    /// may have no space for either. The same or another group commit may then be written there.
     pub fn commit(
         &mut self,
         folder: &Folder,
@@ -122,41 +162,63 @@ impl OpenFile {
         records: &[Record],
         buffer: &mut BytesMut,
     ) -> io::Result<Layout> {
-        self.outline.note_if_absent(folder, at)?;
-        let layout = group_commit::write(folder, &*self.file, at, records, buffer)?;
-        self.restore_if_deleted(folder, at.file.at(layout.end))?;
-        let description = outline::describe(folder, at, buffer, records, &layout);
-        let outlined = self.outline.add(folder, &[description]);
-        // Recovery misses no frame without a key, nor a file's last. And it would follow that one to
-        // the next file, which a second attempt may remove.
-        let ends_file = matches!(records, [Record { entry: Entry::Continue(_), .. }]);
-        match ends_file || !folder.is_keyed(at) {
-            true => unless_full(outlined)?,
-            false => outlined?,
+        assert!(at.byte >= BLOCK && at.byte.is_multiple_of(BLOCK), "the head is at {at:?}");
+        self.prepare(folder, at.file)?;
+        let names = [Name::Journal(at.file), Name::Outline(at.file)];
+        let [journal_salt, outline_salt] = names.map(|name| folder.salt(name));
+        let [mut journal, outline] = self.files.clone().expect("they have been opened");
+
+        let layout = group_commit::encode(journal_salt, at.byte, records, buffer);
+        let (end, from, mut frame) = (at.file.at(layout.end), self.outlined_bytes, BytesMut::new());
+        outline::encode(outline_salt, from, (at.byte, buffer), records, &layout, &mut frame);
+        let outlined_bytes = from + frame.len() as u64;
+        mark_end(journal_salt, at.byte, end, buffer);
+        mark_end(outline_salt, from, end, &mut frame);
+        assert!(at.byte + buffer.len() as u64 <= self.size.journal, "the journal file overflows");
+        assert!(from + frame.len() as u64 <= self.size.outline, "the outline overflows");
+
+        journal.write_at(at.byte, buffer).and_then(|()| journal.sync())?;
+        if journal.is_deleted()? {
+            journal = restore(folder, &*journal, end, self.size.journal)?;
         }
+        if let Err(error) = outline.write_at(from, &frame) {
+            let mut mark = BytesMut::new();
+            mark_end(outline_salt, from, at, &mut mark);
+            mark.resize(frame.len(), 0);
+            self.add_repair(move |_| outline.write_at(from, &mark).and_then(|()| outline.sync()));
+            return Err(error);
+        }
+        outline.sync()?;
+        (self.files, self.outlined_bytes) = (Some([journal, outline]), outlined_bytes);
         Ok(layout)
     }
+
+    fn used(&self, head_bytes: u64) -> Size {
+        Size { journal: head_bytes, outline: self.outlined_bytes }
+    }
 }
 
-/// Returns the file's new size.
-fn reserve(file: &dyn File, bytes: u64) -> io::Result<u64> {
-    let (bytes, size) = (bytes.next_multiple_of(BLOCK), file.size()?);
-    if size < bytes {
-        file.allocate(bytes)?;
-    }
-    file.sync()?;
-    Ok(bytes.max(size))
+/// Ends `out`, which is to be written at `position`, with an end mark. Zeros fill up the block, or the
+/// kernel would first have to read that from the device.
+fn mark_end(salt: Salt, position: u64, end: JournalPosition, out: &mut BytesMut) {
+    let mark = frame::encode(salt, position, &Entry::End(end), &[], out);
+    out.resize((mark.end.next_multiple_of(BLOCK) - position) as usize, 0);
 }
 
-/// Keeps a file with the least headroom ready, if there is space for it. Deleted batches in the open
-/// file are freed only once that is sealed, and a full disk could not make its successor.
-pub fn keep_standby(folder: &Folder, options: &Options) -> io::Result<()> {
-    let bytes = BLOCK + options.headroom_bytes(0);
-    if folder.size(Name::Standby)? >= bytes {
-        return Ok(());
-    }
-    unless_full(folder.open_or_create(Name::Standby).and_then(|file| {
-        reserve(&*file, bytes)?;
-        folder.fs.sync_folder()
-    }))
+/// Copies an open journal file that somebody has deleted from its descriptor to a new file.
+fn restore(
+    folder: &Folder,
+    deleted: &dyn File,
+    end: JournalPosition,
+    size: u64,
+) -> io::Result<Arc<dyn File>> {
+    folder.inspect()?;
+    let name = Name::Journal(end.file).to_string();
+    tracing::warn!(disk = %folder.label.disk, name, "restoring the open journal file");
+    let mut bytes = vec![0; (end.byte + BLOCK) as usize];
+    deleted.read_at(0, &mut bytes)?;
+    let file = folder.fs.create(DRAFT, Access::Buffered)?;
+    file.allocate(size).and_then(|()| file.write_at(0, &bytes)).and_then(|()| file.sync())?;
+    folder.fs.rename(DRAFT, &name)?;
+    folder.fs.sync_folder().map(|()| file)
 }

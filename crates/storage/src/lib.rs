@@ -7,9 +7,10 @@
 //!
 //! `disk` is the interface, and `recovery` opens it. The state `machine` makes every decision, in
 //! three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps within what the device
-//! can do. Each part hands out jobs of I/O and takes them back. The formats are in `disk_format`, `frame`,
-//! `record`, `journal`, `segment_file`, `state_file` and `checkpoint`. An `inspection` recovers a
-//! disk without changing it, and `salvage` finds the batches of one that cannot be recovered.
+//! can do, and the `allocator` within its space. Each part hands out jobs of I/O and takes them
+//! back. The formats are in `frame`, `record`, `journal`, `segment_file`, `state_file`,
+//! `metadata_file` and `checkpoint`. An `inspection` recovers a disk without changing it, and
+//! `salvage` finds the batches of one that cannot be recovered.
 //!
 //! # A batch's way through this crate
 //!
@@ -38,22 +39,23 @@
 //! | extent | A range of offsets that is read from one segment |
 //! | turn, piece | Long work is done as a series of short jobs. Each job is a turn, and the bytes that it handles are a piece |
 
+mod allocator;
 mod catalog;
 mod checkpoint;
-mod checksum;
+pub mod checksum;
 mod command;
 mod commits;
 mod disk;
-mod disk_format;
-mod emergency;
 mod files;
 mod folder;
 mod frame;
 pub mod fs;
+pub mod import;
 mod inspection;
 mod journal;
 mod machine;
 mod maintenance;
+mod metadata_file;
 mod name;
 mod opening;
 mod options;
@@ -63,25 +65,26 @@ mod reads;
 mod record;
 mod recovered;
 mod recovery;
+mod reserve;
 mod salvage;
 mod segment;
 mod segment_file;
-mod signposts;
 mod state_file;
 mod turn;
 mod walk;
 mod work_queue;
 
 pub use command::{
-    Change, Command, Completion, Headers, METADATA_COPY, PAGES_SINCE, Priority, ReadError, ReadId,
-    SavedState, ScrubProgress,
+    Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
 };
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
+pub use command::{MetadataChange, MetadataOutcome, SavedMetadata};
 pub use disk::Disk;
 pub use inspection::Inspection;
+pub use journal::table::RECOVERY_TABLE;
 pub use opening::{OpenError, Owner};
 pub use options::Options;
-pub use recovered::{Cut, Recovered, RecoveredReplica, RecoveredState, SeveredBatch};
+pub use recovered::{Recovered, RecoveredReplica, RecoveredState, SeveredBatch};
 pub use recovery::{check_owner, peek_at_owner};
 pub use salvage::Salvage;
 pub use work_queue::WorkQueue;

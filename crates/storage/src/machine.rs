@@ -10,12 +10,15 @@ use std::io;
 use std::time::Duration;
 
 use hawser_model::{Instant, Now};
+use hawser_protocol::peer::backfill::Chunk;
 
+use crate::allocator::Allocator;
 use crate::catalog::Catalog;
-use crate::command::{Change, Command, Completion, PAGES_SINCE};
+use crate::command::{Change, Command, Completion};
 use crate::commits::{self, Commits, Request};
 use crate::files::Files;
 use crate::maintenance::{self, Context, Maintenance};
+use crate::metadata_file;
 use crate::pacer::Pacer;
 use crate::policy::Policy;
 use crate::reads::{self, PageRead, Read, Reads, Search, Wanted};
@@ -23,6 +26,7 @@ use crate::work_queue::WorkQueue;
 
 pub struct Machine {
     pub catalog: Catalog,
+    pub allocator: Allocator,
     commits: Commits,
     reads: Reads,
     maintenance: Maintenance,
@@ -31,6 +35,7 @@ pub struct Machine {
 
 pub enum Job {
     Journal(commits::Job),
+    Metadata(metadata_file::Job),
     Maintenance(maintenance::Job),
     Read(Box<reads::Job>),
 }
@@ -41,11 +46,21 @@ pub struct Outcome {
     pub took: Duration,
     /// False if it ran out of free space.
     pub had_space: bool,
+    /// The reserve and the free space that it has left.
+    pub available_bytes: u64,
 }
 
 impl Machine {
     pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance, now: Instant) -> Self {
-        Self { catalog, commits, reads: Reads::default(), maintenance, pacer: Pacer::new(now) }
+        let allocator = Allocator::new(&catalog, commits.open_file_bytes());
+        Self {
+            catalog,
+            allocator,
+            commits,
+            reads: Reads::default(),
+            maintenance,
+            pacer: Pacer::new(now),
+        }
     }
 
     pub fn accept(&mut self, command: Command, out: &mut Vec<Completion>) {
@@ -56,6 +71,7 @@ impl Machine {
                 let changes = self.with_truncations(changes);
                 self.commits.submit(Request::of_write(ticket, witness, changes));
             }
+            Command::Metadata(change) => self.catalog.metadata_file.add(change),
             Command::Read { id, replica_id, range, max_bytes, priority } => {
                 self.reads.add(Read {
                     id,
@@ -68,13 +84,28 @@ impl Machine {
                 self.reads.add(Read { id, replica_id, range, wanted: Wanted::Headers });
             }
             Command::ReadPage { id, replica_id, number } => {
-                self.reads.add_page(PageRead::new(id, replica_id, number));
+                self.reads.pages.push_back(PageRead::new(id, replica_id, number));
             }
             Command::FindTime { id, replica_id, range, query } => {
-                self.reads.add_search(Search::new(id, replica_id, range, query), out);
+                self.reads.searches.add(Search::new(id, replica_id, range, query), out);
             }
             Command::Fill { replica_id, chunk } => {
                 self.maintenance.fills.add(replica_id, chunk, after)
+            }
+            Command::Mend { replica_id, batch } => {
+                let (log, range) =
+                    (self.catalog.logs().get(&replica_id), batch.header.base..batch.header.end());
+                if log.is_some_and(|log| log.has_lost(&batch.header)) {
+                    // A pass that went by before the batch was lost could be recorded just ahead of it.
+                    self.maintenance.compactor.cancel(replica_id);
+                    self.maintenance.fills.add(
+                        replica_id,
+                        Chunk { range, batches: vec![batch] },
+                        after,
+                    );
+                } else {
+                    out.push(Completion::Filled { replica_id, range, stored: false });
+                }
             }
             Command::Compact { replica_id, order } => {
                 let topic = self.catalog.logs().get(&replica_id).map(|log| log.partition.topic);
@@ -127,11 +158,8 @@ impl Machine {
                 self.maintenance.compactor.cancel(replica_id);
             }
             Change::Mark { replica_id, .. } => {
-                self.maintenance.fills.cancel_reread(replica_id);
                 self.maintenance.compactor.cancel(replica_id);
             }
-            // A follower may be sent a page before its own metadata shows the new level.
-            Change::SavePage { .. } => self.commits.raise_to(PAGES_SINCE),
             _ => {}
         }
         if let Change::Delete { replica_id } = change {
@@ -149,17 +177,18 @@ impl Machine {
         match queue {
             WorkQueue::Journal => {
                 // This queue also answers fills, so it alone can report corruption in their order.
-                let corrupt = std::mem::take(&mut self.catalog.unreported).into_iter();
-                out.extend(
-                    corrupt.map(|(replica_id, range)| Completion::Corrupt { replica_id, range }),
-                );
-                self.commits.next_job(&mut self.catalog, &self.pacer, now.instant).map(Job::Journal)
+                out.append(&mut self.catalog.unreported);
+                self.allocator.report(out);
+                self.commits
+                    .next_job(&mut self.catalog, &self.allocator, &self.pacer, now.instant)
+                    .map(Job::Journal)
             }
             WorkQueue::Maintenance => {
                 let job = self
                     .maintain(now, out, |maintenance, pacer, cx| maintenance.next_job(pacer, cx));
                 job.map(Job::Maintenance)
             }
+            WorkQueue::Metadata => self.catalog.metadata_file.next_job(out).map(Job::Metadata),
             WorkQueue::Reads => {
                 self.reads.next_job(&self.catalog, out).map(|job| Job::Read(Box::new(job)))
             }
@@ -167,11 +196,8 @@ impl Machine {
     }
 
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
-        let Outcome { began, took, had_space } = outcome;
-        let is_short = |free_bytes| free_bytes < self.catalog.options.reserve_bytes;
-        if !had_space || matches!(&job, Job::Journal(job) if job.free_bytes.is_some_and(is_short)) {
-            self.maintenance.free_space.note_refusal();
-        }
+        let Outcome { began, took, had_space, available_bytes } = outcome;
+        self.allocator.note_job(available_bytes, had_space);
         match job {
             Job::Journal(job) if had_space => self.commits.finish(
                 job,
@@ -181,6 +207,7 @@ impl Machine {
                 out,
             ),
             Job::Journal(job) => self.commits.put_off(job),
+            Job::Metadata(job) => self.catalog.metadata_file.finish(job, had_space, out),
             Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {
                 maintenance.finish(job, had_space, pacer, cx)
             }),
@@ -197,7 +224,10 @@ impl Machine {
         match queue {
             WorkQueue::Journal => (self.maintenance.follows_journal(&self.catalog, &self.commits))
                 .then_some(WorkQueue::Maintenance),
-            WorkQueue::Maintenance => Some(WorkQueue::Journal),
+            WorkQueue::Maintenance if self.catalog.metadata_file.is_corrupt() => {
+                Some(WorkQueue::Metadata)
+            }
+            WorkQueue::Maintenance | WorkQueue::Metadata => Some(WorkQueue::Journal),
             WorkQueue::Reads => (!self.catalog.unreported.is_empty()).then_some(WorkQueue::Journal),
         }
     }
@@ -217,10 +247,9 @@ impl Machine {
         out: &mut Vec<Completion>,
         act: impl FnOnce(&mut Maintenance, &mut Pacer, &mut Context) -> T,
     ) -> T {
-        let Self { catalog, commits, maintenance, pacer, .. } = self;
-        let (is_full, piece_bytes) =
-            (maintenance.free_space.is_full, pacer.piece_bytes(catalog.options.piece_bytes()));
-        act(maintenance, pacer, &mut Context { catalog, commits, now, is_full, piece_bytes, out })
+        let Self { catalog, allocator, commits, maintenance, pacer, .. } = self;
+        let piece_bytes = pacer.piece_bytes(catalog.options.piece_bytes());
+        act(maintenance, pacer, &mut Context { catalog, commits, allocator, now, piece_bytes, out })
     }
 }
 
@@ -228,6 +257,7 @@ impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         match self {
             Self::Journal(job) => job.run(files),
+            Self::Metadata(job) => job.run(&files.folder),
             Self::Maintenance(job) => job.run(files),
             Self::Read(job) => job.run(files),
         }

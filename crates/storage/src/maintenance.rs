@@ -13,7 +13,7 @@ mod compaction;
 mod context;
 mod fill;
 mod free_space;
-mod margin;
+mod holes;
 mod removal;
 mod rereading;
 mod retention;
@@ -37,16 +37,16 @@ use self::scrub::Scrub;
 pub use self::scrub::{Bookmark, SegmentCheck};
 use self::sorter::{FILES_PER_PASS, Sorter};
 use self::turns::{Pacing, Turns};
+use crate::allocator::Class;
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
 use crate::commits::{Commits, rewrite};
-use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::fs::Space;
-use crate::name::Name;
 use crate::pacer::{Cost, Pacer, Urgency};
+use crate::reserve::Grant;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Task {
@@ -67,10 +67,7 @@ pub struct Maintenance {
     /// The tasks that have run out of free space since the last tick.
     resting: Vec<Task>,
     was_tick_last: bool,
-    space: Space,
-    /// The size that the emergency file was last given, unless it may have been spent since.
-    emergency_bytes: Option<u64>,
-    pub free_space: FreeSpace,
+    free_space: FreeSpace,
     pub retainer: Retainer,
     pub fills: Fills,
     pub compactor: Compactor,
@@ -86,6 +83,7 @@ pub struct Maintenance {
 
 pub struct Job {
     work: Work,
+    grant: Grant,
     uses_share: bool,
     cost: Cost,
 }
@@ -95,8 +93,6 @@ enum Work {
     Tick {
         space: Space,
         has_index: bool,
-        /// The size to give the emergency file, unless it is known to have that.
-        emergency_bytes: Option<u64>,
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
@@ -129,17 +125,11 @@ impl Maintenance {
             ]),
             resting: Vec::new(),
             was_tick_last: false,
-            space: Space { total_bytes: 0, free_bytes: 0 },
-            emergency_bytes: None,
             free_space: FreeSpace::default(),
             retainer: Retainer::default(),
             fills: Fills::default(),
             compactor: Compactor::default(),
-            checkpointer: Checkpointer::new(
-                label.clone(),
-                checkpoint_files,
-                catalog.contents.format,
-            ),
+            checkpointer: Checkpointer::new(label.clone(), checkpoint_files),
             sorter: Sorter::new(catalog, now),
             scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),
             rereader: Rereader::default(),
@@ -155,17 +145,16 @@ impl Maintenance {
 
     /// Whether a group commit or the sealing of a file may have given maintenance new work.
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
-        let is_waiting =
-            !self.fills.is_empty() || !self.compactor.is_empty() || self.free_space.has_news();
-        let needs_checkpoint = catalog.has_new_gap || commits.checkpointed < catalog.head().file;
+        let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
+        let needs_checkpoint = catalog.has_new_marks || commits.checkpointed < catalog.head().file;
         is_waiting || !catalog.garbage.is_empty() || needs_checkpoint
     }
 
     pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
-        self.free_space.report_fullness(cx.out);
         if self.sorter.note_head(cx.catalog.head().file, cx.now.instant) {
             self.sorter.ask_for_saves(cx);
             self.needs_survey = true;
+            cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
         }
         // Two ticks never follow each other while there is other work, or on a very slow disk there
         // would be nothing but ticks.
@@ -174,11 +163,9 @@ impl Maintenance {
             (!is_tick_due || self.was_tick_last).then(|| self.next_in_turn(pacer, cx)).flatten();
         self.was_tick_last = job.is_none() && is_tick_due;
         let tick = || {
-            let whole_bytes = emergency::whole_bytes(cx.catalog, cx.catalog.head().byte);
-            let has_changed = self.emergency_bytes.replace(whole_bytes) != Some(whole_bytes);
-            let emergency_bytes = (has_changed || cx.is_full).then_some(whole_bytes);
-            let work = Work::Tick { space: self.space, has_index: false, emergency_bytes };
-            Job { work, uses_share: false, cost: Cost::default() }
+            let work =
+                Work::Tick { space: Space { total_bytes: 0, free_bytes: 0 }, has_index: false };
+            self.job_for(work, false, cx)
         };
         job.or_else(|| is_tick_due.then(tick))
     }
@@ -198,9 +185,20 @@ impl Maintenance {
             let uses_share = urgency == Urgency::Needed && self.pacing(task, cx) == Pacing::Paced;
             self.turns.note_turn(task);
             if let Some(work) = self.plan(task, cx) {
-                return Some(Job { work, uses_share, cost: Cost::default() });
+                return Some(self.job_for(work, uses_share, cx));
             }
         }
+    }
+
+    fn job_for(&self, work: Work, uses_share: bool, cx: &Context) -> Job {
+        let class = match &work {
+            Work::Checkpoint(checkpointer::Job::Catalog { .. }) => Class::Freeing,
+            Work::Sort(_) if self.sorter.is_wasteful || cx.allocator.is_full() => Class::Freeing,
+            Work::Checkpoint(_) => Class::Live,
+            Work::Compact(job) => job.class(),
+            _ => Class::Background,
+        };
+        Job { work, grant: cx.allocator.grant(class), uses_share, cost: Cost::default() }
     }
 
     fn pacing(&self, task: Task, cx: &Context) -> Pacing {
@@ -220,18 +218,18 @@ impl Maintenance {
     /// `None` if the task has no work.
     fn urgency(&self, task: Task, cx: &Context) -> Option<Urgency> {
         let has_work = match task {
-            _ if self.resting.contains(&task) => false,
+            _ if self.resting.contains(&task) || cx.commits.is_recovering() => false,
             Task::Checkpoint => self.checkpointer.has_work(cx),
             Task::Remove => !cx.catalog.garbage.is_empty(),
             Task::Fill => self.fills.has_work(cx),
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
-            Task::Reread => self.rereader.has_work() && self.fills.is_empty(),
+            Task::Reread => self.rereader.has_work(),
             // On a full disk the files of one pass are freed before the next needs space.
             Task::Sort => {
                 let is_freeing = !cx.catalog.garbage.is_empty()
                     || !self.sorter.is_in_pass() && self.checkpointer.has_work(cx);
-                return self.sorter.urgency(cx).filter(|_| !cx.is_full || !is_freeing);
+                return self.sorter.urgency(cx).filter(|_| !cx.allocator.is_full() || !is_freeing);
             }
         };
         has_work.then_some(Urgency::Needed)
@@ -271,7 +269,6 @@ impl Maintenance {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
                 }
-                self.emergency_bytes = None;
                 self.checkpointer.finish(job, had_space, cx);
             }
             Work::Remove(job) => {
@@ -281,9 +278,7 @@ impl Maintenance {
             Work::Fill(job) => self.fills.finish(job, had_space, cx),
             Work::Compact(job) => self.compactor.finish(job, had_space, cx),
             Work::Scrub(job) => self.checkpointer.is_wanted |= self.scrub.finish(job, cx),
-            Work::Reread(job) => {
-                self.rereader.finish(*job, &mut self.fills, &mut self.compactor, cx)
-            }
+            Work::Reread(job) => self.rereader.finish(*job, cx),
             Work::Sort(job) => {
                 rest(Task::Sort);
                 self.sorter.finish(*job, had_space, cx);
@@ -296,16 +291,16 @@ impl Maintenance {
 
     fn tick(&mut self, space: Space, has_index: bool, pacer: &Pacer, cx: &mut Context) {
         let tick = cx.catalog.options.tick;
-        (self.space, self.next_tick) = (space, cx.now.instant + tick);
+        self.next_tick = cx.now.instant + tick;
         self.resting.clear();
         self.checkpointer.is_wanted |= has_index;
-        self.free_space.review(space, cx);
+        self.free_space.review(cx);
 
         let changed = take(&mut cx.catalog.changed);
-        if take(&mut self.needs_survey) || cx.is_full || !changed.is_empty() {
+        if take(&mut self.needs_survey) || cx.allocator.is_full() || !changed.is_empty() {
             self.survey(cx);
         }
-        cx.commits.tick(cx.is_full && self.sorter.is_wasteful);
+        cx.commits.tick(cx.allocator.is_full() && self.sorter.is_wasteful);
         self.sorter.ask_for_saves(cx);
         take(&mut cx.catalog.emptied).into_iter().for_each(|id| self.retainer.forget_dates(id));
         self.retainer.review(cx.catalog, changed.iter().copied(), cx.out);
@@ -318,55 +313,59 @@ impl Maintenance {
     }
 
     fn survey(&mut self, cx: &mut Context) {
+        cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
         let survey = cx.catalog.survey();
-        self.checkpointer.is_wanted |= !survey.unused.is_empty();
+        self.checkpointer.is_wanted |= !survey.unused.is_empty()
+            || survey.only_damaged.iter().any(|it| !self.checkpointer.with_holes.contains(it));
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
-        self.sorter.review(&survey, self.space.free_bytes, cx);
+        self.sorter.review(&survey, cx);
         let sorted_before = survey.oldest_unsorted.unwrap_or(cx.catalog.head().file);
-        cx.commits.stranded = match cx.is_full && self.sorter.is_wasteful {
+        cx.commits.stranded = match cx.allocator.is_full() && self.sorter.is_wasteful {
             true => rewrite::stranded(cx.catalog, sorted_before),
             false => Vec::new(),
         };
-        let remaining_bytes =
-            self.space.free_bytes.saturating_sub(cx.catalog.options.reserve_bytes);
         cx.commits.brake.remaining_bytes =
-            (self.sorter.is_pressed && !cx.is_full).then_some(remaining_bytes);
+            (self.sorter.is_pressed && !cx.allocator.is_full()).then(|| cx.allocator.spare_bytes());
     }
 
     /// Marks spare journal files as garbage. As many as one pass of sorting frees are kept for reuse,
     /// unless they stay unused for long or free space is short.
     fn drop_spares(&self, cx: &mut Context) {
         let options = &cx.catalog.options;
-        let is_tight = cx.is_full || self.space.free_bytes < 4 * options.reserve_bytes;
-        let most = if is_tight { 0 } else { FILES_PER_PASS };
-        while let Some(&(id, since)) = cx.commits.spares.front()
+        let is_tight =
+            cx.allocator.is_full() || cx.allocator.spare_bytes() < 8 * options.journal_file_bytes;
+        let most = if is_tight { 0 } else { FILES_PER_PASS + 1 };
+        while let Some(&(name, since)) = cx.commits.spares.front()
             && (cx.commits.spares.len() > most || cx.now.instant - since > options.journal_file_age)
         {
             cx.commits.spares.pop_front();
-            cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);
+            cx.catalog.garbage.extend(name.index().into_iter().chain([name]));
         }
     }
 }
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
+        let (reserve, grant) = (&files.folder.reserve, self.grant);
         self.cost = match &mut self.work {
-            Work::Tick { space, has_index, emergency_bytes } => {
-                let is_whole =
-                    emergency_bytes.map_or(Ok(true), |it| emergency::fit(&files.folder, it))?;
+            Work::Tick { space, has_index } => {
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
-                if !is_whole {
-                    space.free_bytes = 0;
-                }
-                Cost::default()
+                reserve.fit(grant, space.free_bytes).map(|()| Cost::default())?
             }
-            Work::Checkpoint(job) => job.run(files)?,
-            Work::Remove(job) => job.run(&files.folder)?,
-            Work::Fill(job) => job.run(files)?,
-            Work::Compact(job) => job.run(files)?,
+            Work::Checkpoint(checkpointer::Job::Holes(job)) => {
+                let cost = job.run(files)?;
+                reserve.replenish(grant).map(|()| cost)?
+            }
+            Work::Checkpoint(job) => reserve.spend(grant, 0, || job.run(files))?,
+            Work::Remove(job) => {
+                let cost = job.run(&files.folder)?;
+                reserve.replenish(grant).map(|()| cost)?
+            }
+            Work::Fill(job) => job.run(files, grant)?,
+            Work::Compact(job) => job.run(files, grant)?,
             Work::Scrub(job) => job.run(files)?,
             Work::Reread(job) => job.run(files)?,
-            Work::Sort(job) => job.run(files)?,
+            Work::Sort(job) => job.run(files, grant)?,
         };
         Ok(())
     }

@@ -38,12 +38,12 @@ pub enum Name {
     /// A second copy of that file of producer state, byte for byte.
     Twin(ReplicaId, FileId),
     ScrubBookmark,
-    /// How far the journal was durable when an outline was last left incomplete.
-    DurableEnd,
-    /// A small file that the journal can go on in when there is no space for a new one.
-    Standby,
+    /// The broker's copy of the cluster's metadata.
+    Metadata,
+    /// The file that is about to replace it.
+    NewMetadata,
     /// Space that only the work which frees space may use.
-    Emergency,
+    Reserve,
 }
 
 hawser_format::schema! {
@@ -81,23 +81,28 @@ impl Name {
             "segment" => Self::Segment(replica_id.ok()?, FileId(number.ok()?)),
             "state" => Self::State(replica_id.ok()?, FileId(number.ok()?)),
             "twin" => Self::Twin(replica_id.ok()?, FileId(number.ok()?)),
-            _ if stem == "durable" => Self::DurableEnd,
-            _ if stem == "standby" => Self::Standby,
-            _ if stem == "emergency" => Self::Emergency,
+            "metadata" if stem == "new" => Self::NewMetadata,
+            "metadata" => Self::Metadata,
+            _ if stem == "reserve" => Self::Reserve,
             _ => Self::ScrubBookmark,
         };
         (name.to_string() == text).then_some(name)
     }
 
-    /// A number that no other file of the disk has, but for its twin and the files without data.
+    /// The index of a journal file.
+    pub fn index(self) -> Option<Self> {
+        if let Self::Journal(id) = self { Some(Self::Index(id)) } else { None }
+    }
+
+    /// A number that no other file of the disk has, but for its twin and the files without records.
     pub fn serial(self) -> u64 {
         match self {
             Self::Journal(file) => file.0 << 2,
             Self::Index(file) => file.0 << 2 | 1,
             Self::Segment(_, file) | Self::State(_, file) | Self::Twin(_, file) => file.0 << 2 | 2,
             Self::Outline(file) => (file.0 + 2) << 2 | 3,
-            Self::ScrubBookmark => 3,
-            Self::DurableEnd | Self::Standby | Self::Emergency => 7,
+            Self::ScrubBookmark | Self::Metadata | Self::NewMetadata => 3,
+            Self::Reserve => 7,
         }
     }
 }
@@ -112,9 +117,9 @@ impl fmt::Display for Name {
             Self::State(replica_id, file) => write!(f, "{replica_id}-{:08}.state", file.0),
             Self::Twin(replica_id, file) => write!(f, "{replica_id}-{:08}.twin", file.0),
             Self::ScrubBookmark => write!(f, "scrub"),
-            Self::DurableEnd => write!(f, "durable"),
-            Self::Standby => write!(f, "standby"),
-            Self::Emergency => write!(f, "emergency"),
+            Self::Metadata => write!(f, "cluster.metadata"),
+            Self::NewMetadata => write!(f, "new.metadata"),
+            Self::Reserve => write!(f, "reserve"),
         }
     }
 }

@@ -21,8 +21,6 @@ pub struct Options {
     pub sort_delay: Duration,
     /// The most that a segment holds, whatever its topic allows.
     pub segment_bytes: u64,
-    /// The disk is full when it has less free space than this, and until it has twice as much.
-    pub reserve_bytes: u64,
     /// The most keys that one pass of compaction holds, at about 30 bytes each.
     pub compaction_keys: usize,
     /// How often free space, retention and sizes are checked.
@@ -48,7 +46,6 @@ impl Default for Options {
             journal_file_age: Duration::from_secs(30),
             sort_delay: Duration::from_secs(10),
             segment_bytes: 1024 * MIB,
-            reserve_bytes: 128 * MIB,
             compaction_keys: 800_000,
             tick: Duration::from_secs(1),
             scrub_bytes_per_second: 2 * MIB,
@@ -68,7 +65,6 @@ impl Options {
             journal_file_age: Duration::from_secs(2),
             sort_delay: Duration::from_millis(400),
             segment_bytes: 4 * KIB,
-            reserve_bytes: 16 * KIB,
             compaction_keys: 16,
             tick: Duration::from_millis(200),
             scrub_bytes_per_second: 64 * KIB,
@@ -79,14 +75,12 @@ impl Options {
         }
     }
 
-    /// These options, scaled down where their sizes would take too much of a small disk. The
-    /// reserve stays twice a journal file, so that a full disk has space to sort one.
+    /// These options, scaled down where their sizes would take too much of a small disk.
     pub(crate) fn fitted_to(&self, disk_bytes: u64) -> Self {
         let journal_file_bytes = self.journal_file_bytes.min(disk_bytes / 64);
         Self {
             journal_file_bytes: journal_file_bytes.max(LEAST_JOURNAL_FILE_BYTES),
             segment_bytes: self.segment_bytes.min(disk_bytes / 16),
-            reserve_bytes: self.reserve_bytes.min(disk_bytes / 32),
             tick: self.tick.max(Duration::from_millis(1)),
             ..self.clone()
         }
@@ -106,10 +100,5 @@ impl Options {
     /// segment's file stops at this size, and so does a run in a journal file's index.
     pub(crate) fn seek_bytes(&self) -> u64 {
         self.piece_bytes() / 8
-    }
-
-    /// How far ahead the journal reserves space, after it has recently taken `recent_bytes`.
-    pub(crate) fn headroom_bytes(&self, recent_bytes: u64) -> u64 {
-        (recent_bytes / 2).max(128 * KIB).min(self.journal_file_bytes / 2)
     }
 }

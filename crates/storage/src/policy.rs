@@ -15,6 +15,8 @@ const BURST: Duration = Duration::from_secs(1);
 /// a new one double: with 200,000 they are 17 minutes and 32 MiB.
 const SEGMENTS_PER_DOUBLING: u64 = 20_000;
 const MOST_DOUBLINGS: u64 = 24;
+/// The reserve holds the space to copy a compacted topic's largest segment, so that is kept small.
+const COMPACTED_SEGMENT_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Policy {
@@ -51,11 +53,15 @@ impl Policy {
 
     /// `crowd` is the number of the disk's segments, or zero for a replica that has few of them.
     pub fn limits(&self, options: &Options, crowd: u64) -> SegmentLimits {
-        let bytes = self.retention.segment_bytes.min(options.segment_bytes);
+        let most_bytes = match self.compaction {
+            Some(_) => options.segment_bytes.min(COMPACTED_SEGMENT_BYTES),
+            None => options.segment_bytes,
+        };
+        let bytes = self.retention.segment_bytes.min(most_bytes);
         let factor = 1_u32 << (crowd / SEGMENTS_PER_DOUBLING).min(MOST_DOUBLINGS);
         let usual_least_bytes = options.piece_bytes() / 32;
-        let least_bytes = (usual_least_bytes * u64::from(factor))
-            .min(options.segment_bytes.max(usual_least_bytes));
+        let least_bytes =
+            (usual_least_bytes * u64::from(factor)).min(most_bytes.max(usual_least_bytes));
         SegmentLimits { bytes, age: self.segment_age(), least_age: BURST * factor, least_bytes }
     }
 

@@ -40,8 +40,9 @@ pub struct Reads {
     /// The time that clients' reads have taken while bulk reads waited, and the other way round.
     client_time: Duration,
     bulk_time: Duration,
-    pages: VecDeque<PageRead>,
-    searches: Searches,
+    /// A broker reads one page of a replica at a time, so these need not take turns with others.
+    pub pages: VecDeque<PageRead>,
+    pub searches: Searches,
     /// How many reads go before the next piece of a search: those that were waiting when the last
     /// piece ended.
     reads_before_search: usize,
@@ -78,15 +79,6 @@ impl Reads {
         let queue =
             if read.is_for_client() { &mut self.client_reads } else { &mut self.bulk_reads };
         queue.push_back(read);
-    }
-
-    /// A broker reads one page of a replica at a time, so these need not take turns with others.
-    pub fn add_page(&mut self, read: PageRead) {
-        self.pages.push_back(read);
-    }
-
-    pub fn add_search(&mut self, search: Search, out: &mut Vec<Completion>) {
-        self.searches.add(search, out);
     }
 
     /// If the next read needs no I/O, as when it is of a gap, this answers it and returns `None`.

@@ -10,11 +10,10 @@ use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
 use hawser_model::{BrokerEpoch, CompactionMarks, LeaderEpoch, Offset, PartitionId, ReplicaId};
-use hawser_protocol::batch::BatchHeader;
+use hawser_protocol::batch::{Batch, BatchHeader};
 
-use crate::command::{Change, METADATA_COPY, SavedState};
-use crate::disk_format::DiskFormat;
-use crate::name::JournalId;
+use crate::command::{Change, SavedState};
+use crate::name::{JournalId, JournalPosition};
 use crate::segment::Segment;
 
 #[derive(Clone, Debug)]
@@ -41,8 +40,10 @@ pub enum Entry {
     Continue(JournalId),
     /// Only its body matters: padding, a piece of producer state, a part of an index.
     Bare,
-    /// The disk writes in this format from the next group commit on.
-    Raise(DiskFormat),
+    /// The disk writes at this feature level from the next group commit on.
+    Raise(FeatureLevel),
+    /// An end mark, in a journal file or its outline: nothing from here on has been acknowledged.
+    End(JournalPosition),
 }
 
 /// Sums up the broker's writes in one group commit.
@@ -88,7 +89,7 @@ hawser_format::schema! {
         1 Sorted(header: BatchHeader, time_lead: u64),
         2 Replica(replica_id: ReplicaId, entry: LogEntry),
         3 GroupCommit, 4 Writes(writes: Writes), 5 Continue(next: JournalId), 6 Bare,
-        7 Raise(format: DiskFormat) [since 3],
+        8 End(end: JournalPosition), 17 Raise(level: FeatureLevel),
     }
     struct Writes { 0 count: u64, 1 witness: Witness, 2 closed_by: Option<BrokerEpoch> }
     enum LogEntry {
@@ -97,14 +98,14 @@ hawser_format::schema! {
         6 SaveDelta(at: Offset), 7 Skip(to: Offset), 8 Trim(start: Offset),
         9 Forget(before: Offset), 10 Mark(marks: CompactionMarks), 11 LostTail(end: Offset),
         12 Stored(from: Offset, segment: Box<Segment>),
-        16 SavePage(number: u32) [since 3],
+        16 SavePage(number: u32),
     }
 }
 
 impl Entry {
     /// The level at which it is written, on a disk that is at `level`.
     pub fn level(&self, level: FeatureLevel) -> FeatureLevel {
-        if let Self::Raise(format) = self { format.level } else { level }
+        if let Self::Raise(raised) = self { *raised } else { level }
     }
 
     pub fn batch_header(&self) -> Option<BatchHeader> {
@@ -131,6 +132,18 @@ impl Record {
         Self::bare(Entry::Replica(replica_id, entry))
     }
 
+    /// A record for each batch, which also carries the high watermark.
+    pub fn appended(
+        replica_id: ReplicaId,
+        batches: impl IntoIterator<Item = Batch>,
+        committed: Offset,
+    ) -> impl Iterator<Item = Self> {
+        batches.into_iter().map(move |Batch { header, body }| {
+            let uncommitted = header.end().get().saturating_sub(committed.get());
+            Self { entry: Entry::Appended(replica_id, header, uncommitted), body: Some(body) }
+        })
+    }
+
     pub fn stored(replica_id: ReplicaId, from: Offset, segment: Segment) -> Self {
         Self::of_replica(replica_id, LogEntry::Stored(from, Box::new(segment)))
     }
@@ -152,11 +165,7 @@ impl Record {
                     Self::of_replica(replica_id, LogEntry::Commit(committed))
                 }
                 Change::Append { replica_id, batches, committed } => {
-                    records.extend(batches.into_iter().map(|batch| {
-                        let uncommitted = batch.header.end().get().saturating_sub(committed.get());
-                        let entry = Entry::Appended(replica_id, batch.header, uncommitted);
-                        Self { entry, body: Some(batch.body) }
-                    }));
+                    records.extend(Self::appended(replica_id, batches, committed));
                     continue;
                 }
                 Change::Truncate { replica_id, end } => {
@@ -185,7 +194,7 @@ impl Record {
                     Self::of_replica(replica_id, LogEntry::Forget(before))
                 }
                 Change::Delete { replica_id } => Self::of_replica(replica_id, LogEntry::Delete),
-                Change::SaveMetadata(state) => Self::save(METADATA_COPY, Offset::ZERO, state),
+
                 Change::Close { broker_epoch } => {
                     writes.closed_by = Some(broker_epoch);
                     continue;

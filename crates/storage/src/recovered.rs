@@ -5,6 +5,7 @@
 //! All that is reported here is durable: what a killed process wrote but never fsynced has been
 //! fsynced or dropped. Corruption is reported as such, and never as a shorter log.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,6 +15,8 @@ use hawser_model::{
 };
 use hawser_protocol::batch::{Batch, BatchHeader};
 
+use crate::command::SavedMetadata;
+
 #[derive(Clone, Debug)]
 pub struct Recovered {
     pub disk: DiskId,
@@ -21,7 +24,7 @@ pub struct Recovered {
     pub position: u64,
     /// Set if the last write was a clean shutdown.
     pub closed_by: Option<BrokerEpoch>,
-    /// Identifies the metadata that the last durable write was decided on.
+    /// The latest metadata that the disk has seen: that of its last durable write, or of its copy.
     pub witness: Option<Witness>,
     /// Whether durable writes were lost to corruption, without it being known which replicas they
     /// were for. It is reported each time that the disk is opened, until the disk has been written
@@ -29,22 +32,13 @@ pub struct Recovered {
     pub lossy: bool,
     /// Whether the journal's end was damaged, and not merely torn. The disk holds a prefix of its
     /// writes, as after any crash, but the next ones may have been reported durable. It is repeated
-    /// like `lossy`, which takes its place below feature level 3.
+    /// like `lossy`.
     pub damaged_end: bool,
-    /// Set if this recovery has ended logs within the damage at the journal's end.
-    pub cut: Option<Cut>,
+    /// The names of the rows of the [`crate::RECOVERY_TABLE`] that this recovery has applied.
+    pub rows: BTreeSet<&'static str>,
     pub replicas: Vec<RecoveredReplica>,
-    /// The last full copy of the metadata, then each delta since. Empty if there is none, or it is
-    /// corrupt.
-    pub metadata: Vec<Bytes>,
-}
-
-/// These replicas have a lost tail, but it leaves each with a prefix of its writes. So they are no
-/// worse off than if the journal had ended at `position`, before the damage.
-#[derive(Clone, Debug)]
-pub struct Cut {
-    pub position: u64,
-    pub replicas: Vec<ReplicaId>,
+    /// The whole metadata and then each delta since, as far as the disk has them intact.
+    pub metadata: Option<SavedMetadata>,
 }
 
 #[derive(Clone, Debug)]

@@ -9,37 +9,35 @@
 mod abandon;
 mod report;
 mod resume;
-mod unmended;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{DiskId, Now};
 
-use self::abandon::{
-    abandon_journal, mend_abandoned, set_later_files_aside, set_unknown_segments_aside,
-};
-use self::unmended::Unmended;
+use self::abandon::{abandon_journal, set_later_files_aside, set_unknown_segments_aside};
 pub use self::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
 use crate::checkpoint::{CheckpointFiles, Loaded};
 use crate::commits::{Commits, Request};
-use crate::disk_format::DiskFormat;
 use crate::files::Files;
 use crate::folder::{Folder, Label};
-use crate::fs::{Access, BLOCK_BYTES, BadSectorFileSystem, Claim, FileSystem, if_found};
-use crate::journal::mending::mend;
-use crate::journal::replay::{Ending, Replay};
-use crate::journal::{Indexes, OpenFile, durable_end, keep_standby};
+use crate::frame::{self, Key};
+use crate::fs::{BLOCK_BYTES, BadSectorFileSystem, Claim, FileSystem, if_found, unless_full};
+use crate::journal::replay::{Replay, Step};
+use crate::journal::table::Ending;
+use crate::journal::{Indexes, OpenFile, Size};
 use crate::machine::Machine;
 use crate::maintenance::{Bookmark, Maintenance};
 use crate::name::{JournalId, Name};
 use crate::opening::{OpenError, Owner};
 use crate::options::Options;
+use crate::record::Entry;
 use crate::recovered::Recovered;
-use crate::signposts::Signposts;
+use crate::reserve::Grant;
 
 pub struct Opened {
     pub files: Files,
@@ -78,69 +76,58 @@ pub fn open(
     let options = options.fitted_to(fs.space()?.total_bytes);
     let Loaded { label, contents, mut checkpoint_files, bytes } = match load(&*fs, owner)? {
         Some(loaded) => loaded,
-        None => label(&fs, Label { disk: fresh_id, owner: owner.clone() }, &options)?,
+        None => {
+            let key = Key { secret: options.fixed_secret.unwrap_or_else(rand::random) };
+            label(&fs, Label { disk: fresh_id, owner: owner.clone(), key }, &options)?
+        }
     };
     let mut catalog = Catalog::new(contents, options.clone());
-    let folder = Folder::new(fs, label, catalog.contents.format);
-    let (indexes, signposts) = (Indexes::new(&options), Signposts::new(&options));
-    let mut files = Files { folder, indexes, signposts, options };
+    let folder = Folder::new(fs, label, catalog.contents.level);
+    let mut files = Files { folder, indexes: Indexes::new(&options), options };
     let (folder, mut checkpointed) = (&files.folder, catalog.head().file);
     let listed = folder.list()?;
     let mut next_file = retire_ids(&listed, &mut catalog);
 
+    let (mut open, mut rows) = (OpenFile::of_size(Size::least(&files.options)), BTreeSet::new());
     catalog.is_replaying = true;
-    let (replay, unmended) = replay(folder, &listed, &mut catalog)?;
+    let ending = replay(folder, &listed, &mut catalog, &mut open, &mut rows)?;
     catalog.is_replaying = false;
     checkpoint_files.make_durable(&*folder.fs, &bytes)?;
-    let (ending, outline) = (replay.ending, replay.make_durable(catalog.head())?);
-    if ending == Ending::Lossy {
-        resume::resume(folder, &listed, &mut catalog)?;
-    }
     let replayed = catalog.contents.sealed.range(checkpointed..).map(|(&file, &end)| file.at(end));
     for end in replayed.chain([catalog.head()]) {
-        let file = folder.open(Name::Journal(end.file), Access::Buffered)?;
-        if let Some(file) = file.filter(|_| end != catalog.head()) {
-            OpenFile::seal(&*file, end.byte)?;
+        if end != catalog.head() {
+            OpenFile::seal(folder, end)?;
         }
-        files.indexes.rebuild(
-            folder,
-            end.file,
-            end.byte.min(folder.size(Name::Journal(end.file))?),
-        )?;
+        let readable_bytes = end.byte.min(folder.size(Name::Journal(end.file))?);
+        files.indexes.rebuild(folder, end.file, readable_bytes)?;
     }
-    next_file = next_file.max(catalog.head().max(durable_end::load(folder)?).file.next());
+    next_file = next_file.max(catalog.head().file.next());
     let abandoned = (ending != Ending::Whole).then_some(catalog.head().file);
-    let open = if abandoned.is_some() {
+    if abandoned.is_some() {
         (checkpointed, next_file) = (next_file, next_file.next());
-        abandon_journal(&files, &mut catalog, &mut checkpoint_files, ending, checkpointed)?
-    } else {
-        let file = folder.open_or_create(Name::Journal(catalog.head().file))?;
-        OpenFile { reserved_bytes: file.size()?, file, outline }
-    };
-    if let Some(unmended) = &unmended {
-        mend_abandoned(&files, &catalog, unmended.from.file)?;
+        abandon_journal(&files, &mut catalog, &mut checkpoint_files, ending, checkpointed, &open);
     }
     if catalog.contents.lossy {
-        set_later_files_aside(folder, &listed, &catalog)?;
+        set_later_files_aside(&open, &listed, &catalog);
     }
 
     files.indexes.ends = ends(&listed, &catalog);
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
-    let cut = unmended
-        .filter(|_| !catalog.contents.lossy)
-        .and_then(|it| it.cut(&lost_tails.places, &catalog));
-    let recovered = Recovered { cut, ..report::report(&files, &mut catalog, checkpointed)? };
+    let recovered = Recovered { rows, ..report::report(&files, &mut catalog, checkpointed)? };
     catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
     if catalog.contents.lossy || catalog.contents.damaged_end {
-        set_unknown_segments_aside(folder, &mut catalog)?;
+        set_unknown_segments_aside(&open, &mut catalog);
     }
-    durable_end::keep(folder, catalog.head())?;
-    keep_standby(folder, &files.options)?;
+    let head = catalog.head().file;
+    unless_full(folder.reserve.spend(Grant::RECOVERY, 0, || open.prepare(folder, head)))?;
 
+    let has_writes = open.has_repairs() || !lost_tails.is_empty();
     let mut commits = Commits::new(open, checkpointed, next_file, &catalog, now.instant);
-    commits.submit(Request::internal(lost_tails.records, None));
+    if has_writes {
+        commits.submit(Request::internal(lost_tails, None));
+    }
     let maintenance = Maintenance::new(
         &catalog,
         &folder.label,
@@ -165,16 +152,19 @@ fn load(fs: &dyn FileSystem, owner: &Owner) -> Result<Option<Loaded>, OpenError>
 }
 
 fn label(fs: &Arc<dyn FileSystem>, label: Label, options: &Options) -> Result<Loaded, OpenError> {
-    let folder = Folder::new(fs.clone(), label, DiskFormat::default());
+    let folder = Folder::new(fs.clone(), label, FeatureLevel::OLDEST);
     // An earlier attempt may have come as far as the first journal file.
     let first = [Name::Journal(JournalId(0)), Name::Outline(JournalId(0))];
     let journal = if_found(fs.read(&first[0].to_string()))?.unwrap_or_default();
-    let is_written = journal.iter().skip(BLOCK_BYTES).any(|&byte| byte != 0);
+    let is_written = journal.chunks(BLOCK_BYTES).skip(1).any(|block| {
+        let is_end_mark = matches!(frame::decode_untagged(block), Some((Entry::End(_), ..)));
+        !is_end_mark && block.iter().any(|&byte| byte != 0)
+    });
     if is_written || folder.list()?.iter().any(|name| !first.contains(name)) {
         let advice = "it holds data but no checkpoint; empty it to use it as a new disk";
         return Err(OpenError::Failed(advice.into()));
     }
-    OpenFile::create(&folder, JournalId(0), None, options.headroom_bytes(0))?;
+    OpenFile::create(&folder, JournalId(0), Size::least(options), &[])?;
     CheckpointFiles::create(&**fs, &folder.label)?;
     CheckpointFiles::load(&**fs)?
         .ok_or_else(|| OpenError::Failed("its new label has vanished".into()))
@@ -189,53 +179,55 @@ fn retire_ids(listed: &BTreeSet<Name>, catalog: &mut Catalog) -> JournalId {
             Name::Segment(_, id) | Name::State(_, id) | Name::Twin(_, id) => {
                 catalog.retire_file_id(id)
             }
-            Name::ScrubBookmark | Name::DurableEnd | Name::Standby | Name::Emergency => {}
+            Name::Metadata | Name::NewMetadata | Name::ScrubBookmark | Name::Reserve => {}
         }
     }
     next
 }
 
-/// The journal files that recovery will read, each with its end if that is before the checkpoint.
-fn files_to_read<'a>(
-    listed: &'a BTreeSet<Name>,
-    catalog: &'a Catalog,
-) -> impl Iterator<Item = (JournalId, Option<u64>)> + 'a {
-    let head = catalog.head().file;
-    let oldest = catalog.logs().values().filter_map(Log::oldest_unsaved_file).fold(head, Ord::min);
-    listed.iter().filter_map(move |name| match *name {
-        Name::Outline(id) if id >= head => Some((id, None)),
-        Name::Outline(id) if id >= oldest => Some((id, Some(*catalog.contents.sealed.get(&id)?))),
-        _ => None,
-    })
-}
-
-/// Mends the journal, and applies what follows the checkpoint to the catalog.
-fn replay<'a>(
-    folder: &'a Folder,
+/// Mends the journal files that recovery will read, and applies what follows the checkpoint to the
+/// catalog. If the journal is whole, `open` becomes its last file.
+fn replay(
+    folder: &Folder,
     listed: &BTreeSet<Name>,
     catalog: &mut Catalog,
-) -> Result<(Replay<'a>, Option<Unmended>), OpenError> {
-    let outlines = mend(folder, files_to_read(listed, catalog))?;
-    let mut replay = Replay::open(folder, catalog.head().file, outlines)?;
-    let mut unmended = None;
-    while let Some((records, layout)) = replay.read(catalog.head())? {
-        if replay.ending != Ending::Whole {
-            unmended.get_or_insert_with(|| Unmended::at_head(catalog)).note(&records);
-        }
-        let key = catalog.contents.format.key;
-        if let Err(illegal) = catalog.apply(records, &layout) {
-            tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
-            replay.ending = Ending::Illegal;
-            break;
-        }
-        folder.set_format(catalog.contents.format);
-        // The outlines of later files could not be read without the key.
-        let (head, has_new_key) = (catalog.head().file, key != catalog.contents.format.key);
-        if has_new_key && listed.iter().any(|it| matches!(it, Name::Outline(id) if *id > head)) {
-            replay.note_mended(mend(folder, files_to_read(listed, catalog))?)?;
+    open: &mut OpenFile,
+    rows: &mut BTreeSet<&'static str>,
+) -> Result<Ending, OpenError> {
+    let head = catalog.head();
+    let unsaved = catalog.logs().values().filter_map(Log::oldest_unsaved_file);
+    for (&file, &end) in catalog.contents.sealed.range(unsaved.fold(head.file, Ord::min)..) {
+        if listed.contains(&Name::Outline(file)) {
+            Replay::open(folder, file)?.mend_before(end)?;
         }
     }
-    Ok((replay, unmended))
+    let mut replay = Replay::open(folder, head.file)?;
+    replay.mend_before(head.byte)?;
+    loop {
+        let at = catalog.head();
+        let (records, layout) = match replay.step(at.byte, rows)? {
+            Step::GroupCommit(records, layout) => (records, layout),
+            Step::Stop(ending) => {
+                match ending {
+                    Ending::Whole => replay.finish(at.byte, false, open)?,
+                    Ending::Damaged => {}
+                    Ending::Lossy => resume::resume(folder, listed, catalog)?,
+                }
+                return Ok(ending);
+            }
+        };
+        if records.iter().any(|it| matches!(it.entry, Entry::Continue(next) if next <= at.file)) {
+            return Err(OpenError::Failed(format!("its journal leads back from {at:?}")));
+        } else if let Err(illegal) = catalog.apply(records, &layout) {
+            tracing::error!(disk = %folder.label.disk, "journal abandoned: {illegal}");
+            return Ok(Ending::Lossy);
+        }
+        folder.set_level(catalog.contents.level);
+        if catalog.head().file != at.file {
+            replay.finish(layout.end, true, open)?;
+            replay = Replay::open(folder, catalog.head().file)?;
+        }
+    }
 }
 
 /// Where each journal file but the head's ends. One that is not in the journal's chain ends at 0.
@@ -257,7 +249,7 @@ fn collect_garbage(mut listed: BTreeSet<Name>, catalog: &mut Catalog) {
     let logs = catalog.logs().iter().flat_map(|(&replica_id, log)| log.files(replica_id));
     journal
         .chain(logs)
-        .chain([Name::ScrubBookmark, Name::DurableEnd, Name::Standby, Name::Emergency])
+        .chain([Name::Metadata, Name::NewMetadata, Name::ScrubBookmark, Name::Reserve])
         .for_each(|needed| _ = listed.remove(&needed));
     catalog.garbage = Vec::from_iter(listed);
 }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Offset, OffsetSet, ReplicaId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
 use crate::checksum::long_checksum;
@@ -70,18 +70,12 @@ impl Salvage {
 
     /// Each replica, with the ranges of offsets that its batches cover.
     pub fn replicas(&self) -> io::Result<BTreeMap<ReplicaId, Vec<Range<Offset>>>> {
-        let mut all = BTreeMap::<_, BTreeMap<Offset, Offset>>::new();
+        let mut all = BTreeMap::<_, OffsetSet>::new();
         self.search(|replica_id, find| {
             let Find::Batch(Found { header, .. }) = find else { return };
-            let ranges = all.entry(replica_id).or_default();
-            let before = ranges.range(..=header.base).next_back().filter(|it| *it.1 >= header.base);
-            let start = before.map_or(header.base, |(&start, _)| start);
-            let touched = ranges.extract_if(start..=header.end(), |_, _| true);
-            let end = touched.map(|(_, end)| end).fold(header.end(), Offset::max);
-            ranges.insert(start, end);
+            all.entry(replica_id).or_default().add(header.base..header.end());
         })?;
-        let list = |ranges: BTreeMap<_, _>| ranges.into_iter().map(|(a, b)| a..b).collect();
-        Ok(all.into_iter().map(|(replica_id, ranges)| (replica_id, list(ranges))).collect())
+        Ok(all.into_iter().map(|(replica_id, ranges)| (replica_id, ranges.into_ranges())).collect())
     }
 
     pub fn read(&self, replica_id: ReplicaId, mut visit: impl FnMut(&Batch)) -> io::Result<()> {

@@ -34,9 +34,6 @@ pub struct Segment {
     pub batch_bytes: u64,
     /// The greatest timestamp of any record.
     pub greatest_time: Timestamp,
-    /// The same, but a batch without timestamps counts with the time of its append. Only a build of
-    /// feature level 2 reads it.
-    pub greatest_known_time: Timestamp,
     /// When the first batch was appended, by the cluster time and not by its records' timestamps.
     pub first_appended_at: Timestamp,
     pub last_appended_at: Timestamp,
@@ -74,8 +71,7 @@ hawser_format::schema! {
     struct Segment {
         0 id: FileId, 1 origin: Origin, 2 start: Offset, 3 end: Offset, 4 sorted: Sorted,
         5 unsorted: Option<Unsorted>, 6 batch_bytes: u64, 7 greatest_time: Timestamp,
-        8 greatest_known_time: Timestamp, 9 first_appended_at: Timestamp,
-        10 last_appended_at: Timestamp,
+        9 first_appended_at: Timestamp, 10 last_appended_at: Timestamp,
     }
     enum Origin { 0 Append, 1 Fill, 2 Compaction }
     struct Sorted { 0 end: Offset, 1 bytes: u64, 2 greatest_time: Timestamp }
@@ -93,7 +89,6 @@ impl Segment {
             unsorted: None,
             batch_bytes: 0,
             greatest_time: BEFORE_ALL_TIME,
-            greatest_known_time: BEFORE_ALL_TIME,
             first_appended_at: BEFORE_ALL_TIME,
             last_appended_at: BEFORE_ALL_TIME,
         }
@@ -132,9 +127,7 @@ impl Segment {
         self.batch_bytes += batch_bytes;
         self.end = header.end();
         let time = header.contents.max_timestamp;
-        let known_time = if time.get() < 0 { header.appended_at } else { time };
         self.greatest_time = self.greatest_time.max(time);
-        self.greatest_known_time = self.greatest_known_time.max(known_time);
         self.last_appended_at = self.last_appended_at.max(header.appended_at);
     }
 

@@ -17,11 +17,13 @@ use hawser_protocol::batch::{Batch, BatchHeader};
 use crate::folder::Folder;
 use crate::frame::{self, MOST_HEADER_BYTES};
 use crate::record::Entry;
+use crate::reserve::Grant;
 use crate::segment::{Origin, Segment, Sorted};
 
 /// Writes and fsyncs batches at the end of the file, and returns its new state.
 pub fn append(
     folder: &Folder,
+    grant: Grant,
     replica_id: ReplicaId,
     segment: &Segment,
     batches: &[Batch],
@@ -38,7 +40,8 @@ pub fn append(
         sorted.end = header.end();
     }
     if !frames.is_empty() {
-        let file = folder.write(name, position, &frames)?;
+        let write = || folder.write(name, position, &frames);
+        let file = folder.reserve.spend(grant, frames.len() as u64, write)?;
         // Consumers that lag are likely to read what has just been sorted, but not old history.
         if segment.origin != Origin::Append {
             file.release(position..sorted.bytes);

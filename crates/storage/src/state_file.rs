@@ -2,10 +2,9 @@
 //!
 //! # Invariant
 //!
-//! A keyed file has a *twin* with the same bytes, since a replica that loses its producer state may
+//! The file has a *twin* with the same bytes, since a replica that loses its producer state may
 //! not lead. Both are durable before the catalog learns of a piece, but a full disk gives the twin
-//! up until the scrub can make it again. A file without a key has none:
-//! the previous release would not keep it up to date.
+//! up until the scrub can make it again.
 
 use std::io;
 
@@ -45,55 +44,42 @@ impl StateFile {
         for piece in pieces {
             frame::encode(salt, self.bytes, &Entry::Bare, piece, &mut frames);
         }
-        let copies = self.copies(folder, replica_id);
-        folder.write(copies[0], self.bytes, &frames)?;
-        if let Some(&twin) = copies.get(1) {
-            match folder.write(twin, self.bytes, &frames) {
-                // It may hold other pieces there, from an attempt that no checkpoint recorded.
-                Err(error) if is_full(&error) => {
-                    folder.remove(twin).and_then(|()| folder.fs.sync_folder())?
-                }
-                written => drop(written?),
+        let [file, twin] = names(replica_id, self.id);
+        folder.write(file, self.bytes, &frames)?;
+        match folder.write(twin, self.bytes, &frames) {
+            // It may hold other pieces there, from an attempt that no checkpoint recorded.
+            Err(error) if is_full(&error) => {
+                folder.remove(twin).and_then(|()| folder.fs.sync_folder())?
             }
+            written => drop(written?),
         }
         Ok(Self { bytes: self.bytes + frames.len() as u64, ..self })
     }
 
     /// `None` if some piece is corrupt in both copies. It repairs the file from its twin.
     pub fn read(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<Option<Vec<Bytes>>> {
-        let copies = self.copies(folder, replica_id);
-        self.read_copy(folder, copies[0], copies.get(1).copied())
+        let [file, twin] = names(replica_id, self.id);
+        self.read_copy(folder, file, twin)
     }
 
     /// Reads both copies, and repairs each from the other. False if some piece is lost.
     pub fn scrub(self, folder: &Folder, replica_id: ReplicaId) -> io::Result<bool> {
-        if let [file, twin] = self.copies(folder, replica_id)[..] {
-            self.read_copy(folder, twin, Some(file))?;
-        }
+        let [file, twin] = names(replica_id, self.id);
+        self.read_copy(folder, twin, file)?;
         Ok(self.read(folder, replica_id)?.is_some())
     }
 
-    fn copies(self, folder: &Folder, replica_id: ReplicaId) -> Vec<Name> {
-        let [file, twin] = names(replica_id, self.id);
-        if folder.salt(file).scheme(0).is_keyed() { vec![file, twin] } else { vec![file] }
-    }
-
-    fn read_copy(
-        self,
-        folder: &Folder,
-        name: Name,
-        other: Option<Name>,
-    ) -> io::Result<Option<Vec<Bytes>>> {
+    fn read_copy(self, folder: &Folder, name: Name, other: Name) -> io::Result<Option<Vec<Bytes>>> {
         let open = |name| {
             let mut scanner = Scanner::open(folder, name, Access::Direct, self.bytes)?;
             scanner.read_ahead_bytes = self.bytes;
             io::Result::Ok(scanner)
         };
-        let (mut scanner, mut other) = (open(name)?, other.map(open).transpose()?);
+        let (mut scanner, mut other) = (open(name)?, open(other)?);
         let (mut pieces, mut repairs, mut position) = (Vec::new(), Vec::new(), 0);
         while position < self.bytes {
             let mut found = scanner.body_at(position)?;
-            if let (None, Some(other)) = (&found, &mut other) {
+            if found.is_none() {
                 found = other.body_at(position)?;
                 repairs.extend(found.as_ref().map(|(piece, _)| (position, piece.clone())));
             }

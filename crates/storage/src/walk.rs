@@ -4,7 +4,7 @@
 //! has been moved or deleted meanwhile looks corrupt to the walk. So the walk only reports what it
 //! has met, and the catalog opens a gap only if the batch should still be there.
 //!
-//! In each segment it first reads the segment's own file, which it bisects if that is keyed, and
+//! In each segment it first reads the segment's own file, which it bisects, and
 //! then the part that is still in the journal, which it finds by the journal files' indexes.
 //!
 //! # Invariant
@@ -29,7 +29,6 @@ use crate::name::{FileId, JournalId, Name};
 use crate::record::Entry;
 use crate::segment::{BEFORE_ALL_TIME, Segment, Unsorted};
 use crate::segment_file::greatest_time_through;
-use crate::signposts::Signpost;
 use crate::turn::Turn;
 
 /// Breaks when the walk is over.
@@ -51,8 +50,6 @@ pub struct Walk {
     pub cursor: Option<Cursor>,
     /// The bytes of the batches that have been gone through.
     pub bytes: u64,
-    /// For a walk within one journal file: the runs to go by, in place of those in its index.
-    pub runs: Option<Vec<Run>>,
     /// Whether it has stopped at batches that should be in the journal, but that no index lists.
     pub has_met_unlisted: bool,
     corruption: Vec<Corruption>,
@@ -116,7 +113,6 @@ impl Walk {
             purpose: Purpose::Reading,
             cursor: None,
             bytes: 0,
-            runs: None,
             has_met_unlisted: false,
             corruption: Vec::new(),
         }
@@ -159,12 +155,6 @@ impl Walk {
     }
 }
 
-fn signpost(frame: &Frame) -> Option<Signpost> {
-    let Entry::Sorted(header, lead) = &frame.entry else { return None };
-    let greatest_time = greatest_time_through(header, *lead);
-    Some(Signpost { position: frame.position, base: header.base, greatest_time })
-}
-
 struct Walker<'a> {
     walk: &'a mut Walk,
     files: &'a Files,
@@ -204,10 +194,7 @@ impl Walker<'_> {
         let mut scanner = Scanner::open(&self.files.folder, name, self.walk.access, bytes)?;
         let mut cursor = self.cursor_in(segment, false, 0..bytes, segment.start);
         while cursor.high - cursor.low > self.files.options.seek_bytes() {
-            match scanner.is_keyed() {
-                true => self.bisect_file(&mut scanner, &mut cursor)?,
-                false => self.follow_frames(&mut scanner, segment, &mut cursor)?,
-            }
+            self.bisect_file(&mut scanner, &mut cursor)?;
             if self.turn.is_over() {
                 self.walk.cursor = Some(cursor);
                 return Ok(Flow::Break(()));
@@ -229,51 +216,20 @@ impl Walker<'_> {
         Ok(flow)
     }
 
-    /// Halves the part of a keyed file in which the next batch may be.
+    /// Halves the part of the file in which the next batch may be.
     fn bisect_file(&self, scanner: &mut Scanner, cursor: &mut Cursor) -> io::Result<()> {
         let middle = cursor.low.midpoint(cursor.high);
-        let found = scanner.search(middle..cursor.high)?.as_ref().and_then(signpost);
-        match found.filter(|found| self.may_begin_at(found)) {
-            Some(found) => (cursor.low, cursor.offset) = (found.position, found.base),
-            None => cursor.high = middle,
+        match scanner.search(middle..cursor.high)? {
+            // No batch before this one is wanted.
+            Some(Frame { position, entry: Entry::Sorted(header, lead), .. })
+                if header.base <= self.next()
+                    || greatest_time_through(&header, lead) < self.walk.earliest =>
+            {
+                (cursor.low, cursor.offset) = (position, header.base)
+            }
+            _ => cursor.high = middle,
         }
         Ok(())
-    }
-
-    /// Narrows the cursor in a file that is not keyed, without looking into any batch.
-    fn follow_frames(
-        &self,
-        scanner: &mut Scanner,
-        segment: &Segment,
-        cursor: &mut Cursor,
-    ) -> io::Result<()> {
-        let (signposts, from) = (&self.files.signposts, cursor.low);
-        let known = signposts.last(segment.id, |it| self.may_begin_at(it));
-        if let Some(known) = known.filter(|it| (cursor.low..cursor.high).contains(&it.position)) {
-            (cursor.low, cursor.offset) = (known.position, known.base);
-        }
-        scanner.read_ahead_bytes = self.files.options.seek_bytes();
-        let offsets = cursor.offset..segment.sorted.end;
-        let mut rest = Stretch { bytes: cursor.low..cursor.high, offsets };
-        while cursor.low == from || !self.turn.is_over() {
-            let found = match scanner.step(&mut rest)? {
-                Step::Batch(_, frame) => signpost(&frame).filter(|it| self.may_begin_at(it)),
-                Step::Corrupt(..) => continue,
-                Step::End => None,
-            };
-            let Some(found) = found else {
-                cursor.high = cursor.low;
-                break;
-            };
-            (cursor.low, cursor.offset) = (found.position, found.base);
-            signposts.offer(segment.id, found);
-        }
-        Ok(())
-    }
-
-    /// Whether no batch before this one is wanted.
-    fn may_begin_at(&self, batch: &Signpost) -> bool {
-        batch.base <= self.next() || batch.greatest_time < self.walk.earliest
     }
 
     fn walk_journal(
@@ -405,10 +361,7 @@ impl Walker<'_> {
     /// The segment's runs in one journal file. `None` while the file's index is being rebuilt.
     fn runs(&self, unsorted: Unsorted, file: u64) -> io::Result<Option<Vec<Run>>> {
         let (Files { folder, indexes, .. }, file) = (self.files, JournalId(file));
-        let mut runs = match &self.walk.runs {
-            Some(runs) => Some(runs.clone()),
-            None => indexes.runs(folder, file, self.walk.replica_id)?,
-        };
+        let mut runs = indexes.runs(folder, file, self.walk.replica_id)?;
         let is_own = |Run { stretch, .. }: &Run| {
             unsorted.overlaps(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1))
         };
@@ -434,8 +387,8 @@ impl Walker<'_> {
                     match self.wants(&header, size) {
                         ControlFlow::Break(()) => return Ok(Flow::Break(())),
                         ControlFlow::Continue(false) => Flow::Continue(()),
-                        ControlFlow::Continue(true) => match scanner.body(&frame)? {
-                            Some(body) => self.hand_over(Batch { header, body }),
+                        ControlFlow::Continue(true) => match scanner.batch(header, &frame)? {
+                            Some(batch) => self.hand_over(batch),
                             None => {
                                 self.note_corruption(site, header.base..header.end(), Some(header))
                             }

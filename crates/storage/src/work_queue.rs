@@ -9,8 +9,10 @@ pub enum WorkQueue {
     /// It has work once every [tick](crate::Options::tick), even without commands.
     Maintenance,
     Reads,
+    /// Saves the copy of the metadata, for which the writes of all the broker's disks may be waiting.
+    Metadata,
 }
 
 impl WorkQueue {
-    pub const ALL: [Self; 3] = [Self::Journal, Self::Maintenance, Self::Reads];
+    pub const ALL: [Self; 4] = [Self::Journal, Self::Maintenance, Self::Reads, Self::Metadata];
 }

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -17,6 +20,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public class Client {
     public static void main(String[] args) {
         var config = new HashMap<String, Object>(Map.of("bootstrap.servers", args[1]));
+        config.put("client.id", System.getenv().getOrDefault("CLIENT_ID", ""));
         if (args[0].equals("produce")) {
             produce(config, args[2], args[3], args.length > 4 ? args[4] : null);
         } else {
@@ -32,13 +36,16 @@ public class Client {
                 producer.initTransactions();
             }
             input().forEach(line -> {
-                switch (line) {
+                switch (line.split(" ")[0]) {
                     case "begin" -> producer.beginTransaction();
                     case "commit" -> producer.commitTransaction();
                     case "abort" -> {
                         producer.flush();
                         producer.abortTransaction();
                     }
+                    case "offset" -> producer.sendOffsetsToTransaction(
+                            Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(Long.parseLong(line.split(" ")[1]))),
+                            new ConsumerGroupMetadata(transactionalId));
                     default -> producer.send(new ProducerRecord<>(topic, line, line), (written, error) -> {
                         if (error != null) {
                             error.printStackTrace();

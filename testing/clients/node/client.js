@@ -6,6 +6,7 @@ const { CompressionTypes, Kafka, Partitioners, logLevel } = require('kafkajs')
 const [command, bootstrap, topic, ...options] = process.argv.slice(2)
 const settings = {
   brokers: bootstrap.split(','),
+  clientId: process.env.CLIENT_ID,
   logLevel: logLevel.WARN,
   logCreator: () => entry => console.error(JSON.stringify(entry.log)),
 }
@@ -31,6 +32,8 @@ async function produce(codec, transactionalId) {
     } else if (line.startsWith('offset ')) {
       const partitions = [{ partition: 0, offset: line.split(' ')[1] }]
       await sender.sendOffsets({ consumerGroupId: transactionalId, topics: [{ topic, partitions }] })
+    } else if (line.startsWith('spread ')) {
+      await sender.send({ topic, compression, messages: line.split(' ').slice(1).map(value => ({ value })) })
     } else {
       const [written] = await sender.send({ topic, compression, messages: [{ key: line, value: line }] })
       console.log(written.partition, written.baseOffset, line)

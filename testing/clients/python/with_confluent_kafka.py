@@ -1,10 +1,11 @@
 """confluent-kafka (librdkafka), behind the command line of testing/clients/README.md."""
 
+import os
 import sys
 import threading
 from collections import defaultdict
 
-from confluent_kafka import Consumer, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 # For each partition, the values that have been delivered and not yet printed.
 unprinted = defaultdict(list)
@@ -27,9 +28,12 @@ def produce(bootstrap, topic, codec, transactional_id=None):
     config = {"bootstrap.servers": bootstrap, "compression.type": codec, "enable.idempotence": True}
     if transactional_id:
         config["transactional.id"] = transactional_id
+    if "CLIENT_ID" in os.environ:
+        config["client.id"] = os.environ["CLIENT_ID"]
     producer = Producer(config)
     if transactional_id:
         producer.init_transactions()
+        group = Consumer({"group.id": transactional_id, "log_level": 4}).consumer_group_metadata()
     for line in map(str.strip, sys.stdin):
         if line == "begin":
             producer.begin_transaction()
@@ -40,6 +44,8 @@ def produce(bootstrap, topic, codec, transactional_id=None):
         elif line == "abort":
             producer.flush()
             producer.abort_transaction()
+        elif line.startswith("offset "):
+            producer.send_offsets_to_transaction([TopicPartition(topic, 0, int(line.split()[1]))], group)
         else:
             producer.produce(topic, key=line, value=line, on_delivery=report)
             producer.poll(0)

@@ -1,10 +1,11 @@
 """kafka-python, behind the command line of testing/clients/README.md."""
 
 import logging
+import os
 import sys
 import threading
 
-from kafka import KafkaConsumer, KafkaProducer
+from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata, TopicPartition
 
 
 def report(value, place):
@@ -14,6 +15,7 @@ def report(value, place):
 def produce(bootstrap, topic, codec, transactional_id=None):
     producer = KafkaProducer(
         bootstrap_servers=bootstrap,
+        client_id=os.environ.get("CLIENT_ID"),
         compression_type=None if codec == "none" else codec,
         enable_idempotence=True,
         transactional_id=transactional_id,
@@ -29,6 +31,9 @@ def produce(bootstrap, topic, codec, transactional_id=None):
         elif line == "abort":
             producer.flush()
             producer.abort_transaction()
+        elif line.startswith("offset "):
+            offsets = {TopicPartition(topic, 0): OffsetAndMetadata(int(line.split()[1]), "", -1)}
+            producer.send_offsets_to_transaction(offsets, transactional_id)
         else:
             send = producer.send(topic, key=line.encode(), value=line.encode())
             sends.append(send.add_callback(report, line))

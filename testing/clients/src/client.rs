@@ -7,7 +7,7 @@ use hawser_stock as stock;
 
 use crate::{Program, Subject};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Client {
     Java,
     Kcat,
@@ -16,6 +16,8 @@ pub enum Client {
     Sarama,
     KafkaPython,
     KafkaJs,
+    /// Only as a transactional producer.
+    Aiokafka,
 }
 
 impl Client {
@@ -61,11 +63,13 @@ impl Client {
             Self::FranzGo => Command::new(stock::go_programs()?.join("franz")),
             Self::Sarama => Command::new(stock::go_programs()?.join("sarama")),
             Self::KafkaJs => script("node", "node", "client.js"),
+            Self::Aiokafka => script("python3", "aiokafka", "client.py"),
         };
         match self {
             Self::ConfluentKafka | Self::KafkaPython => {
                 command.env("PYTHONPATH", stock::python_path()?)
             }
+            Self::Aiokafka => command.env("PYTHONPATH", stock::aiokafka_path()?),
             Self::Kcat => command.envs(stock::kcat_environment()?),
             Self::KafkaJs => command.env("NODE_PATH", stock::node_path()?),
             _ => &mut command,

@@ -1,5 +1,6 @@
 //! What the tests in `tests/clients` are made of. See the README beside this crate.
 
+mod aborts;
 mod admin;
 mod client;
 mod connection;
@@ -9,6 +10,7 @@ mod program;
 mod subject;
 mod transcript;
 
+pub use aborts::transact_with_aborts;
 pub use admin::{Admin, name};
 pub use client::{Client, tool};
 pub use connection::Connection;

@@ -82,14 +82,20 @@ impl Subject {
         self.restart_together(&ids)
     }
 
-    /// Stops every node, the brokers cleanly, and starts all but one broker again.
+    /// Stops every node, the brokers cleanly, and starts all but one broker again. Then says that their disks were restored.
     pub fn restart_without(&mut self, dead: u32) -> Result<()> {
         let cluster = self.as_hawser()?;
         let controllers = Vec::from_iter(cluster.controllers().map(|node| node.id));
         cluster.kill_together(&controllers)?;
         cluster.brokers().try_for_each(|node| cluster.terminate(node.id))?;
         let others = cluster.nodes().iter().map(|node| node.id).filter(|&id| id != dead);
-        self.restart_together(&Vec::from_iter(others))
+        self.restart_together(&Vec::from_iter(others))?;
+        let (cluster, dead) = (self.as_hawser()?, dead.to_string());
+        let resume =
+            ["resume", "--restored", "--without", &dead, "--bootstrap", cluster.bootstrap()];
+        hawser_harness::wait_until("the partitions to resume", || {
+            cluster.hawser(&resume).is_ok_and(|said| !said.contains("still offline"))
+        })
     }
 
     /// Restarts a broker in a rack.

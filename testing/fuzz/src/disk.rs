@@ -23,15 +23,17 @@ pub const BROKER_DISK: Target = Target {
 };
 
 const DISK: DiskId = DiskId::new(1);
-const FRAME_FIXED_BYTES: usize = 14;
+const FRAME_FIXED_BYTES: usize = 23;
 const CHECKPOINT_ENVELOPE_BYTES: usize = 24;
 /// A disk that has not come to rest by then never will.
 const MOST_JOBS: usize = 10_000;
 
 static GOLDEN: LazyLock<Vec<(String, Vec<Piece>)>> = LazyLock::new(|| {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/storage/tests/golden");
-    let files = hawser_golden::read_folder(&folder.join("disk.2")).into_iter();
-    let files = files.filter(|(name, _)| name != "b.checkpoint");
+    let files = hawser_golden::read_folder(&folder.join("disk.4")).into_iter();
+    let files = files.filter(|(name, _)| {
+        !["b.checkpoint", ".outline", ".twin"].iter().any(|it| name.ends_with(it))
+    });
     files.map(|(name, bytes)| (name.clone(), take_apart(&name, &bytes))).collect()
 });
 
@@ -49,7 +51,7 @@ fn seeds() -> Vec<Vec<u8>> {
     };
     let own = pieces.iter().enumerate().map(|(number, it)| seed(number, &it.entry, &it.body));
     // Every other kind of entry goes in place of the last batch that is replayed.
-    let last_batch = pieces.iter().rposition(|it| it.entry.starts_with(&[2, 0x84, 0])).unwrap();
+    let last_batch = pieces.iter().rposition(|it| it.entry.starts_with(&[4, 0x84, 0])).unwrap();
     let others = golden::samples("storage", "entry").into_iter();
     own.chain(others.map(|entry| seed(last_batch, &entry, b""))).collect()
 }
@@ -125,9 +127,9 @@ fn take_apart(name: &str, mut bytes: &[u8]) -> Vec<Piece> {
         return vec![Piece { entry, body: Vec::new() }];
     }
     let mut pieces = Vec::new();
-    while bytes.get(4).is_some_and(|&marker| marker != 0) {
-        let (header, rest) = bytes.split_at(bytes[5].into());
-        let (body, rest) = rest.split_at(number(&header[6..]));
+    while bytes.get(8).is_some_and(|&marker| marker != 0) {
+        let (header, rest) = bytes.split_at(bytes[10].into());
+        let (body, rest) = rest.split_at(number(&header[11..]));
         pieces.push(Piece { entry: header[FRAME_FIXED_BYTES..].to_vec(), body: body.to_vec() });
         bytes = rest;
     }
@@ -136,53 +138,56 @@ fn take_apart(name: &str, mut bytes: &[u8]) -> Vec<Piece> {
 
 fn put_together(name: &str, pieces: &[Piece]) -> Vec<u8> {
     if name.ends_with(".checkpoint") {
-        let (version, entry) = (2_u32.to_le_bytes(), &pieces[0].entry);
+        let (version, entry) = (3_u32.to_le_bytes(), &pieces[0].entry);
         let checked = [&version[..], &(entry.len() as u64).to_le_bytes(), entry].concat();
         return [&b"HAWSERCK"[..], &crc_fast::crc32_iscsi(&checked).to_le_bytes(), &checked]
             .concat();
     }
-    let (salt, mut file) = (salt(name), Vec::new());
+    let (serial, mut file) = (serial(name), Vec::new());
     if !name.ends_with(".journal") {
-        pieces.iter().for_each(|it| file.extend(frame(salt, file.len(), &it.entry, &it.body)));
+        pieces.iter().for_each(|it| file.extend(frame(serial, file.len(), &it.entry, &it.body)));
         return file;
     }
-    let (header, padding) = ([2, 3], [2, 6]);
+    let (header, padding) = ([4, 3], [4, 6]);
+    let has_end_mark = pieces.last().is_some_and(|it| it.entry.starts_with(&[4, 0x82, 8]));
+    let (pieces, end_mark) = pieces.split_at(pieces.len() - usize::from(has_end_mark));
     for group_commit in pieces.split_inclusive(|piece| piece.entry == padding) {
-        let (start, rest) = (file.len(), file.len() + 32);
+        let (start, rest) = (file.len(), file.len() + 41);
         file.resize(rest, 0);
         for piece in group_commit.iter().filter(|it| it.entry != header && it.entry != padding) {
-            file.extend(frame(salt, file.len(), &piece.entry, &piece.body));
+            file.extend(frame(serial, file.len(), &piece.entry, &piece.body));
         }
-        let zeros = vec![0; (file.len() + 16).wrapping_neg() % BLOCK_BYTES];
-        file.extend(frame(salt, file.len(), &padding, &zeros));
+        let zeros = vec![0; (file.len() + 25).wrapping_neg() % BLOCK_BYTES];
+        file.extend(frame(serial, file.len(), &padding, &zeros));
         let fields = [(file.len() - start) as u64, crc_fast::crc64_nvme(&file[rest..])];
         let fields = fields.map(u64::to_le_bytes);
-        file[start..rest].copy_from_slice(&frame(salt, start, &header, fields.as_flattened()));
+        file[start..rest].copy_from_slice(&frame(serial, start, &header, fields.as_flattened()));
     }
+    end_mark.iter().for_each(|it| file.extend(frame(serial, file.len(), &it.entry, &it.body)));
     [file, vec![0; BLOCK_BYTES]].concat()
 }
 
-fn frame(salt: u64, position: usize, entry: &[u8], body: &[u8]) -> Vec<u8> {
+fn frame(serial: u64, position: usize, entry: &[u8], body: &[u8]) -> Vec<u8> {
     let entry = &entry[..entry.len().min(usize::from(u8::MAX) - FRAME_FIXED_BYTES)];
-    let marker_and_size = [0xb6, (FRAME_FIXED_BYTES + entry.len()) as u8];
-    let of_body = [body.len() as u32, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes);
-    let checked = [&marker_and_size, of_body.as_flattened(), entry].concat();
-    let sum = crc_fast::crc32_iscsi(&checked) ^ (scramble(salt ^ position as u64) >> 32) as u32;
-    [&sum.to_le_bytes(), &checked[..], body].concat()
+    let marker = [0, 1].map(|at| tag(serial, u64::MAX, &[])[at].max(1));
+    let (header_bytes, body_bytes) =
+        ([(FRAME_FIXED_BYTES + entry.len()) as u8], (body.len() as u32).to_le_bytes());
+    let sum = crc_fast::crc64_nvme(body).to_le_bytes();
+    let tagged = [&marker[..], &header_bytes, &body_bytes, &sum, entry].concat();
+    [&tag(serial, position as u64, &tagged), &tagged[..], body].concat()
 }
 
-fn salt(name: &str) -> u64 {
-    let serial = name.rsplit('-').next().unwrap().split_once('.').map_or(3, |(number, kind)| {
+fn tag(serial: u64, position: u64, bytes: &[u8]) -> [u8; 8] {
+    let [first, second] = Options::tiny().fixed_secret.unwrap();
+    let all = [&serial.to_le_bytes(), &position.to_le_bytes(), bytes].concat();
+    siphasher::sip::SipHasher24::new_with_keys(first, second).hash(&all).to_le_bytes()
+}
+
+fn serial(name: &str) -> u64 {
+    name.rsplit('-').next().unwrap().split_once('.').map_or(3, |(number, kind)| {
         let kind = ["journal", "index"].iter().position(|&it| it == kind).unwrap_or(2);
         number.parse::<u64>().unwrap() << 2 | kind as u64
-    });
-    scramble(scramble(DISK.get()) ^ serial)
-}
-
-fn scramble(value: u64) -> u64 {
-    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    let value = value.wrapping_add(GOLDEN_RATIO);
-    (value ^ (value >> 32)).wrapping_mul(GOLDEN_RATIO).rotate_left(29).wrapping_mul(GOLDEN_RATIO)
+    })
 }
 
 #[cfg(test)]
@@ -194,7 +199,7 @@ mod tests {
     fn a_broker_reads_the_disk_that_is_put_together_here() {
         let recovered = open_and_use(&altered(b"")).unwrap();
         let replica = &recovered.replicas[0];
-        assert!(!recovered.lossy && replica.state.is_some());
+        assert!(!recovered.lossy && !recovered.damaged_end && replica.state.is_some());
         assert_eq!((replica.committed, replica.missing.len()), (Offset::new(8), 1));
     }
 }

@@ -30,9 +30,10 @@ pub struct Bounds {
     /// Starts with two replicas, one of which is moved to the third broker, perhaps and back.
     #[arg(long)]
     pub moving: bool,
-    /// The operator has set `controller.comparison_wait`, and so accepts a loss but no reused offset.
+    /// An operator may run `hawser resume` without any brokers, or remove a lost disk, and says
+    /// truly whether anything that remains was restored.
     #[arg(long)]
-    pub impatient: bool,
+    pub operator: bool,
     /// The controller may hear that any one broker cannot reach the others.
     #[arg(long)]
     pub broken_links: bool,
@@ -41,13 +42,6 @@ pub struct Bounds {
     /// The controllers may be backed up once, and be restored after every node has stopped.
     #[arg(long)]
     pub restored_controllers: bool,
-}
-
-impl Bounds {
-    /// Whether a leader may go on without an absent holder's records, beyond their offsets.
-    pub(crate) fn allow_passing_over(self) -> bool {
-        self.impatient || self.restored_controllers
-    }
 }
 
 /// A rule to leave out, to show that the check notices.
@@ -69,8 +63,8 @@ pub enum Weakness {
     VouchByAFollowersHighWatermark,
     EndAMoveUnasked,
     StandInWithoutProof,
-    ForgetWhoIsUnheard,
-    CommitBeforeRecordingARelease,
+    BelieveACleanStopAfterARestart,
+    KeepCommitBoundsAfterARestart,
 }
 
 #[derive(Clone, Copy, clap::Parser)]

@@ -15,10 +15,12 @@
 //! - After every node has stopped, the controllers may be restored from a backup. A broker whose disk has
 //!   recorded later metadata then stays absent, since the controllers would notice it. Two things are
 //!   assumed: that a clean stop records the metadata, and so does a leader that has a new holder admitted.
+//! - An operator may end a wait for any brokers at any moment, and says truly whether anything was restored.
 //!
 //! Time, gaps and producer state are left to the simulator.
 
 mod check;
+pub mod metadata;
 mod state;
 
 use stateright::{Model, Property};
@@ -46,13 +48,13 @@ impl Model for Check {
             Action::Copy(broker, action) => next.act_as_replica(self, broker, action),
             Action::Controller(action) => next.act_as_controller(self, action),
             Action::BackUp => next.back_up(),
-            Action::Restore => next.restore(),
+            Action::Restore => next.restore(self),
         }
-        next.note_writes_since(self, state);
+        next.note_writes_since(state);
         let is_harmful = action == Action::Restore
             || matches!(action, Action::Controller(it) if it.harms_a_disk());
         let held = if is_harmful { next.records_held() } else { state.records_held() };
-        let is_promised = next.judge(self.bounds, held);
+        let is_promised = next.judge(held);
         next.forget_the_irrelevant();
         let is_in_bounds = next.metadata.epoch <= self.bounds.last_epoch;
         (next != *state && is_in_bounds && is_promised).then_some(next)
@@ -67,6 +69,13 @@ impl Model for Check {
             Property::always("no witness bars a sound holder", |check: &Self, state: &State| {
                 state.left.old_disks < check.bounds.old_disks
                     || state.holders_reach_known_committed()
+            }),
+            Property::always("only an accepted loss skips offsets", |_, state: &State| {
+                state.promises.has_accepted_a_loss
+                    || state.metadata.skipped_to == Default::default()
+            }),
+            Property::always("unharmed disks need no operator", |_, state: &State| {
+                !state.promises.has_waited_needlessly
             }),
             Property::always("no offset is used twice", |_, state: &State| {
                 !state.promises.has_reused_an_offset

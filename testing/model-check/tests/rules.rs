@@ -12,7 +12,7 @@ const NO_BAD_DISKS: Bounds = Bounds {
     lost_disks: 0,
     failed_disks: 0,
     moving: false,
-    impatient: false,
+    operator: true,
     broken_links: false,
     min_isr: 2,
     restored_controllers: false,
@@ -120,7 +120,6 @@ fn restored_controllers_use_no_offset_of_an_absent_holder_again() {
             ..NO_BAD_DISKS
         };
         holds(bounds);
-        breaks(bounds, Some(ForgetWhoIsUnheard));
-        breaks(bounds, Some(CommitBeforeRecordingARelease));
+        breaks(bounds, Some(BelieveACleanStopAfterARestart));
     }
 }

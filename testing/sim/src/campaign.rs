@@ -53,7 +53,7 @@ const RARE_EVENTS: &[&str] = &[
     "journal: index rebuilt",
     "journal: read for the broker",
     "journal: sorted into a segment",
-    "journal: went on in the standby file",
+    "journal: outline recycled",
     "fault: wipe of a controller",
     "move: cancelled",
     "node: died during recovery",

@@ -16,6 +16,7 @@ mod entry;
 mod groups;
 mod history;
 mod metadata;
+mod operator;
 mod policy;
 mod producers;
 mod retention;
@@ -56,6 +57,7 @@ pub struct Checks {
     /// By group and generation, each with the time when it was first named.
     group_leaders: BTreeMap<(StrBytes, i32), (StrBytes, Time)>,
     metadata: metadata::Metadata,
+    orders: operator::Orders,
     histories: BTreeMap<PartitionId, History>,
     policies: policy::Policies,
     /// What has become of each batch that a client has sent.
@@ -95,8 +97,8 @@ impl Checks {
 
     pub(crate) fn message_sent(&mut self, message: &Message) {
         match message {
-            Message::ToBroker(FromController::Changes { after, changes, .. }) => {
-                self.changes_published(*after, changes);
+            Message::ToBroker(FromController::Changes { after, changes, metadata_log_id }) => {
+                self.changes_published(*metadata_log_id, *after, changes);
             }
             Message::ToBroker(FromController::Snapshot(cluster)) => {
                 self.snapshot_published(cluster)
@@ -105,6 +107,10 @@ impl Checks {
                 self.heartbeat_sent(heartbeat);
                 heartbeat.candidates.iter().for_each(|candidate| self.candidacy_sent(candidate));
             }
+            Message::ToController(FromBroker::Ask { id, request, .. }) => {
+                self.order_sent(*id, request)
+            }
+            Message::ToController(FromBroker::Recover(_)) => self.recovery_ordered(),
             Message::Pull(pull) => {
                 pull.updates
                     .iter()

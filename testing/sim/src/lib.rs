@@ -29,5 +29,5 @@ pub use coverage::Coverage;
 pub use dice::Dice;
 pub use long_move::LongMove;
 pub use run::{Outcome, run};
-pub use setup::{Setup, peer_address};
+pub use setup::{Setup, Stalls, peer_address};
 pub use world::{Sim, story};

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Survival is judged by the bytes on the disks. Every acknowledged record that some replica still
-//! has is served in the end, and no offset is given out twice. No operator is needed if a replica
+//! has is served in the end, and no offset is given out twice. No loss needs to be accepted if a replica
 //! that was in sync for the last write is unharmed.
 //!
 //! Two things are not asked, since no broker could know of them. Not all holders go back unnoticed
@@ -14,7 +14,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Replica, ReplicaState};
 use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{Operation, Reply, Request};
+use hawser_protocol::peer::admin::{Operation, Reply, Request, Resume};
 use tracing::info;
 
 use crate::agenda::{millis, seconds};
@@ -163,6 +163,7 @@ impl Ruin {
             holders().take(1).for_each(|&(_, slot)| fates[slot] = Fate::Intact);
         }
         let has_old_holder = holders().any(|&(_, slot)| fates[slot] == Fate::Restored);
+        let has_emptied_holder = holders().any(|&(_, slot)| fates[slot] == Fate::Wiped);
         let end_left = |&(replica, slot): &(&Replica, usize)| match fates[slot] {
             _ if has_old_holder && !replica.state.is_holder() => None,
             Fate::Intact | Fate::OpenedLate => Some(self.end_on_disk(replica)),
@@ -178,6 +179,9 @@ impl Ruin {
 
         let back_by = self.strike(images, &fates);
         self.run_noting_losses(back_by + seconds(8));
+        if has_emptied_holder {
+            self.resume_without_empty_disks(has_old_holder);
+        }
         let is_helped = self.do_as_an_operator_would();
         assert!(!(is_helped && needs_no_operator), "an operator had to accept a loss");
         self.sim.run_until_settled();
@@ -251,6 +255,18 @@ impl Ruin {
         }
     }
 
+    /// Gives the word that the status asks for, if it does, and gives it truly.
+    fn resume_without_empty_disks(&mut self, restored: bool) {
+        let causes = self.sim.status().into_iter().flat_map(|it| it.offline_causes);
+        if let Some(resume) = causes.into_iter().find_map(|it| it.resume) {
+            assert!(resume.without.is_empty(), "every broker is back, but `{resume}` is needed");
+            self.sim.coverage().count("ruin: resumed without empty disks");
+            let operations = vec![Operation::Resume(Resume { restored, ..resume })];
+            self.sim.ask(A, Request::Operate { operations, dry_run: false });
+            self.run_noting_losses(seconds(2));
+        }
+    }
+
     /// Lifts all drains, and accepts whatever loss the status names. False if it names none.
     fn do_as_an_operator_would(&mut self) -> bool {
         for broker in self.sim.setup.brokers() {
@@ -264,7 +280,11 @@ impl Ruin {
             panic!("no status")
         };
         let is_needed = status.totals.offline > 0
-            || status.skipped_offsets.iter().any(|skip| !skip.kept_on.is_empty());
+            || status
+                .under_replicated
+                .iter()
+                .flat_map(|it| &it.waiting_for)
+                .any(|it| it.contains("rebuilds it"));
         if is_needed {
             self.sim.coverage().count("ruin: unclean election");
             let operations = vec![Operation::ElectUnclean(self.id)];

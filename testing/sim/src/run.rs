@@ -29,7 +29,7 @@ const RUIN_ONE_IN: u64 = 4;
 /// And one in this many to a [`siege`].
 const SIEGE_ONE_IN: u64 = 16;
 
-/// From this seed on, no controller is spared. A few of those runs still fail, so no soak gets there.
+/// From this seed on, no controller is spared.
 const FIRST_RECKLESS_SEED: u64 = 1_000_000_000_000_000;
 
 pub struct Outcome {

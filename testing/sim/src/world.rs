@@ -18,13 +18,14 @@ mod connection;
 mod controller;
 mod device;
 mod drive;
+mod in_doubt;
 mod lookups;
 mod network;
 mod node;
 mod port;
 mod process;
 mod questions;
-mod restarts;
+mod recovery;
 pub mod story;
 mod tampering;
 mod watcher;
@@ -74,7 +75,6 @@ pub struct Sim {
     network: network::Network,
     connections: connection::Connections,
     answers: questions::Answers,
-    quorum_restarts: restarts::QuorumRestarts,
     trace: FxHasher,
     steps: u64,
 }
@@ -95,7 +95,6 @@ impl Sim {
             network: network::Network::default(),
             connections: connection::Connections::default(),
             answers: questions::Answers::default(),
-            quorum_restarts: restarts::QuorumRestarts::default(),
             trace: FxHasher::default(),
             steps: 0,
         };

@@ -77,9 +77,18 @@ fn java_programs() -> Result<PathBuf> {
 
 /// A `PYTHONPATH` with confluent-kafka and kafka-python.
 pub fn python_path() -> Result<PathBuf> {
+    python_packages("python")
+}
+
+/// A `PYTHONPATH` with aiokafka.
+pub fn aiokafka_path() -> Result<PathBuf> {
+    python_packages("aiokafka")
+}
+
+fn python_packages(name: &str) -> Result<PathBuf> {
     require("pip3", "python3-pip")?;
-    let requirements = sources("python").join("requirements.txt");
-    install_once("python", &[&requirements], |folder| {
+    let requirements = sources(name).join("requirements.txt");
+    install_once(name, &[&requirements], |folder| {
         let mut pip = Command::new("python3");
         pip.args(["-m", "pip", "install", "--quiet", "--target"]).arg(folder);
         run(pip.arg("--requirement").arg(&requirements))
@@ -118,7 +127,7 @@ pub fn go_programs() -> Result<PathBuf> {
 pub fn install() -> Result<()> {
     kcat()?;
     chromium_environment()?;
-    let parts = [java_programs, python_path, node_path, go_programs];
+    let parts = [java_programs, python_path, aiokafka_path, node_path, go_programs];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))

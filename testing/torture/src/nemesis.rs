@@ -36,6 +36,10 @@ pub struct Nemesis {
     floods: BTreeMap<u32, Vec<TcpStream>>,
     /// The nodes that are meant not to be running.
     stopped: BTreeSet<u32>,
+    /// The nodes that have been started since the cluster was last seen healed.
+    restarted: BTreeSet<u32>,
+    /// Whether a disk has been emptied since then.
+    has_emptied: bool,
     corruptions: usize,
     /// What every command needs to be let in.
     login: Vec<String>,
@@ -72,6 +76,8 @@ impl Nemesis {
             clocks,
             floods,
             stopped: BTreeSet::new(),
+            restarted: BTreeSet::new(),
+            has_emptied: false,
             corruptions: 0,
             login,
         };
@@ -82,6 +88,7 @@ impl Nemesis {
         ids.iter().try_for_each(|&id| nemesis.clocks.shift(id, 0))?;
         ids.iter().try_for_each(|&id| nemesis.start_node(id))?;
         ids.iter().try_for_each(|&id| nemesis.cluster.wait_until_ready(id))?;
+        nemesis.note_healed();
         Ok(nemesis)
     }
 
@@ -97,10 +104,28 @@ impl Nemesis {
     /// Refused until the controllers know that it has stopped.
     pub fn remove(&self, broker: u32) -> Result<()> {
         let (broker, bootstrap) = (broker.to_string(), self.cluster.bootstrap());
-        self.hawser(&["remove-broker", &broker, "--bootstrap", bootstrap]).map(drop)
+        self.hawser(&["remove-broker", &broker, "--no-wait", "--bootstrap", bootstrap]).map(drop)
+    }
+
+    /// A partition may wait for an operator only if none of its holders, of which it has at least two, has
+    /// kept running, and one has lost its disk. No other help is ever given.
+    pub fn resume_if_promised(&self) {
+        let restarted = self.cluster.brokers().filter(|it| self.restarted.contains(&it.id));
+        if self.has_emptied && self.stopped.is_empty() && restarted.count() >= 2 {
+            // It is refused while brokers have yet to report, and the caller repeats it.
+            _ = self.hawser(&["resume", "--empty-disks", "--bootstrap", self.cluster.bootstrap()]);
+        }
+    }
+
+    pub fn note_healed(&mut self) {
+        (self.restarted, self.has_emptied) = Default::default();
     }
 
     pub fn inject(&mut self, fault: &Fault) -> Result<()> {
+        self.has_emptied |= matches!(
+            fault,
+            Fault::Wipe(_) | Fault::WipeDisk(_) | Fault::Remove { keeps_disks: false, .. }
+        );
         match *fault {
             Fault::Kill(id) => self.kill(id),
             Fault::Terminate(id) => self.terminate(id),
@@ -214,6 +239,7 @@ impl Nemesis {
     }
 
     fn start_node(&mut self, id: u32) -> Result<()> {
+        self.restarted.insert(id);
         self.stopped.remove(&id);
         self.cluster.spawn_with(id, |command| {
             self.clocks.fit(id, command);

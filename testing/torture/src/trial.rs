@@ -225,6 +225,7 @@ impl Trial {
             Some(format!("node {} is not", unready.id))
         })?;
         self.protected_without(&[])?;
+        self.nemesis.note_healed();
         for disk in std::mem::take(&mut self.corrupt) {
             self.wait(&format!("the corruption on {disk:?} to be repaired"), || {
                 self.corruption_on(disk)
@@ -279,7 +280,10 @@ impl Trial {
         what: &str,
         mut lacking: impl FnMut() -> Option<String>,
     ) -> Result<()> {
-        let lacking = || lacking().filter(|_| self.nemesis.casualty().is_none());
+        let lacking = || {
+            let lack = lacking().filter(|_| self.nemesis.casualty().is_none());
+            lack.inspect(|_| self.nemesis.resume_if_promised())
+        };
         self.recorder.wait_at_most(limit, what, lacking)?;
         self.pen.note(format!("       done waiting for {what}"));
         self.expect_no_casualty()

@@ -7,7 +7,7 @@ use hawser_model::metadata::{OffsetSkip, Replica};
 use hawser_model::{Instant, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
-use hawser_protocol::peer::control::BackfillReport;
+use hawser_protocol::peer::control::{BackfillReport, StaleSource};
 use hawser_replication::{Backfill, Log};
 use hawser_storage::Command;
 
@@ -39,6 +39,10 @@ pub struct Job {
     /// When the disk last had no space for a chunk.
     refused_at: Option<Instant>,
     pub lacks_source: bool,
+    /// The replicas whose last chunk was refused, since they are not compacted far enough.
+    pub stale: Vec<StaleSource>,
+    /// The stale records that a source has yet to show that it can replace. Empty once it has.
+    untested: Option<Range<Offset>>,
     reported_bytes: u64,
 }
 
@@ -77,6 +81,8 @@ impl Job {
             storing: None,
             refused_at: None,
             lacks_source: false,
+            stale: Vec::new(),
+            untested: None,
             reported_bytes: 0,
         }
     }
@@ -107,6 +113,7 @@ impl Job {
                 if view.now() - *heard_at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
             {
                 self.plan.failed_by(request.source);
+                self.untested = None;
             }
             _ => return false,
         }
@@ -137,7 +144,9 @@ impl Job {
             && self.refused_at.is_none_or(|at| now - at >= RETRY_WHILE_FULL_AFTER);
         // Filling that gap lets compaction free the disk.
         let in_the_way = log.gap_in_the_way().filter(|_| may_free);
+        let untested = self.untested.clone().filter(|it| !it.is_empty());
         let range = match self.storing {
+            None if untested.is_some() => untested,
             _ if in_the_way.is_some() => in_the_way.clone().filter(|_| self.storing.is_none()),
             Some(_) => self.plan.rest_of_window(log),
             None => {
@@ -176,7 +185,7 @@ impl Job {
 
     /// After an unclean election no replica has the records that the leader lacks, so the leader
     /// fills such a gap with an empty chunk. It first asks the others for the offsets from `asked`
-    /// on, since it may have written them off before, and kept markers that only they still have.
+    /// on, since one of them may have been able to read them again.
     fn write_off_gap(&self, view: &View, replicas: &mut Replicas, asked: Offset) -> Option<Chunk> {
         let replica_id = self.replica_id;
         let replica = &replicas.get(replica_id)?.replica;
@@ -218,7 +227,7 @@ impl Job {
 
     pub fn take_delay(&mut self, delayed: &RangeRequest, now: Instant) {
         if let Stage::Asked { request, heard_at, .. } = &mut self.stage
-            && request.is_echoed_by(delayed)
+            && request == delayed
         {
             *heard_at = now;
         }
@@ -233,7 +242,7 @@ impl Job {
         now: Instant,
     ) -> bool {
         let asked_at = match &self.stage {
-            Stage::Asked { request, at, .. } if request.is_echoed_by(&reply.request) => *at,
+            Stage::Asked { request, at, .. } if *request == reply.request => *at,
             _ => return false,
         };
         let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
@@ -262,6 +271,7 @@ impl Job {
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return false;
         };
+        self.untested = None;
         let log = self.log(replicas);
         log.filled(range);
         let Stage::AwaitingStore(reply) = &mut self.stage else { return false };
@@ -273,12 +283,40 @@ impl Job {
     }
 
     fn admit(&mut self, log: &mut Log, disks: &mut Disks, reply: RangeReply, now: Instant) {
-        let RangeReply { request, chunk, provenance } = reply;
-        if let Some(chunk) = chunk.filter(|chunk| log.admit(chunk, &provenance)) {
-            self.plan.received(request.source, &chunk);
-            self.store(disks, chunk, now);
-        } else {
-            self.plan.failed_by(request.source);
+        let RangeReply { request, chunk, mut provenance } = reply;
+        // A source that passes for complete may have damage that nobody has read yet. So stale records
+        // are discarded for it only once it has served all that would replace them.
+        let (untested, purged) = (self.untested.take(), provenance.marks.purged);
+        let tested_to = untested.as_ref().map_or(log.start(), |it| it.start.max(log.start()));
+        let needs_test =
+            provenance.is_complete && tested_to < purged && log.holds_any_before(purged);
+        provenance.is_complete &= !needs_test;
+        self.stale.retain(|it| it.replica_id != request.source);
+        match chunk {
+            Some(chunk) if untested.as_ref() == Some(&request.range) => {
+                self.untested = Some(chunk.range.end..request.range.end)
+                    .filter(|_| provenance.marks.purged >= request.range.end);
+            }
+            Some(chunk) if log.admit(&chunk, &provenance) => {
+                self.plan.received(request.source, &chunk);
+                self.store(disks, chunk, now);
+            }
+            Some(chunk) => {
+                let before = log.purged_beyond(&provenance);
+                match needs_test && before.is_none() && purged <= log.committed() {
+                    true => self.untested = Some(tested_to..purged),
+                    false => self.plan.failed_by(request.source),
+                }
+                self.stale.extend(
+                    before.map(|before| StaleSource { replica_id: request.source, before }),
+                );
+                if let Some(batch) = chunk.batches.into_iter().next().filter(|it| log.may_mend(it))
+                {
+                    self.storing = Some(now);
+                    disks.command(self.slot, Command::Mend { replica_id: self.replica_id, batch });
+                }
+            }
+            None => self.plan.failed_by(request.source),
         }
         self.stage = Stage::Queued;
     }

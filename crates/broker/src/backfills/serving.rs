@@ -4,8 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hawser_format::FeatureLevel;
-use hawser_model::{CompactionMarks, Instant, NodeId};
+use hawser_model::{CompactionMarks, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_replication::LocalReplica;
@@ -27,7 +26,6 @@ const READS_AT_ONCE: usize = 8;
 /// A request that has been queued for this long is refused, and its sender tries another replica.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const REPORT_DELAYS_EVERY: Duration = Duration::from_secs(1);
-const DELAYS_REPORTED_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Default)]
 pub struct Server {
@@ -53,9 +51,7 @@ impl Server {
     /// ask again, and the read would be in vain.
     pub fn tick(&mut self, env: &mut Env) {
         let now = env.view.now();
-        if !self.reporting_delays.is_due(REPORT_DELAYS_EVERY, now)
-            || env.view.cluster.feature_level() < DELAYS_REPORTED_SINCE
-        {
+        if !self.reporting_delays.is_due(REPORT_DELAYS_EVERY, now) {
             return;
         }
         for (_, (asked, _)) in &self.reading {
@@ -83,7 +79,9 @@ impl Server {
             && let Some(asked) = self.next_to_serve(view, replicas, rates)
         {
             let source = replicas.get(asked.request.source);
-            let Some(hosted) = source.filter(|it| !is_passed_over(view, &it.replica)) else {
+            let Some(hosted) =
+                source.filter(|it| !may_differ(view, &it.replica, asked.request.range.end))
+            else {
                 asked.reply(env.out, None);
                 continue;
             };
@@ -156,13 +154,12 @@ impl Server {
     }
 }
 
-/// Whether the replica has committed records that are no part of its partition's log. Those of a
-/// leader are, even if an earlier election had passed over them.
-fn is_passed_over(view: &View, replica: &LocalReplica) -> bool {
-    let mut skips =
-        view.cluster.partition(replica.partition).into_iter().flat_map(|it| it.retained_skips());
-    replica.leader().is_none()
-        && skips.any(|skip| skip.passes_over(replica.log.committed_position()))
+/// Whether the replica may have committed records before `end` that are no part of its partition's log.
+fn may_differ(view: &View, replica: &LocalReplica, end: Offset) -> bool {
+    let partition = view.cluster.partition(replica.partition);
+    let from = partition.and_then(|it| replica.log.passed_over_from(it));
+    let is_in_conflict = replica.follower().is_some_and(|it| it.is_in_conflict());
+    from.map_or(is_in_conflict, |from| from < end.min(replica.log.committed()))
 }
 
 impl Asked {

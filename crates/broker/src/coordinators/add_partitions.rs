@@ -11,25 +11,25 @@
 //! A producer's later writes to the partition wait behind the first, so they keep their order.
 //! They need not ask again if they come under the transactional id that the coordinator vouched
 //! for. So a user who knows a producer's id cannot write into its transaction. They do ask
-//! again after a skip, which may have cost the partition a marker, or the coordinator a transaction.
+//! again after a loss in either log, and no answer from before a loss admits a write.
 //! Writes under another transactional id or epoch wait apart, so no user can hold up another's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_coordinator::{Reply, Transactions};
-use hawser_model::{Instant, NodeId, PartitionId, ProducerIdentity, TransactionSerial};
+use hawser_coordinator::Transactions;
+use hawser_model::{Instant, NodeId, Offset, PartitionId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
-use hawser_protocol::peer::transaction::{AddPartitions, EarlierMarker, Message, Protocol};
+use hawser_protocol::peer::transaction::{AddPartitions, Message, Protocol};
 
-use super::lost_markers::{self, Need, Skips, latest_skips};
-use super::topics::coordinator_of;
+use super::in_doubt::lossy_load;
+use super::topics::{coordinating_partition, coordinator_of};
 use crate::env::Env;
 use crate::generations::Generations;
 use crate::outbox::{Outbox, Timer};
-use crate::replicas::Replicas;
+use crate::replicas::{Leading, Replicas};
 use crate::view::View;
 use crate::waiter::{CoordinatorTask, Outcome, RequestItem};
 
@@ -46,8 +46,12 @@ pub struct Writer {
     pub is_trusted: bool,
 }
 
-type Admission = Result<(), ErrorCode>;
+type Admission = Result<Option<TransactionSerial>, ErrorCode>;
 type Answer = Result<TransactionSerial, ErrorCode>;
+/// Changes with each loss in a partition's log, and in its writer's transaction coordinator's.
+type Losses = (Option<Offset>, u64);
+/// An answer, with the losses that there had been when it was asked for.
+type DatedAnswer = (Answer, Losses);
 
 /// The writes that wait for one answer of a coordinator.
 #[derive(Default)]
@@ -55,6 +59,8 @@ struct Queue {
     writes: Vec<(Writer, RequestItem)>,
     /// How many of them had arrived when the coordinator was first asked.
     asked_for: usize,
+    /// The losses at that time.
+    losses: Losses,
 }
 
 #[derive(Default)]
@@ -68,11 +74,11 @@ pub struct PartitionAdds {
     last_serial: u64,
     /// The writes whose coordinator has answered, each with the answer if that applies to it. They
     /// are admitted one at a time, so that each is checked against the log with the last one in it.
-    released: VecDeque<(Writer, PartitionId, RequestItem, Option<Answer>)>,
+    released: VecDeque<(Writer, PartitionId, RequestItem, Option<DatedAnswer>)>,
     /// For each open transaction of an untrusted writer, the keyed hash of its transactional id.
     vouched: Generations<[u8; 16]>,
-    /// For each writer, the skips that there had been when its coordinator last answered, if any.
-    asked_after: Generations<Skips>,
+    /// For each writer, the losses that there had been when its coordinator last answered, if any.
+    asked_after: Generations<Losses>,
 }
 
 impl Writer {
@@ -102,7 +108,7 @@ impl PartitionAdds {
             let asked_after =
                 self.asked_after.get((partition, writer.producer.id, writer.producer.epoch));
             let is_current = asked_after.copied().unwrap_or_default()
-                == latest_skips(env.view, partition, &writer.transactional_id);
+                == losses(env.view, partition, &writer.transactional_id);
             let admission = admit(env.view, replicas, writer.producer, partition, None);
             if let Some(admission) = admission.filter(|it| (is_owner && is_current) || it.is_err())
             {
@@ -120,6 +126,7 @@ impl PartitionAdds {
                 let queue = self.queues.get_mut(&(partition, producer, transactional_id.clone()));
                 let queue = queue.expect("a queue lasts until its request is answered");
                 queue.asked_for = queue.writes.len();
+                queue.losses = losses(env.view, partition, &transactional_id);
             }
             // In transactions v1 one partition may be refused and another not, so each is sent
             // alone.
@@ -152,26 +159,6 @@ impl PartitionAdds {
         self.ask(env, serial, request, deadline);
     }
 
-    /// Refuses a v2 transaction that has written to a partition before these markers were due. Its
-    /// coordinator has lost its record, and would commit only what it writes from now on.
-    pub fn vet(
-        &self,
-        view: &View,
-        replicas: &Replicas,
-        id: AskId,
-        earlier: &[EarlierMarker],
-    ) -> Result<(), ErrorCode> {
-        let asked = self.asked.get(&id.serial).filter(|_| id.boot == view.config.boot);
-        let Some((request, ..)) = asked.filter(|it| it.0.protocol == Protocol::V2) else {
-            return Ok(());
-        };
-        let has_written = |it: &EarlierMarker| {
-            matches!(lost_markers::need(view, replicas, it), Some(Need::Marker(_)))
-                && admit(view, replicas, request.producer, it.partition, None) == Some(Ok(()))
-        };
-        if earlier.iter().any(has_written) { Err(ErrorCode::InvalidTxnState) } else { Ok(()) }
-    }
-
     pub fn take_answer(
         &mut self,
         env: &mut Env,
@@ -199,7 +186,12 @@ impl PartitionAdds {
                 self.queues.remove(&key).expect("a queue lasts until its request is answered");
             for (place, (writer, waiter)) in queue.writes.into_iter().enumerate() {
                 let applies = !is_final || place < queue.asked_for;
-                self.released.push_back((writer, partition, waiter, applies.then_some(answer)));
+                self.released.push_back((
+                    writer,
+                    partition,
+                    waiter,
+                    applies.then_some((answer, queue.losses)),
+                ));
                 out.wake(CoordinatorTask::AdmitWrite, Outcome::Due);
             }
         }
@@ -207,12 +199,13 @@ impl PartitionAdds {
 
     pub fn admit_next(&mut self, env: &mut Env, replicas: &Replicas) {
         let Some((writer, partition, waiter, answer)) = self.released.pop_front() else { return };
+        let losses = losses(env.view, partition, &writer.transactional_id);
+        let answer = answer.filter(|it| it.1 == losses).map(|it| it.0);
         if let Some((Ok(_), credential)) = answer.zip(writer.credential(env.view)) {
             self.vouched.insert((partition, writer.producer.id, writer.producer.epoch), credential);
         }
-        let skips = latest_skips(env.view, partition, &writer.transactional_id);
-        if matches!(answer, Some(Ok(_))) && skips != Skips::default() {
-            self.asked_after.insert((partition, writer.producer.id, writer.producer.epoch), skips);
+        if matches!(answer, Some(Ok(_))) && losses != Losses::default() {
+            self.asked_after.insert((partition, writer.producer.id, writer.producer.epoch), losses);
         }
         let admit = |serial| admit(env.view, replicas, writer.producer, partition, Some(serial));
         match answer.and_then(|answer| answer.map_or_else(|code| Some(Err(code)), admit)) {
@@ -220,6 +213,13 @@ impl PartitionAdds {
             None => self.request(env, replicas, writer, partition, waiter),
         }
     }
+}
+
+fn losses(view: &View, partition: PartitionId, transactional_id: &str) -> Losses {
+    let coordinating = coordinating_partition::<Transactions>(view, transactional_id).ok();
+    let coordinating = coordinating.and_then(|id| view.cluster.partition(id));
+    let loss_end = view.cluster.partition(partition).and_then(|it| it.loss_end());
+    (loss_end, coordinating.map_or(0, |it| lossy_load(view, it)))
 }
 
 /// Decides from the partition's producer state whether the write may be appended. Returns
@@ -232,16 +232,17 @@ fn admit(
     granted_serial: Option<TransactionSerial>,
 ) -> Option<Admission> {
     let partition = view.cluster.partition(partition).ok_or(ErrorCode::UnknownTopicOrPartition);
-    let log = match partition.and_then(|partition| replicas.leading(view.config.id, partition)) {
-        Ok(leading) => leading.log,
-        Err(code) => return Some(Err(code)),
-    };
+    let Leading { leader, log, .. } =
+        match partition.and_then(|partition| replicas.leading(view.config.id, partition)) {
+            Ok(leading) => leading,
+            Err(code) => return Some(Err(code)),
+        };
     let epoch = log.producer(writer.id).map(|known| known.epoch);
     let is_open = epoch == Some(writer.epoch) && log.in_transaction(writer.id);
-    if epoch > Some(writer.epoch) {
+    if epoch > Some(writer.epoch) || leader.spans_loss(log, writer.id) {
         Some(Err(ErrorCode::ProducerFenced))
     } else if is_open || log.awaits_marker(writer.id, granted_serial?) {
-        Some(Ok(()))
+        Some(Ok(granted_serial))
     } else {
         // The coordinator's answer is about a transaction that has since ended, or the archive has
         // yet to say whether it has. The client's retry will ask the coordinator again.
@@ -252,12 +253,6 @@ fn admit(
 /// Sends a coordinator's reply to the leader that asked. A transient failure gets no answer, since
 /// the leader repeats its request.
 pub fn answer(out: &mut Outbox, to: NodeId, id: AskId, outcome: Outcome) {
-    if let Outcome::Replied(reply) = &outcome
-        && let Reply::GrantedAfter(granted, earlier) = &**reply
-    {
-        let answer = Message::PartitionsAddedAfter(id, granted.serial, earlier.clone());
-        return out.send(to, answer.into());
-    }
     let result = outcome.granted();
     if !result.is_err_and(|code| code.is_retriable() || code == ErrorCode::ConcurrentTransactions) {
         let result = result.map(|granted| granted.serial).map_err(|code| code.code());

@@ -1,8 +1,8 @@
-//! Closes KafkaJS's connections to a broker when their transaction coordinator has loaded there.
+//! Closes some producers' connections to a broker when their transaction coordinator has loaded there.
 //!
 //! A coordinator refuses a call on a connection that is older than its load, since that call may be
-//! late. KafkaJS would report the refusal as a failed commit. But it replaces a connection that was
-//! closed beforehand without any error. No answer depends on which connections are closed here.
+//! late. Some clients would report that as a failed commit, but replace a connection that was closed
+//! beforehand without any error. No answer depends on which connections are closed here.
 
 use std::collections::BTreeSet;
 

@@ -8,31 +8,22 @@
 //! # Invariant
 //!
 //! A write is admitted only if it is known to have been sent after its producer's barrier in the
-//! partition. That is known if its connection was opened later, if it follows an admitted write on
-//! its connection, or if it repeats a write that was refused on that connection since the barrier,
-//! because a client that has given a connection up never reads the refusal.
+//! partition. That is known if its connection was opened later, or if it follows there an admitted
+//! write, or a request of the transaction that it would join. Any other connection is closed. A
+//! repeat proves nothing, since both copies may be late.
 //!
-//! A repeat proves that only for a client that sends no copy while it waits for the refusal. So the
-//! connection is closed, unless closing would harm its client and a repeat can do none: see
-//! [`Proof`]. And no repeat counts that comes too soon to follow from the refusal.
-//!
-//! An abort leaves one connection trusted, if nothing can still be on its way there: that on which
-//! offsets were stored and answered once for each of the transaction's AddOffsetsToTxn. kafka-python 2
-//! needs that under a client id of its application's, where it survives neither a refusal nor a closure.
-//!
-//! KafkaJS can lose records when it retries. So its connection is closed at the abort, and not only at
-//! its next write.
-//!
-//! Nothing here is written to the log. A new leader takes its election for everybody's barrier.
+//! Nothing here is written to the log. A new leader takes its election for everybody's barrier,
+//! except for the new records of a producer epoch that has never aborted in the partition.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
+use hawser_coordinator::Granted;
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{
-    Instant, LeaderEpoch, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId, Sequence,
+    Instant, LeaderEpoch, Map, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId,
+    TransactionSerial,
 };
-use hawser_protocol::batch::Outcome;
+use hawser_protocol::batch::{Outcome, Stamp};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Marker;
 
@@ -43,30 +34,31 @@ use crate::replicas::Leading;
 /// With this many barriers, all are replaced by one for everybody.
 const MOST_BARRIERS: usize = 200_000;
 
-/// More than any client has in flight to one partition.
-const MOST_REFUSED: usize = 16;
-
-/// Asks the client to send the same write again. Handlers turn it into an error that fits their API.
-const REPEAT: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
-
-/// A repeat that comes sooner than this was sent before the refusal was read. The refusal of
-/// records is held back for this long, so that no client's back-off is too short.
-pub const REPEAT_PAUSE: Duration = Duration::from_millis(50);
-
-/// librdkafka replaces a connection of this age without waiting.
-const SETTLED_AGE: Duration = Duration::from_secs(20);
-
 #[derive(Default)]
 pub struct LateWrites {
     barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
     forgotten_at: Option<Instant>,
+    /// The open connections that have carried a request of transactions v1.
+    connections: Map<ConnectionId, Activity>,
 }
 
-/// What a write contains, enough to recognise its repeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Contents {
-    Records { sequence: Option<Sequence>, is_kafkajs: bool },
-    Offsets { hash: u64 },
+/// What was known of a connection when a write came on it. What is learnt while the write waits may
+/// come from requests behind it.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    source: Source,
+    activity: Activity,
+    closes_at_abort: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Activity {
+    #[default]
+    Unknown,
+    /// It has carried a request of this transaction.
+    In(Granted),
+    /// It has carried an abort, so it will carry the next transaction's first request.
+    Aborting,
 }
 
 struct Barrier {
@@ -74,18 +66,15 @@ struct Barrier {
     producer_epoch: ProducerEpoch,
     /// `None` if nothing of this producer epoch can be late.
     at: Option<Instant>,
-    /// What has happened since the barrier was set.
-    since: Since,
-    /// The connection of the last admitted write, if that had records of KafkaJS.
-    kafkajs: Option<ConnectionId>,
+    /// The connection of the last write that was admitted since.
+    trusted: Option<Trusted>,
 }
 
-enum Since {
-    Nothing,
-    /// These writes were refused on this connection, at these times.
-    Refused(u64, Vec<(Contents, Instant)>),
-    /// The last write was admitted on this connection.
-    Admitted(u64, Tally),
+#[derive(Clone, Copy)]
+struct Trusted {
+    connection: ConnectionId,
+    closes_at_abort: bool,
+    tally: Tally,
 }
 
 /// The open transaction's commits of offsets on one connection.
@@ -96,38 +85,37 @@ struct Tally {
     is_pending: bool,
 }
 
-/// How a client must show that a write is not late.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Proof {
-    /// The write is refused, and its repeat is admitted.
-    Repeat,
-    /// The connection is closed.
-    Reconnection,
-    /// The write is refused, and the connection is closed once it is owed no answer, or at the
-    /// repeat if that comes first.
-    LaterReconnection,
-}
-
-fn proof(software: Software, connection_age: Duration, contents: Contents) -> Proof {
-    match (software, contents) {
-        // It is made to take a new epoch after each abort, so none of its epoch's records were aborted.
-        // And it waits longer before each reconnection, up to 10 s, unless its last was long ago.
-        (Software::Librdkafka, Contents::Records { .. }) if connection_age < SETTLED_AGE => {
-            Proof::Repeat
-        }
-        // KafkaJS sends its offsets again only once they are refused, and never after a closure.
-        // aiokafka 0.12 can die when it reconnects to a coordinator.
-        (Software::Unnamed | Software::LikeAiokafka, Contents::Offsets { .. }) => Proof::Repeat,
-        // It closes a connection before it repeats a request that got no answer. And a closure is
-        // fatal to it if it has sent a FindCoordinator behind the write.
-        (Software::Aiokafka, _) => Proof::Repeat,
-        (Software::LikeAiokafka, Contents::Records { .. }) => Proof::LaterReconnection,
-        _ => Proof::Reconnection,
-    }
-}
-
 impl LateWrites {
-    /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition.
+    pub fn arrive(&mut self, source: Source, closes_at_abort: bool) -> Arrival {
+        let activity = self.connections.entry(ConnectionId(source.connection)).or_default();
+        Arrival { source, activity: *activity, closes_at_abort }
+    }
+
+    /// Like [`Self::arrive`], for a request that adds partitions to a transaction.
+    pub fn watch(&mut self, source: Source) {
+        self.arrive(source, false);
+    }
+
+    /// A request that has arrived belongs to this transaction. Its connection may have closed since.
+    pub fn note_transaction(&mut self, source: Source, transaction: Granted) {
+        if let Some(activity) = self.connections.get_mut(&ConnectionId(source.connection)) {
+            *activity = Activity::In(transaction);
+        }
+    }
+
+    pub fn note_abort(&mut self, source: Source) {
+        self.connections.insert(ConnectionId(source.connection), Activity::Aborting);
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+    }
+
+    /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition. If as many commits
+    /// of offsets were answered on one connection, no other is on its way there.
+    ///
+    /// An abort is answered only once its markers are committed. So its producer learns of a closure
+    /// here before it can send anything that would cross it.
     pub fn note_marker(
         &mut self,
         out: &mut Outbox,
@@ -136,81 +124,61 @@ impl LateWrites {
         offset_adds: Option<u32>,
         now: Instant,
     ) {
-        let tally = self.tally(leading, producer.id).map(|it| std::mem::take(it.1));
+        let tally = self.trusted(leading, producer.id).map(|it| std::mem::take(&mut it.tally));
         if outcome == Outcome::Abort {
             let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
             let barrier = self.barrier(leading, producer, now);
             barrier.at = Some(now);
-            barrier.kafkajs.take().into_iter().for_each(|it| out.push(Effect::Close(it)));
-            if complete.is_none() || tally != complete {
-                barrier.since = Since::Nothing;
+            if let Some(suspect) = barrier.trusted.take_if(|_| tally != complete)
+                && suspect.closes_at_abort
+                && self.connections.get(&suspect.connection) != Some(&Activity::Aborting)
+            {
+                out.push(Effect::Close(suspect.connection));
             }
         }
     }
 
     /// The client is being told that all the offsets of its last admitted write are stored.
     pub fn note_answer(&mut self, leading: Leading, producer: ProducerId, source: Source) {
-        // Other clients lose nothing by a closure, and librdkafka may have sent a copy meanwhile.
-        if matches!(source.software, Software::Unnamed | Software::KafkaPython2)
-            && let Some((connection, tally)) = self.tally(leading, producer)
-            && connection == source.connection
+        if let Some(Trusted { connection, tally, .. }) = self.trusted(leading, producer)
+            && connection.0 == source.connection
         {
             tally.answered += u32::from(std::mem::take(&mut tally.is_pending));
         }
     }
 
-    fn tally(&mut self, leading: Leading, producer: ProducerId) -> Option<(u64, &mut Tally)> {
-        match &mut self.barriers.get_mut(&(leading.replica_id, producer))?.since {
-            Since::Admitted(connection, tally) => Some((*connection, tally)),
-            Since::Nothing | Since::Refused(..) => None,
-        }
+    fn trusted(&mut self, leading: Leading, producer: ProducerId) -> Option<&mut Trusted> {
+        self.barriers.get_mut(&(leading.replica_id, producer))?.trusted.as_mut()
     }
 
-    /// Fails with a retriable error if the client must repeat the write, and with [`MAY_BE_LATE`]
-    /// if it must do so on a new connection.
+    /// Fails with [`MAY_BE_LATE`] if the client must send the write on a new connection. `stamp` has no
+    /// sequence for offsets. `serial` names the write's transaction, if its coordinator was asked.
     pub fn admit(
         &mut self,
-        leading: Leading,
-        producer: ProducerIdentity,
-        (Source { connection, opened_at, software }, contents): (Source, Contents),
+        (leading, has_lost_records): (Leading, bool),
+        Arrival { source, activity, closes_at_abort }: Arrival,
+        (stamp, serial): (Stamp, Option<TransactionSerial>),
         now: Instant,
     ) -> Result<(), ErrorCode> {
+        let (log, connection) = (leading.log, ConnectionId(source.connection));
+        let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
         let barrier = self.barrier(leading, producer, now);
-        let proof = proof(software, now - opened_at, contents);
-        match &mut barrier.since {
-            _ if Some(opened_at) > barrier.at => {}
-            Since::Admitted(last, _) if *last == connection => {}
-            _ if proof == Proof::Reconnection => return Err(MAY_BE_LATE),
-            Since::Refused(last, refused) if *last == connection => {
-                match refused.iter().find(|(it, _)| *it == contents) {
-                    Some(&(_, at)) if proof == Proof::Repeat && now - at >= REPEAT_PAUSE => {}
-                    None if refused.len() < MOST_REFUSED => {
-                        refused.push((contents, now));
-                        return Err(REPEAT);
-                    }
-                    // What is pipelined behind this write must not pass for a repeat either.
-                    Some(_) | None => {
-                        barrier.since = Since::Nothing;
-                        return Err(MAY_BE_LATE);
-                    }
-                }
-            }
-            Since::Nothing => {
-                barrier.since = Since::Refused(connection, vec![(contents, now)]);
-                return Err(REPEAT);
-            }
-            Since::Admitted(..) | Since::Refused(..) => return Err(MAY_BE_LATE),
-        }
-        let answered = match barrier.since {
-            Since::Admitted(last, tally) if last == connection => tally.answered,
-            _ => 0,
+        let earlier = barrier.trusted.filter(|it| it.connection == connection);
+        // Only for its first write here, since later offsets may have overtaken these.
+        let follows_its_transaction = |serial| {
+            activity == Activity::In(Granted { producer, serial }) && !log.in_transaction(stamp.id)
         };
-        barrier.since = Since::Admitted(connection, Tally { answered, is_pending: true });
-        match contents {
-            Contents::Offsets { .. } => barrier.at = Some(now),
-            Contents::Records { is_kafkajs, .. } => {
-                barrier.kafkajs = is_kafkajs.then_some(ConnectionId(connection))
-            }
+        let is_timely = earlier.is_some()
+            || Some(source.opened_at) > barrier.at
+            || serial.is_some_and(follows_its_transaction)
+            || !has_lost_records && log.rules_out_earlier_transaction(stamp);
+        if !is_timely {
+            return Err(MAY_BE_LATE);
+        }
+        let tally = Tally { answered: earlier.map_or(0, |it| it.tally.answered), is_pending: true };
+        barrier.trusted = Some(Trusted { connection, closes_at_abort, tally });
+        if stamp.sequence.is_none() {
+            barrier.at = Some(now);
         }
         Ok(())
     }
@@ -222,11 +190,10 @@ impl LateWrites {
         now: Instant,
     ) -> &mut Barrier {
         if self.barriers.len() >= MOST_BARRIERS {
-            *self = Self { barriers: BTreeMap::new(), forgotten_at: Some(now) };
+            (self.barriers, self.forgotten_at) = (BTreeMap::new(), Some(now));
         }
         let (leader_epoch, producer_epoch) = (leading.leader.epoch(), producer.epoch);
-        let new =
-            |at| Barrier { leader_epoch, producer_epoch, at, since: Since::Nothing, kafkajs: None };
+        let new = |at| Barrier { leader_epoch, producer_epoch, at, trusted: None };
         let unknown = leading.elected_at().max(self.forgotten_at);
         let barrier =
             self.barriers.entry((leading.replica_id, producer.id)).or_insert(new(unknown));

@@ -5,18 +5,19 @@
 //! A partition appends each transaction's marker once. A repeated marker is acknowledged but not
 //! appended, so it cannot end the producer's next transaction. An acknowledgement means that the
 //! marker is committed, and that any group offsets that it commits are visible.
+//! A partition takes no coordinator's marker for a producer whose transaction is in doubt there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId};
-use hawser_protocol::peer::transaction::{Delivery, EarlierMarker, Marker, Message};
+use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 use slab::Slab;
 
 use super::late_writes::LateWrites;
-use super::lost_markers::{self, Need};
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
@@ -54,26 +55,26 @@ struct Received {
 }
 
 /// Sends a coordinator's marker to the leaders of its partitions.
-pub fn deliver(
-    env: &mut Env,
-    Delivery { transactional_id, marker, partitions, earlier, offset_adds }: Delivery,
-) {
-    let mut by_leader = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-    for partition in partitions {
-        if let Some(leader) = env.view.leader_of(partition) {
-            by_leader.entry(leader).or_default().0.push(partition);
+pub fn deliver(env: &mut Env, mut delivery: Delivery) {
+    let mut by_leader = BTreeMap::new();
+    for id in std::mem::take(&mut delivery.partitions) {
+        if let Some((leader, partition)) =
+            env.view.leader_of(id).zip(env.view.cluster.partition(id))
+        {
+            let part: &mut Delivery = by_leader.entry(leader).or_insert_with(|| delivery.clone());
+            part.partitions.push(id);
+            part.loss_ends.extend(partition.loss_end().map(|end| (id, end)));
         }
     }
-    for earlier in earlier {
-        if let Some(leader) = env.view.leader_of(earlier.partition) {
-            by_leader.entry(leader).or_default().1.push(earlier);
-        }
+    for (leader, part) in by_leader {
+        env.out.send(leader, Message::WriteMarker(part).into());
     }
-    for (leader, (partitions, earlier)) in by_leader {
-        let (transactional_id, offset_adds) = (transactional_id.clone(), offset_adds.clone());
-        let delivery = Delivery { transactional_id, marker, partitions, earlier, offset_adds };
-        env.out.send(leader, Message::WriteMarker(delivery).into());
-    }
+}
+
+/// Takes out the partitions that have had a loss since the marker was sent.
+pub fn drop_outdated(view: &View, Delivery { partitions, loss_ends, .. }: &mut Delivery) {
+    let loss_end = |id| view.cluster.partition(id)?.loss_end();
+    partitions.retain(|id| loss_end(*id) == loss_ends.get(id).copied());
 }
 
 impl Markers {
@@ -89,11 +90,13 @@ impl Markers {
         let is_narrow = delivery.partitions.len() <= NARROW_PARTITIONS;
         let most = if is_narrow { MOST_UNDECIDED_FOR_NARROW } else { MOST_UNDECIDED };
         delivery.partitions.truncate(most.saturating_sub(self.undecided));
-        let mut earlier = std::mem::take(&mut delivery.earlier);
-        let taken = BTreeSet::from_iter(&delivery.partitions);
-        earlier.retain(|it| taken.contains(&it.partition));
-        let lacking = self.restore(env, replicas, groups, &earlier);
-        delivery.partitions.retain(|partition| !lacking.contains(partition));
+        drop_outdated(env.view, &mut delivery);
+        let Marker { producer, outcome, .. } = delivery.marker;
+        let must_wait = |Leading { leader, log, .. }: Leading| {
+            leader.spans_loss(log, producer.id)
+                || outcome == Commit && log.may_tear_open(producer.id)
+        };
+        delivery.partitions.retain(|&id| !leading(env.view, replicas, id).is_some_and(must_wait));
         self.undecided += delivery.partitions.len();
         let (key, marker, undecided) =
             (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
@@ -123,33 +126,6 @@ impl Markers {
             undecided,
         });
         self.acknowledge_if_decided(env.out, key);
-    }
-
-    /// Appends those of the markers that their partitions have lost. Returns the partitions that
-    /// cannot take them now.
-    pub fn restore(
-        &mut self,
-        env: &mut Env,
-        replicas: &mut ReplicaManager,
-        groups: &mut Shards<Groups>,
-        markers: &[EarlierMarker],
-    ) -> BTreeSet<PartitionId> {
-        let mut lacking = BTreeSet::new();
-        for earlier in markers {
-            let partition = earlier.partition;
-            match lost_markers::need(env.view, replicas.replicas(), earlier) {
-                Some(Need::Marker(marker)) => {
-                    self.append(env, replicas, groups, partition, (marker, None), Waiter::Nobody);
-                }
-                Some(Need::ArchiveRead) => {
-                    replicas.want_last_marker(env.view, partition, earlier.marker.producer.id);
-                }
-                None => continue,
-            }
-            let still = lost_markers::need(env.view, replicas.replicas(), earlier);
-            lacking.extend(still.map(|_| partition));
-        }
-        lacking
     }
 
     pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
@@ -217,7 +193,7 @@ mod tests {
             let marker =
                 Marker { producer, serial: Default::default(), outcome: batch::Outcome::Abort };
             let delivery = Delivery {
-                earlier: Vec::new(),
+                loss_ends: BTreeMap::new(),
                 offset_adds: BTreeMap::new(),
                 transactional_id: "truck".into(),
                 marker,

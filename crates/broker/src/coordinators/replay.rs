@@ -7,19 +7,18 @@
 
 use hawser_coordinator::{Entry, Unreadable};
 use hawser_protocol::batch::{Batch, Outcome};
-use hawser_replication::Transactions;
 
 use super::topics::Kind;
 
-/// Returns false if the load must stop. `index` is the partition's.
+/// Returns false if the load must stop. `index` is the partition's, and `outcome` that of the batch's transaction.
 pub fn replay<M: Kind>(
     machine: &mut M,
     index: u32,
-    transactions: &Transactions,
+    outcome: Option<Outcome>,
     skipped: &[String],
     batch: &Batch,
 ) -> bool {
-    let Err(error) = apply(machine, transactions, batch) else { return true };
+    let Err(error) = apply(machine, outcome, batch) else { return true };
     let name = format!("{}-{index}@{}", M::TOPIC, batch.header.base);
     let is_skipped = skipped.contains(&name);
     if is_skipped {
@@ -37,18 +36,16 @@ pub fn replay<M: Kind>(
 
 fn apply(
     machine: &mut impl Kind,
-    transactions: &Transactions,
+    outcome: Option<Outcome>,
     batch: &Batch,
 ) -> Result<(), Unreadable> {
     // The producer state knows how a transaction ended, even if an unclean election lost its marker.
     match Entry::from_batch(batch)? {
-        Entry::Transactional(producer, records) => {
-            match transactions.outcome_at(producer.id, batch.header.base) {
-                Some(Outcome::Commit) => machine.replay(&Entry::Records(records)),
-                Some(Outcome::Abort) => Ok(()),
-                None => machine.replay(&Entry::Transactional(producer, records)),
-            }
-        }
+        Entry::Transactional(producer, records) => match outcome {
+            Some(Outcome::Commit) => machine.replay(&Entry::Records(records)),
+            Some(Outcome::Abort) => Ok(()),
+            None => machine.replay(&Entry::Transactional(producer, records)),
+        },
         entry => machine.replay(&entry),
     }
 }
@@ -66,9 +63,8 @@ mod tests {
         let (time, key_of_unknown_type) = (Timestamp::default(), [0x77, 0x77]);
         let batch = Builder::new().record(time, Some(&key_of_unknown_type), Some(b"")).finish();
         let batch = batch.place(Offset::new(17), LeaderEpoch::default(), time);
-        let goes_on = |skipped: &str| {
-            replay(&mut Groups::default(), 3, &Transactions::default(), &[skipped.into()], &batch)
-        };
+        let goes_on =
+            |skipped: &str| replay(&mut Groups::default(), 3, None, &[skipped.into()], &batch);
 
         assert!(!goes_on("__consumer_offsets-3@16"));
         assert!(goes_on("__consumer_offsets-3@17"));

@@ -15,14 +15,12 @@ use hawser_model::metadata::Partition;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Surveyor;
-use hawser_replication::Log;
+use hawser_replication::{Log, is_given_up};
 use hawser_storage::Priority;
 
 use super::callers::Callers;
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
-use super::surveys;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
 use super::workloads::{StepWork, Uncommitted};
 use crate::disks::Query;
@@ -244,10 +242,7 @@ impl<M: Kind> Shard<M> {
         host.work.end(workload);
         self.set_wake_timer(env, PAUSE_BETWEEN_WAKES);
 
-        let Output { entries, replies, deliveries, surveyed, inquiry } = out;
-        let surveyor = Surveyor { index: self.id.index, epoch: self.id.epoch };
-        surveys::ask(env, surveyor, surveyed);
-        surveys::ask_for_traces(env, surveyor, inquiry);
+        let Output { entries, replies, deliveries } = out;
         for entry in &entries {
             end = append(view, host.replicas, replica_id, entry);
             self.uncommitted.add(end, entry.bytes());
@@ -283,15 +278,11 @@ impl<M: Kind> Shard<M> {
         if losses().any(|loss| loss == next) {
             self.machine.replay_truncation();
         }
-        let skips = || partition.into_iter().flat_map(|it| &it.skips).map(|skip| skip.to);
-        if skips().any(|end| end == next) {
-            self.machine.replay_skip();
-        }
         let next = next.max(log.start());
-        let stops = losses().chain(skips()).filter(|&stop| stop > next);
+        let stops = losses().filter(|&stop| stop > next);
         let rest = next..stops.fold(log.end(), Offset::min);
         let first_chunk = |batches| up_to_bytes(batches, LOAD_CHUNK_BYTES as usize);
-        if !leader.has_taken_over(log) {
+        if !leader.has_taken_over(log) || log.has_unmarked_transaction() {
             self.load_after(env, RETRY_PAUSE, next);
         } else if rest.is_empty() {
             self.is_loaded = true;
@@ -318,9 +309,11 @@ impl<M: Kind> Shard<M> {
 
     /// Applies batches to the shard's state. Returns false if the load cannot go on.
     fn replay(&mut self, view: &View, log: &Log, batches: &[Batch]) -> bool {
-        let skipped = &view.config.settings.coordinator.skipped_batches;
-        let transactions = &log.producer_state().transactions;
-        batches.iter().all(|it| replay(&mut self.machine, self.id.index, transactions, skipped, it))
+        let (index, skipped) = (self.id.index, &view.config.settings.coordinator.skipped_batches);
+        let partition = partition_at::<M>(view, index);
+        let is_kept = |batch: &&Batch| !partition.is_some_and(|it| is_given_up(it, &batch.header));
+        let mut kept = batches.iter().filter(is_kept);
+        kept.all(|it| replay(&mut self.machine, index, log.outcome_of(&it.header), skipped, it))
     }
 
     /// A timer that has expired already waits for `pause`, so that it is not handled in this step.
@@ -341,7 +334,7 @@ impl<M: Kind> Shard<M> {
 pub fn can_commit(replicas: &ReplicaManager, leading: Leading) -> bool {
     !leading.leader.is_cut_off()
         && leading.leader.meets_min_isr()
-        && replicas.takes_records(leading).is_ok()
+        && replicas.takes_records(leading, 0).is_ok()
 }
 
 /// Appends an entry to a leader's log, and returns the log's new end.

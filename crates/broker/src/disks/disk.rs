@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use hawser_model::metadata::DiskState;
-use hawser_model::{BrokerEpoch, DiskId, Instant, Nonce, ReplicaId};
+use hawser_model::{DiskId, Instant, Nonce, ReplicaId};
 use hawser_protocol::peer::control::{DiskReport, FinalCommit};
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::{Completion, ReadError, Ticket};
+use hawser_storage::{Completion, MetadataOutcome, ReadError, Ticket};
 
+use super::credit::Credit;
 use super::health::Health;
 use super::reads::Reads;
 use super::writes::Writes;
 use crate::env::Env;
+use crate::metadata_copy::MetadataCopy;
 use crate::metrics::DiskMetrics;
 use crate::outbox::Outbox;
 use crate::recovered_disk::RecoveredDisk;
@@ -41,12 +43,16 @@ pub struct Disk {
     writes: Writes,
     reads: Reads,
     health: Health,
+    /// Saves of the metadata have their own thread. With one debt, either could hide that the other hangs.
+    save_health: Health,
     /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
     last_shortage: Option<Instant>,
     /// The committed position of each replica that was dropped from this disk, which is reported to
     /// the controller if the disk fails.
     final_commits: Vec<FinalCommit>,
+    /// As the disk itself has reported.
     is_full: bool,
+    pub(super) credit: Credit,
     is_swamped: bool,
     position: u64,
     total_bytes: u64,
@@ -108,7 +114,17 @@ impl Disk {
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_full
+        self.is_full || self.credit.is_used_up()
+    }
+
+    /// Whether the disk has the space for so many more bytes of batches, which then count as taken.
+    pub fn draw_credit(&self, bytes: usize) -> bool {
+        self.credit.draw(bytes, self.writes.unsynced_bytes())
+    }
+
+    /// Returns true if the disk has used up its credit, or has some again.
+    pub fn review_credit(&mut self, now: Instant) -> bool {
+        self.credit.review(self.writes.unsynced_bytes(), now)
     }
 
     /// Whether so many records have waited so long for the disk that its followers outside the ISR
@@ -139,10 +155,6 @@ impl Disk {
         self.writes.are_fsynced()
     }
 
-    pub fn stored_before(&self) -> BrokerEpoch {
-        self.writes.stored_before()
-    }
-
     pub fn report(&self) -> Option<DiskReport> {
         let state = match self.stage {
             Stage::Opening | Stage::Attaching(_) => return None,
@@ -150,6 +162,7 @@ impl Disk {
             Stage::Working if self.is_full => DiskState::Full,
             Stage::Working if self.is_starved() => DiskState::Starved,
             Stage::Working if self.health.is_stalled() => DiskState::Stalled,
+            Stage::Working if self.credit.is_used_up() => DiskState::Full,
             Stage::Working => DiskState::Online,
         };
         let &Self { disk_session, position, total_bytes, free_bytes, .. } = self;
@@ -158,7 +171,8 @@ impl Disk {
 
     /// `None` if the disk is stalled or full, since its backlog then says nothing about the load.
     pub fn commit_and_step_time(&self, now: Instant) -> Option<[Duration; 2]> {
-        let times = self.health.times(self.writes.backlog(now), now);
+        let [save_time, _] = self.save_health.times(self.copy().backlog(now), now);
+        let times = self.health.times(self.writes.backlog(now), now).map(|it| it.max(save_time));
         (self.is_serving() && !self.is_full).then_some(times)
     }
 
@@ -166,7 +180,7 @@ impl Disk {
         DiskMetrics {
             path: self.path.clone(),
             report: self.report(),
-            backlog: self.writes.backlog(now),
+            backlog: self.writes.backlog(now).max(self.copy().backlog(now)),
             journal_bytes: self.journal_bytes,
             scrub: self.scrub,
             fsync_waits: self.writes.fsync_waits().clone(),
@@ -184,6 +198,7 @@ impl Disk {
             tracing::info!(path, replicas, "opened a disk");
         }
         (self.id, self.position) = (Some(found.disk), found.position);
+        self.copy_mut().has_file = found.metadata.is_some();
         self.stage = Stage::Attaching(found);
     }
 
@@ -218,6 +233,14 @@ impl Disk {
         &mut self.writes
     }
 
+    pub fn copy(&self) -> &MetadataCopy {
+        &self.writes.metadata_copy
+    }
+
+    pub fn copy_mut(&mut self) -> &mut MetadataCopy {
+        &mut self.writes.metadata_copy
+    }
+
     pub fn reads(&mut self) -> &mut Reads {
         &mut self.reads
     }
@@ -225,7 +248,9 @@ impl Disk {
     pub fn are_reads_hung(&self, view: &View) -> bool {
         let timeout = view.config.settings.stall_timeout;
         let long = TIMEOUTS_PER_READ_WHILE_WRITING * timeout;
-        let is_writing = self.health.has_written_within(long, view.now());
+        let is_writing = [&self.health, &self.save_health]
+            .iter()
+            .any(|it| it.has_written_within(long, view.now()));
         self.reads.silence() > if is_writing { long } else { TIMEOUTS_PER_READ * timeout }
     }
 
@@ -271,13 +296,26 @@ impl Disk {
                 self.journal_bytes = journal_bytes;
                 (self.total_bytes, self.free_bytes) = (total_bytes, free_bytes);
             }
+            Completion::Metadata(outcome) => {
+                let now = env.view.now();
+                match outcome {
+                    MetadataOutcome::Saved(_) => {
+                        self.save_health.finished(0, self.copy().backlog(now), now)
+                    }
+                    MetadataOutcome::NoSpace => {}
+                    MetadataOutcome::Gone | MetadataOutcome::Corrupt => tracing::warn!(
+                        path = self.path,
+                        "found corruption in the copy of the metadata; rewriting it"
+                    ),
+                }
+                self.copy_mut().take_outcome(outcome, now);
+            }
             Completion::Scrubbing(progress) => self.scrub = progress,
+            Completion::Credit(bytes) => self.credit.granted_bytes = bytes,
             Completion::Full(is_full) => {
                 let status = if is_full { "a disk is full" } else { "a disk has free space again" };
                 tracing::warn!(path = self.path, "{status}");
                 self.is_full = is_full;
-                // A full disk may give up its copy, to make room for a checkpoint.
-                self.writes.metadata_copy = Default::default();
                 self.writes.restart_clock(env.view.now());
                 env.controller.request_heartbeat();
             }
@@ -297,14 +335,22 @@ impl Disk {
         self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
         let (backlog, reads_hang) = (self.writes.backlog(now), self.are_reads_hung(env.view));
         let writes_hang = self.health.spend(elapsed, backlog, timeout);
-        if self.health.update(writes_hang || reads_hang, now) {
+        let saves_hang = self.save_health.spend(elapsed, self.copy().backlog(now), timeout);
+        if self.health.update(writes_hang || saves_hang || reads_hang, now) {
             let status = match self.health.is_stalled() {
                 true if self.is_starved() => "is waiting for file descriptors or memory",
                 true => "has stalled",
                 false => "is no longer stalled",
             };
             let silence = self.health.silence(backlog, now);
-            tracing::warn!(path = self.path, ?silence, ?backlog, reads_hang, "a disk {status}");
+            tracing::warn!(
+                path = self.path,
+                ?silence,
+                ?backlog,
+                reads_hang,
+                saves_hang,
+                "a disk {status}"
+            );
             env.controller.request_heartbeat();
         }
         if reads_hang {
@@ -327,7 +373,9 @@ mod tests {
         let (mut disk, mut shared) = (Disk::new(String::new(), Nonce::default(), true), shared());
         let start = shared.view.now();
         disk.writes.stage(Change::Delete { replica_id: ReplicaId::new(1) });
-        disk.writes.take_staged(start, &shared.view.cluster);
+        let witness = shared.view.cluster.witness().unwrap();
+        disk.writes.hold_staged(witness);
+        disk.writes.release(witness.position, start);
 
         for instant in (1..=10).map(|ticks| start + TICK * ticks) {
             shared.view.clock.advance(Now { instant, wall: Timestamp::new(0) });

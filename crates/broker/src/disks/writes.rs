@@ -1,4 +1,5 @@
-//! Tracks the writes to one disk: those staged in this step, and those not yet durable.
+//! Tracks the writes to one disk: those staged in this step, those that wait for the copy of the
+//! metadata, and those not yet durable.
 //!
 //! # Invariant
 //!
@@ -8,12 +9,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hawser_model::metadata::Cluster;
-use hawser_model::{BrokerEpoch, FeatureLevel, Instant, ReplicaId};
+use hawser_model::metadata::{Position, Witness};
+use hawser_model::{FeatureLevel, Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_replication::LocalReplica;
-use hawser_storage::{Change, Ticket};
+use hawser_storage::{Change, Command, Ticket};
 
 use crate::metadata_copy::MetadataCopy;
 use crate::metrics::WaitHistogram;
@@ -23,6 +23,8 @@ pub struct Writes {
     last_ticket: Ticket,
     staged: Vec<Change>,
     staged_replicas: Vec<ReplicaId>,
+    /// A write that waits for the copy of the metadata, and the commands behind it.
+    held: VecDeque<Command>,
     awaiting_fsync: VecDeque<Write>,
     /// The bytes of records in `awaiting_fsync`.
     unsynced_bytes: usize,
@@ -31,27 +33,26 @@ pub struct Writes {
     /// The feature level that the disk was last given.
     level: FeatureLevel,
     pub metadata_copy: MetadataCopy,
-    /// The next broker epoch in the metadata under which the last durable write was made.
-    stored_before: BrokerEpoch,
 }
 
 struct Write {
     ticket: Ticket,
-    since: Instant,
+    /// `None` while it is held.
+    since: Option<Instant>,
     record_bytes: usize,
     replicas: Vec<ReplicaId>,
-    next_broker_epoch: BrokerEpoch,
 }
 
 impl Writes {
-    /// How long the oldest write that is not yet fsynced has waited.
+    /// How long the oldest write has waited for the disk's fsync.
     pub fn backlog(&self, now: Instant) -> Duration {
-        self.awaiting_fsync.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+        let oldest = self.awaiting_fsync.front().and_then(|it| it.since);
+        oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Restarts the wait of every write, since time spent waiting for free space is not slowness.
     pub fn restart_clock(&mut self, now: Instant) {
-        self.awaiting_fsync.iter_mut().for_each(|write| write.since = now);
+        self.awaiting_fsync.iter_mut().flat_map(|it| &mut it.since).for_each(|it| *it = now);
     }
 
     fn next_ticket(&self) -> Ticket {
@@ -64,10 +65,6 @@ impl Writes {
 
     pub fn are_fsynced(&self) -> bool {
         self.awaiting_fsync.is_empty()
-    }
-
-    pub fn stored_before(&self) -> BrokerEpoch {
-        self.stored_before
     }
 
     pub fn fsync_waits(&self) -> &WaitHistogram {
@@ -92,36 +89,38 @@ impl Writes {
         std::mem::replace(&mut self.level, level) < level
     }
 
-    /// Puts what the disk lacks of the metadata ahead of what is staged.
-    pub fn stage_metadata(&mut self, cluster: &Cluster, whole: &mut Option<Bytes>) {
-        if !self.staged.is_empty() || (!self.is_closed && self.metadata_copy.is_due(cluster)) {
-            let saves = self.metadata_copy.take_saves(cluster, whole);
-            self.staged.splice(..0, saves.into_iter().map(Change::SaveMetadata));
-        }
-    }
-
     /// Makes one write of all that is staged, if anything is.
-    pub fn take_staged(
-        &mut self,
-        now: Instant,
-        cluster: &Cluster,
-    ) -> Option<(Ticket, Vec<Change>)> {
+    pub fn hold_staged(&mut self, witness: Witness) {
         if self.staged.is_empty() {
-            return None;
+            return;
         }
         let (ticket, replicas) = (self.next_ticket(), std::mem::take(&mut self.staged_replicas));
         let record_bytes = self.staged.iter().map(record_bytes).sum();
         self.last_ticket = ticket;
         self.unsynced_bytes += record_bytes;
-        let next_broker_epoch = cluster.next_broker_epoch();
-        self.awaiting_fsync.push_back(Write {
-            ticket,
-            since: now,
-            record_bytes,
-            replicas,
-            next_broker_epoch,
-        });
-        Some((ticket, std::mem::take(&mut self.staged)))
+        self.awaiting_fsync.push_back(Write { ticket, since: None, record_bytes, replicas });
+        let changes = std::mem::take(&mut self.staged);
+        self.hold(Command::Write { ticket, witness, changes });
+    }
+
+    pub fn are_held(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn hold(&mut self, command: Command) {
+        self.held.push_back(command);
+    }
+
+    /// The next command for the disk, unless it is a write that rests on metadata beyond `stored`.
+    pub fn release(&mut self, stored: Position, now: Instant) -> Option<Command> {
+        if let &Command::Write { ticket, witness, .. } = self.held.front()? {
+            if witness.position > stored {
+                return None;
+            }
+            let write = self.awaiting_fsync.iter_mut().rfind(|it| it.ticket == ticket);
+            write.expect("a held write is not durable").since = Some(now);
+        }
+        self.held.pop_front()
     }
 
     /// Forgets the writes up to `ticket`, and tells `fsynced` of each replica in them. Returns how
@@ -137,7 +136,6 @@ impl Writes {
         let mut bytes = 0;
         while let Some(write) = self.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket) {
             bytes += write.record_bytes;
-            self.stored_before = write.next_broker_epoch;
             write.replicas.into_iter().for_each(&mut fsynced);
         }
         self.unsynced_bytes -= bytes;

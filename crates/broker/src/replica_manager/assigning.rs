@@ -10,12 +10,11 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use hawser_model::metadata::Topic;
-use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
+use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::{Change, Command};
+use hawser_storage::Command;
 
 use super::ReplicaManager;
-use super::passed_over::set_skipped_tail_aside;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Hosted;
@@ -30,9 +29,6 @@ impl ReplicaManager {
         affected.sort_unstable();
         affected.dedup();
         self.reconcile_each(env, affected);
-        for (slot, replica_id) in self.passed_over.take_given_up(&env.view.cluster) {
-            self.disks.get_mut(slot).writes().stage(Change::Delete { replica_id });
-        }
         self.feeds.retry_parked_follows(&env.view.cluster, &mut self.replicas);
         self.confirmations.recheck();
     }
@@ -82,10 +78,7 @@ impl ReplicaManager {
 
     fn delete(&mut self, env: &mut Env, replica_id: ReplicaId) {
         let Some(dropped) = self.drop_and_write_out(env, replica_id) else { return };
-        if !self.passed_over.keeps(&env.view.cluster, &dropped) {
-            set_skipped_tail_aside(&env.view.cluster, &mut self.disks, &dropped, Offset::ZERO);
-            self.disks.get_mut(dropped.slot).writes().stage(Change::Delete { replica_id });
-        }
+        self.passed_over.delete(env, &mut self.disks, dropped);
     }
 
     /// Stops hosting a replica, and keeps its records.
@@ -122,9 +115,6 @@ impl ReplicaManager {
             return;
         }
         self.reports.set_offline(env, replica_id, partition.leader.is_none());
-        if !partition.skips.is_empty() {
-            self.replicas.note_skips(replica_id);
-        }
 
         let hosted = self.replicas.edit_or_add(replica_id, || {
             let log = Log::create(replica_id, id, view.config.settings.log_limits());
@@ -140,6 +130,7 @@ impl ReplicaManager {
             hosted.leader_gaps = gaps.clone();
             self.disks.command(hosted.slot, Command::SetLeaderGaps { replica_id, gaps });
         }
+        hosted.replica.log.set_timestamp_kind(topic.settings.timestamps);
         let retention = topic.settings.effective_retention();
         let compaction = topic.settings.effective_compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
@@ -150,6 +141,12 @@ impl ReplicaManager {
         if hosted.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
             hosted.leading_since = view.now();
         }
+        let searched = hosted.replica.leader().map(|it| (it.epoch(), it.loss_end()));
+        if partition.leader == Some(replica_id)
+            && searched != Some((partition.epoch, partition.loss_end()))
+        {
+            self.unsearched_leaders.push(replica_id);
+        }
 
         // The replication stream must learn of a new role at once, or it could give the replica
         // messages that were meant for the old role.
@@ -159,9 +156,6 @@ impl ReplicaManager {
         let is_in_sync = partition.in_sync().any(|replica| replica.id == replica_id);
         let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
         hosted.replica.assign(partition, takes_records, now.latest);
-        if let Some((leader, log)) = hosted.replica.as_leader() {
-            leader.abort_truncated_transactions(log, now);
-        }
         if hosted.replica.following() != followed {
             if let Some((leader, ..)) = followed {
                 self.pulls.unfollow(leader, replica_id, partition.epoch);

@@ -4,7 +4,7 @@
 use hawser_model::ReplicaId;
 use hawser_protocol::peer::admin::DeletionReason;
 use hawser_replication::Log;
-use hawser_storage::{Change, Completion, METADATA_COPY};
+use hawser_storage::{Change, Completion};
 
 use super::ReplicaManager;
 use crate::disks::Disk;
@@ -48,7 +48,7 @@ impl ReplicaManager {
                         hosted.replica.log.fsynced(ticket);
                     }
                 });
-                // A write of the metadata alone is no measure of what clients wait.
+                // A write that only deletes is no measure of what clients wait.
                 if is_live {
                     self.backfills.observe_write(waited);
                 }
@@ -67,12 +67,6 @@ impl ReplicaManager {
                 tracing::warn!(path, %replica_id, ?range, "corrupt records can be read again");
                 if let Some(log) = self.log_on(slot, replica_id) {
                     log.reread(range);
-                }
-            }
-            Completion::SaveNeeded { replica_id: METADATA_COPY } => {
-                tracing::warn!(path, "found corruption in the copy of the metadata; rewriting it");
-                if disk.working().is_some() {
-                    disk.writes().metadata_copy = Default::default();
                 }
             }
             Completion::SaveNeeded { replica_id } => {
@@ -102,7 +96,7 @@ impl ReplicaManager {
             Completion::Compacted { replica_id, done } => {
                 if let Some(hosted) = self.replicas.edit(replica_id) {
                     tracing::debug!(%replica_id, ?done, "a pass of compaction has ended");
-                    hosted.replica.log.compacted(done, now, env.view.cluster.feature_level());
+                    hosted.replica.log.compacted(done, now);
                 }
             }
             Completion::Usage { replicas, .. } => {
@@ -122,6 +116,8 @@ impl ReplicaManager {
             | Completion::Searching
             | Completion::CatchingUp
             | Completion::Prepared
+            | Completion::Metadata(_)
+            | Completion::Credit(_)
             | Completion::Scrubbing(_) => {}
         }
     }
@@ -130,7 +126,10 @@ impl ReplicaManager {
     fn log_on(&mut self, slot: DiskSlot, replica_id: ReplicaId) -> Option<&mut Log> {
         match self.disks.get_mut(slot) {
             disk if disk.found().is_some() => disk.recovered_log(replica_id),
-            _ => Some(&mut self.replicas.edit(replica_id)?.replica.log),
+            _ => match self.replicas.edit(replica_id) {
+                Some(hosted) => Some(&mut hosted.replica.log),
+                None => self.passed_over.log_mut(replica_id),
+            },
         }
     }
 
@@ -149,6 +148,7 @@ impl ReplicaManager {
             self.reconcile_each(env, self.replicas.on_disk(slot));
         }
         if !attached.is_empty() {
+            self.disks.save_metadata(&env.view.cluster, true);
             let mut all = Affected::default();
             all.add(env.view.config.id, env.view.cluster.partitions());
             self.reconcile_each(env, all.replicas);
@@ -171,6 +171,7 @@ impl ReplicaManager {
     /// Drops every replica, and marks each working disk as cleanly closed.
     pub fn close_disks(&mut self, env: &mut Env) {
         let Some(broker_epoch) = env.controller.broker_epoch() else { return };
+        self.disks.save_metadata(&env.view.cluster, true);
         for (slot, _) in self.disks.working().collect::<Vec<_>>() {
             let dropped = self.drop_all_on(env, slot);
             let writes = self.disks.get_mut(slot).writes();

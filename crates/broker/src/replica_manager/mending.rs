@@ -15,7 +15,8 @@ use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
 use crate::env::Env;
 use crate::replicas::Replicas;
 
-pub const ASK_EVERY: Duration = Duration::from_secs(1);
+/// Several times within the wait of an election, since the first request may precede the others' start.
+pub const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// Asks every other running replica for each corrupt severed batch of this one.
 pub fn ask(env: &mut Env, replicas: &Replicas, target: ReplicaId) {

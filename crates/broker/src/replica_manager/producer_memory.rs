@@ -57,8 +57,7 @@ fn move_hashes(view: &View, replicas: &mut Replicas) -> Option<usize> {
 }
 
 fn halve_table(view: &View, replicas: &mut Replicas) -> usize {
-    let level = view.cluster.feature_level();
-    let largest = replicas.all().map(|it| (it.log.archivable_producers(level), it.id)).max();
+    let largest = replicas.all().map(|it| (it.log.archivable_producers(), it.id)).max();
     let least = least_archived_table(view);
     let hosted = largest.filter(|it| it.0 >= least).and_then(|(_, id)| replicas.edit(id));
     hosted.map_or(0, |it| it.replica.log.archive_idle_producers())

@@ -102,7 +102,7 @@ impl ReplicaManager {
             let offline = self.reports.offline.iter();
             heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
         }
-        heartbeat.passed_over = self.passed_over.partitions();
+        heartbeat.set_aside = self.passed_over.unlisted(&view.cluster);
         let elapsed = view.now() - self.reports.stats_taken_at;
         if elapsed >= STATS_PERIOD {
             self.reports.stats_taken_at = view.now();
@@ -129,7 +129,6 @@ impl ReplicaManager {
             commit_bound: replica.bound_from_leading().or(replica.commit_bound()),
             severed: replica.log.severed_tail(),
             epoch_ends: replica.log.recent_epoch_ends(),
-            has_had_leader: replica.log.has_had_leader(),
             torn: reported_torn(view, replica),
             is_fsynced: replica.log.on_disk().end == replica.log.end(),
         })
@@ -143,8 +142,12 @@ impl ReplicaManager {
     ) -> Option<ReplicaReport> {
         let (hosted, traffic) = self.replicas.take_traffic(replica_id)?;
         let backfill = self.backfills.report(view, &hosted.replica, elapsed);
+        let in_conflict = hosted.replica.follower().is_some_and(Follower::is_in_conflict);
+        let passed_over_from = || {
+            hosted.replica.log.passed_over_from(view.cluster.partition(hosted.replica.partition)?)
+        };
         // A rate must be reported once more after it has fallen to zero.
-        if traffic > 0 || backfill.is_some() {
+        if traffic > 0 || backfill.is_some() || in_conflict {
             self.reports.changed(replica_id);
         }
         Some(ReplicaReport {
@@ -153,9 +156,11 @@ impl ReplicaManager {
             bytes: hosted.bytes,
             bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
             backfill,
+            stale_sources: self.backfills.stale_sources(replica_id),
             gaps: most_pressing_gaps(view, &hosted.replica),
             torn: reported_torn(view, &hosted.replica),
-            in_conflict: hosted.replica.follower().is_some_and(Follower::is_in_conflict),
+            in_conflict,
+            is_passed_over: in_conflict && passed_over_from().is_some(),
         })
     }
 }
@@ -168,7 +173,7 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
     Torn {
         is_unknown: found.is_none(),
         transactions: found.unwrap_or_default(),
-        suspected: replica.log.suspected_transactions().take(MOST_REPORTED_GAPS).collect(),
+        suspected: replica.log.suspected_transactions(),
     }
 }
 

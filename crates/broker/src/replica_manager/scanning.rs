@@ -10,7 +10,6 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::EVIDENCE_LEVEL;
 use hawser_model::{Offset, ReplicaId};
 use hawser_replication::LocalReplica;
 
@@ -26,7 +25,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// earlier value.
 pub fn hides_torn_transactions(view: &View, replica: &LocalReplica) -> bool {
     let topic = view.cluster.topic(replica.partition.topic);
-    view.cluster.feature_level() >= EVIDENCE_LEVEL && topic.is_some_and(|it| !it.ever_compacted)
+    topic.is_some_and(|it| !it.ever_compacted)
 }
 
 /// Reads the next batch headers, if an unclean election would need them.
@@ -73,7 +72,7 @@ pub fn resume(
         log.take_headers_for_torn_search(from, &found);
         // The disk may have been reopened during the read, and the replica recovered afresh.
         if is_for_scan && log.unscanned().start == from {
-            log.take_scan(&found, env.view.cluster.feature_level());
+            log.take_scan(&found);
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, FeatureLevel, ReplicaId, Set};
+use hawser_model::{ClusterNow, ReplicaId, Set};
 
 use super::{ReplicaManager, paging, producer_memory, scanning};
 use crate::clock::Every;
@@ -77,7 +77,7 @@ impl ReplicaManager {
             self.disks.command(hosted.slot, order);
         }
         needs_watching |= self.settle_role(env, hosted);
-        needs_watching |= self.settle_log(hosted, now, env.view.cluster.feature_level());
+        needs_watching |= self.settle_log(hosted, now);
         paging::read_if_due(env, &mut self.disks, hosted);
         if needs_watching {
             self.agenda.watched.insert(replica_id);
@@ -123,12 +123,12 @@ impl ReplicaManager {
 
     /// Passes the log's changes to the disk, to waiting fetches and to backfill. Returns true if a
     /// save of producer state was put off for lack of budget.
-    fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow, level: FeatureLevel) -> bool {
+    fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow) -> bool {
         let (replica, saving) = (&mut hosted.replica, &mut self.agenda.saving);
-        if replica.log.has_too_many_producers(level) {
+        if replica.log.has_too_many_producers() {
             saving.spend(replica.log.archive_idle_producers());
         } else if saving.has_remaining() {
-            saving.spend(replica.log.expire_producers(now, level));
+            saving.spend(replica.log.expire_producers(now));
         }
         if replica.log.is_save_due() && saving.has_remaining() {
             saving.spend(replica.log.save());

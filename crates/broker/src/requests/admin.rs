@@ -17,7 +17,7 @@ mod create_topics;
 pub mod delete_records;
 mod delete_topics;
 pub mod describe_cluster;
-mod describe_configs;
+pub mod describe_configs;
 pub mod describe_log_dirs;
 mod elect_leaders;
 mod list_partition_reassignments;

@@ -10,15 +10,17 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use hawser_access::{Proof, Rights, User};
-use hawser_coordinator::transactions::{Software, Source};
+use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{Access, AccessVersion};
 use hawser_model::{Instant, Map};
-use hawser_protocol::kafka::Request;
+use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::{Request, RequestBody};
 
 use super::context::Context;
-use super::kafkajs::Purpose;
-use super::metadata::is_librdkafka;
+use super::profile::{Profile, Software};
+use super::purpose::Purpose;
 use crate::event::{ConnectionId, Greeting};
+use crate::lease::needs_lease;
 
 #[derive(Default)]
 pub struct Connections {
@@ -30,6 +32,9 @@ pub struct Connection {
     pub client: IpAddr,
     pub user: User,
     pub source: Source,
+    /// For its latest request.
+    pub profile: Profile,
+    software: Software,
     purpose: Purpose,
     rights: Option<(AccessVersion, Rights)>,
 }
@@ -53,31 +58,22 @@ impl Connection {
 
 impl Connections {
     pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
-        let source = Source { connection: id.0, opened_at: since, software: Software::Unnamed };
-        self.open.insert(
-            id,
-            Connection { client, user, source, purpose: Purpose::Unknown, rights: None },
-        );
+        let source = Source { connection: id.0, opened_at: since, abort_awaits_add: false };
+        let (profile, software, purpose, rights) = Default::default();
+        self.open
+            .insert(id, Connection { client, user, source, profile, software, purpose, rights });
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
-        let Greeting { name, version, request_version } = greeting;
-        if let Some(Connection { source, .. }) = self.open.get_mut(&id) {
-            source.software = match name.as_str() {
-                "" if (source.software, *request_version) == (Software::Unnamed, 0) => {
-                    Software::LikeAiokafka
-                }
-                "" => source.software,
-                "kafka-python" => Software::KafkaPython3,
-                _ if !is_librdkafka(name) => Software::Other,
-                _ if major_of_librdkafka(version) >= Some(2) => Software::Librdkafka,
-                _ => Software::OldLibrdkafka,
-            };
+        if let Some(Connection { source, profile, software, .. }) = self.open.get_mut(&id) {
+            software.note(greeting);
+            *profile = software.profile(ApiKey::ApiVersions, greeting.request_version);
+            source.abort_awaits_add = profile.abort_awaits_add;
         }
     }
 
-    pub fn of(&self, is_wanted: fn(Software) -> bool) -> impl Iterator<Item = ConnectionId> {
-        self.open.iter().filter(move |(_, it)| is_wanted(it.source.software)).map(|(id, _)| *id)
+    pub fn of(&self, is_wanted: fn(Profile) -> bool) -> impl Iterator<Item = ConnectionId> {
+        self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
     }
 
     pub fn close(&mut self, id: ConnectionId) {
@@ -85,26 +81,23 @@ impl Connections {
     }
 
     pub fn note_use(&mut self, cx: &mut Context, id: ConnectionId, request: &Request) {
-        let Some(Connection { source, purpose, .. }) = self.open.get_mut(&id) else { return };
-        let has_id = |it| request.header.client_id.as_ref().is_some_and(|id| id.starts_with(it));
-        match source.software {
-            Software::Unnamed | Software::LikeAiokafka if has_id("aiokafka") => {
-                source.software = Software::Aiokafka
-            }
-            Software::Unnamed if has_id("kafka-python-producer") => {
-                source.software = Software::KafkaPython2
-            }
-            Software::Unnamed => purpose.note(cx, id, request),
-            _ => {}
+        if let Some(Connection { profile, software, purpose, .. }) = self.open.get_mut(&id) {
+            *profile = software.profile(request.header.key, request.header.version);
+            purpose.note(cx, id, *profile, &request.body);
         }
     }
 
     /// A connection and its current rights. `None` if the connection has closed, or if its login has
     /// been revoked or may have been. Then it may make no more requests.
-    pub fn review(&mut self, id: ConnectionId, access: &Access) -> Option<(&Connection, Rights)> {
+    pub fn review(
+        &mut self,
+        id: ConnectionId,
+        access: &Access,
+        request: Option<&RequestBody>,
+    ) -> Option<(&Connection, Rights)> {
         let connection = self.open.get_mut(&id)?;
         let Connection { client, user, rights, .. } = connection;
-        if self.are_rights_in_doubt && !user.needs_no_metadata() {
+        if self.are_rights_in_doubt && needs_lease(user, request) {
             return None;
         }
         if rights.as_ref().is_none_or(|(version, _)| *version != access.version()) {
@@ -113,9 +106,4 @@ impl Connections {
         let rights = rights.as_ref()?.1.clone();
         Some((connection, rights))
     }
-}
-
-/// A binding gives either a version that follows the library's, or one like `0.14.0-librdkafka-2.2.0`.
-fn major_of_librdkafka(version: &str) -> Option<u32> {
-    version.rsplit("rdkafka-").next()?.split('.').next()?.parse().ok()
 }

@@ -11,15 +11,16 @@ use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ProducerIdentity, ReplicaId, Timestamp,
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
 };
-use hawser_protocol::batch::Submitted;
+use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::Marker;
 
 use crate::coordinators::{
-    self, Callers, Contents, Coordinator, Coordinators, Intent, LateCommits, Writer,
+    self, Arrival, Callers, Coordinator, Coordinators, Finding, Intent, LateCommits, LateWrites,
+    Writer,
 };
 use crate::disks::{Disks, Query};
 use crate::env::Env;
@@ -142,8 +143,8 @@ impl Context<'_> {
         Ok(self.leading(named.partition)?.replica_id)
     }
 
-    pub fn takes_records(&self, leading: Leading) -> Result<(), ErrorCode> {
-        self.replicas.takes_records(leading)
+    pub fn takes_records(&self, leading: Leading, bytes: usize) -> Result<(), ErrorCode> {
+        self.replicas.takes_records(leading, bytes)
     }
 
     pub fn has_room_for_producer(&self, leading: Leading) -> bool {
@@ -287,18 +288,26 @@ impl Context<'_> {
         self.coordinators.late_commits()
     }
 
+    pub fn late_writes(&mut self) -> &mut LateWrites {
+        self.coordinators.late_writes()
+    }
+
     /// Refuses a transaction's write if it may have been sent for an earlier transaction. It must
     /// be appended at once otherwise.
     pub fn refuse_if_late(
         &mut self,
         partition: PartitionId,
-        producer: ProducerIdentity,
-        write: (Source, Contents),
+        arrival: Arrival,
+        write: (Stamp, Option<TransactionSerial>),
     ) -> Result<(), ErrorCode> {
         let partition = self.view.cluster.partition(partition);
         let partition = partition.ok_or(ErrorCode::UnknownTopicOrPartition)?;
         let leading = self.replicas.replicas().leading(self.view.config.id, partition)?;
-        self.coordinators.late_writes().admit(leading, producer, write, self.view.now())
+        let log = (
+            leading,
+            partition.written_off.is_some() || partition.retained_skips().next().is_some(),
+        );
+        self.coordinators.late_writes().admit(log, arrival, write, self.view.now())
     }
 
     /// A transaction's offsets are stored, and their client is being told so.
@@ -318,5 +327,10 @@ impl Context<'_> {
     pub fn append_marker(&mut self, place: usize, partition: PartitionId, marker: Marker) {
         let waiter = self.begin_wait(place).into();
         self.coordinators.append_marker(&mut self.env, self.replicas, partition, marker, waiter);
+    }
+
+    /// `None` unless the producer has a transaction open here that is, or may be, in doubt.
+    pub fn doubt_about(&self, partition: PartitionId, producer: ProducerId) -> Option<Finding> {
+        self.coordinators.in_doubt().finding(self.replicas(), partition, producer)
     }
 }

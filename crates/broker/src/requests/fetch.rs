@@ -28,6 +28,8 @@ use look::Look;
 pub use session::Fetches;
 use session::{EmptyBatches, Open, Reader, Wanted};
 
+/// From this version on, any in-sync replica may answer (KIP-392).
+const FOLLOWER_VERSION: i16 = 11;
 /// From this version on, topics are named by id.
 const TOPIC_ID_VERSION: i16 = 13;
 /// The replica id with which Kafka's tools read from any replica.
@@ -64,6 +66,7 @@ pub fn handle(
             rights,
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
+            takes_followers: version >= FOLLOWER_VERSION,
             is_debugging_replica,
             empty_batches: EmptyBatches::of(version, request.session_epoch, is_debugging_replica),
         },

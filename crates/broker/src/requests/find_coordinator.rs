@@ -2,11 +2,9 @@
 //! to.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
-use hawser_coordinator::transactions::Software;
 use hawser_coordinator::{Groups, Transactions};
 use hawser_model::metadata::Broker;
 use hawser_protocol::kafka::ErrorCode;
@@ -29,7 +27,6 @@ const BATCH_VERSION: i16 = 4;
 #[derive(Debug)]
 pub struct FindCoordinator {
     rights: Rights,
-    software: Software,
     version: i16,
     request: FindCoordinatorRequest,
 }
@@ -37,7 +34,6 @@ pub struct FindCoordinator {
 pub fn handle(
     cx: &mut Context,
     rights: Rights,
-    software: Software,
     version: i16,
     request: FindCoordinatorRequest,
 ) -> Progress<FindCoordinator> {
@@ -46,7 +42,7 @@ pub fn handle(
         TRANSACTION_KEY => cx.create_internal_topic::<Transactions>(),
         _ => {}
     }
-    let lookup = FindCoordinator { rights, software, version, request };
+    let lookup = FindCoordinator { rights, version, request };
     let keys = match version {
         BATCH_VERSION.. => &lookup.request.coordinator_keys[..],
         _ => std::slice::from_ref(&lookup.request.key),
@@ -61,7 +57,7 @@ impl FindCoordinator {
     pub fn resume(self, cx: &Context) -> Progress<Self> {
         cx.complete(self, |it| {
             answer(it.version, &it.request, |key| {
-                it.find(cx.view, key).map_or_else(refusal, |found| it.locate(cx.view, found))
+                it.find(cx.view, key).map_or_else(refusal, locate)
             })
         })
     }
@@ -78,24 +74,13 @@ impl FindCoordinator {
         let found = node.and_then(|node| view.cluster.broker(node));
         found.filter(|found| found.is_up()).ok_or(ErrorCode::CoordinatorNotAvailable)
     }
-
-    fn locate(&self, view: &View, broker: &Broker) -> Coordinator {
-        let id = match self.software {
-            Software::KafkaPython2 => alias(view, broker),
-            _ => broker_id(broker.id),
-        };
-        Coordinator::default()
-            .with_node_id(id)
-            .with_host(text(&broker.kafka.host))
-            .with_port(broker.kafka.port.into())
-    }
 }
 
-/// A new id for the broker. kafka-python 2 uses a coordinator's id only to label its connection, and
-/// hangs if it has lost a connection with that label.
-fn alias(view: &View, broker: &Broker) -> BrokerId {
-    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((broker.id, view.now()));
-    BrokerId((hash >> 33) as i32)
+fn locate(broker: &Broker) -> Coordinator {
+    Coordinator::default()
+        .with_node_id(broker_id(broker.id))
+        .with_host(text(&broker.kafka.host))
+        .with_port(broker.kafka.port.into())
 }
 
 fn refusal(code: ErrorCode) -> Coordinator {

@@ -59,7 +59,7 @@ impl Member {
             (_, Reply::Refused(code)) => {
                 respond(SyncGroupResponse::default().with_error_code(code.code()))
             }
-            (_, Reply::Granted(_) | Reply::GrantedAfter(..) | Reply::Unfinished(..)) => {
+            (_, Reply::Granted(_) | Reply::Claims(_)) => {
                 unreachable!("only a transaction coordinator replies so")
             }
         }

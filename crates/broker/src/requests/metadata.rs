@@ -18,7 +18,6 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
 use self::departed::Departed;
-pub use self::departed::is_librdkafka;
 use self::describe::{Question, describe, refusal};
 use self::slices::{Asking, SharedAnswer, Slices};
 use super::context::{Context, Progress, respond};
@@ -61,7 +60,7 @@ pub struct AwaitingTopics {
     question: Question,
     names: Vec<String>,
     extras: Extras,
-    is_librdkafka: bool,
+    lists_departed: bool,
     partitions: usize,
 }
 
@@ -76,7 +75,7 @@ impl Responder {
         &mut self,
         cx: &mut Context,
         rights: Rights,
-        is_librdkafka: bool,
+        lists_departed: bool,
         version: i16,
         request: MetadataRequest,
     ) -> Progress<Awaiting> {
@@ -87,7 +86,7 @@ impl Responder {
         let names_topics = question.as_ref().is_some_and(|it| !it.is_empty());
         let asking = Asking {
             is_for_all: question.is_none(),
-            is_told_of_departed: is_librdkafka && names_topics,
+            is_told_of_departed: lists_departed && names_topics,
         };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
@@ -99,7 +98,7 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, is_librdkafka).map(Awaiting::Creation)
+            self.create(cx, question, names, extras, lists_departed).map(Awaiting::Creation)
         } else if extras.are_none() {
             let key = (version, question, departed);
             if let Some(known) = self.cache.get(&key) {
@@ -120,7 +119,7 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
-        is_librdkafka: bool,
+        lists_departed: bool,
     ) -> Progress<AwaitingTopics> {
         let topics = names.iter().map(|name| NewTopic {
             name: name.clone(),
@@ -133,7 +132,7 @@ impl Responder {
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
-        cx.complete(AwaitingTopics { question, names, extras, is_librdkafka, partitions }, |it| {
+        cx.complete(AwaitingTopics { question, names, extras, lists_departed, partitions }, |it| {
             self.after_creation(cx.view, it, None)
         })
     }
@@ -175,7 +174,7 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let departed = self.departed.listed(request.is_librdkafka, view.now());
+        let departed = self.departed.listed(request.lists_departed, view.now());
         request.extras.add_to(describe(
             view,
             &request.question,

@@ -1,15 +1,15 @@
 //! OffsetCommit and TxnOffsetCommit. An invalid offset is refused by itself, and the rest of a
 //! request's offsets are stored atomically.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer};
-use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
+use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
@@ -22,9 +22,10 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::context::{Context, Progress, respond};
+use super::context::{Context, Progress};
+use super::profile::Profile;
 use super::wire::{code_of, user_of};
-use crate::coordinators::{Contents, Intent, LateCommits, Writer, coordinating_partition};
+use crate::coordinators::{Arrival, Intent, LateCommits, Writer, coordinating_partition};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -37,18 +38,12 @@ const TOPIC_ID_VERSION: i16 = 10;
 /// to the broker to add the partition to the transaction.
 const ABORTABLE_VERSION: i16 = 4;
 const TRANSACTIONS_V2_VERSION: i16 = 5;
-/// The newest version of TxnOffsetCommit that KafkaJS sends.
-const KAFKAJS_VERSION: i16 = 1;
-/// The newest that kafka-python 2 sends. Answers of later versions earn no trust after an abort,
-/// since their clients need none, and may send offsets many times for one AddOffsetsToTxn.
-const KAFKA_PYTHON_2_VERSION: i16 = 2;
 
 /// A request that waits for its offsets to be committed.
 #[derive(Debug)]
 pub struct OffsetCommit {
     /// Has an error for each invalid offset. The others get `stored`.
     response: Response,
-    software: Software,
     stored: Result<(), ErrorCode>,
     /// A transaction's offsets, while they wait for the group's partition to be added to it.
     joining: Option<Joining>,
@@ -61,12 +56,11 @@ struct Joining {
     request: TxnOffsetCommitRequest,
     rights: Rights,
     version: i16,
-    source: Source,
+    arrival: Arrival,
     producer: ProducerIdentity,
     /// The group's partition of `__consumer_offsets`.
     partition: PartitionId,
     offsets: Vec<(PartitionId, Committed)>,
-    are_all_valid: bool,
 }
 
 /// Sorts out a request's valid offsets, which are to be stored.
@@ -149,7 +143,7 @@ pub fn handle(
     };
     let stored = offsets.permitted.and_then(|()| store_unless_late(cx, rights, source, commit));
     cx.complete(
-        OffsetCommit { response, software: source.software, stored, joining: None, storing: None },
+        OffsetCommit { response, stored, joining: None, storing: None },
         OffsetCommit::into_response,
     )
 }
@@ -182,7 +176,7 @@ fn store_unless_late(
 
 pub fn in_transaction(
     cx: &mut Context,
-    source: Source,
+    (source, profile): (Source, Profile),
     rights: &Rights,
     version: i16,
     mut request: TxnOffsetCommitRequest,
@@ -203,6 +197,7 @@ pub fn in_transaction(
         answer.with_name(topic.name)
     });
     let response = TxnOffsetCommitResponse::default().with_topics(topics.collect()).into();
+    let mut storing = None;
     let joining = offsets.permitted.and_then(|()| {
         let producer = ProducerIdentity::from_wire(*request.producer_id, request.producer_epoch);
         let producer = producer.ok_or(ErrorCode::InvalidProducerIdMapping)?;
@@ -212,26 +207,16 @@ pub fn in_transaction(
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
         cx.add_to_transaction(0, writer, partition);
-        Ok(Joining {
-            request,
-            rights: rights.clone(),
-            version,
-            source,
-            producer,
-            partition,
-            are_all_valid: offsets.valid.len() == count,
-            offsets: offsets.valid,
-        })
+        if profile.counts_offset_commits && offsets.valid.len() == count {
+            storing = Some((partition, producer.id, source));
+        }
+        let arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
+        let (rights, offsets) = (rights.clone(), offsets.valid);
+        Ok(Joining { request, rights, version, arrival, producer, partition, offsets })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
-        OffsetCommit {
-            response,
-            software: source.software,
-            stored,
-            joining: joining.ok(),
-            storing: None,
-        },
+        OffsetCommit { response, stored, joining: joining.ok(), storing },
         OffsetCommit::into_response,
     )
 }
@@ -240,24 +225,11 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining {
-                    request,
-                    rights,
-                    version,
-                    source,
-                    producer,
-                    partition,
-                    offsets,
-                    are_all_valid,
-                } = joining;
-                let earns_trust = are_all_valid && version <= KAFKA_PYTHON_2_VERSION;
-                self.storing = earns_trust.then_some((partition, producer.id, source));
-                let write = (source, contents(&request.group_id, &offsets));
-                let admission =
-                    admission.and_then(|()| cx.refuse_if_late(partition, producer, write));
-                if admission == Err(MAY_BE_LATE) {
-                    return respond(Response::HangUp);
-                }
+                let Joining { request, rights, version, arrival, producer, partition, offsets } =
+                    joining;
+                let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: None };
+                let admission = admission
+                    .and_then(|serial| cx.refuse_if_late(partition, arrival, (stamp, serial)));
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -267,7 +239,7 @@ impl OffsetCommit {
                     offsets,
                 };
                 admission
-                    .map_err(|code| refusal(code, version, source.software))
+                    .map_err(|code| refusal(code, version))
                     .and_then(|()| store(cx, &rights, commit))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
@@ -281,7 +253,7 @@ impl OffsetCommit {
     }
 
     fn into_response(mut self) -> Response {
-        if self.stored.is_err_and(|code| self.software.is_hung_up_on(code)) {
+        if self.stored == Err(MAY_BE_LATE) {
             return Response::HangUp;
         }
         let fill = |code: &mut i16| *code = if *code == 0 { code_of(&self.stored) } else { *code };
@@ -302,13 +274,6 @@ impl OffsetCommit {
     }
 }
 
-/// The same for the same offsets in any order.
-fn contents(group: &str, offsets: &[(PartitionId, Committed)]) -> Contents {
-    let hasher = BuildHasherDefault::<DefaultHasher>::default();
-    let each = offsets.iter().map(|(partition, it)| hasher.hash_one((group, partition, it.offset)));
-    Contents::Offsets { hash: each.fold(0, u64::wrapping_add) }
-}
-
 fn store(cx: &mut Context, rights: &Rights, commit: Commit) -> Result<(), ErrorCode> {
     cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
         context.user = user_of(rights);
@@ -316,21 +281,14 @@ fn store(cx: &mut Context, rights: &Rights, commit: Commit) -> Result<(), ErrorC
     })
 }
 
-fn refusal(code: ErrorCode, version: i16, software: Software) -> ErrorCode {
+fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
     match code {
         ErrorCode::ProducerFenced => ErrorCode::InvalidProducerEpoch,
         ErrorCode::InvalidTxnState if version >= ABORTABLE_VERSION => {
             ErrorCode::TransactionAbortable
         }
         ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
-        // This is the only error after which KafkaJS sends its offsets again. franz-go, which may
-        // be unnamed too, gives up after it.
-        ErrorCode::CoordinatorLoadInProgress
-            if software == Software::Unnamed && version <= KAFKAJS_VERSION =>
-        {
-            ErrorCode::UnknownTopicOrPartition
-        }
-        ErrorCode::CoordinatorLoadInProgress => code,
+        MAY_BE_LATE | ErrorCode::CoordinatorLoadInProgress => code,
         _ if code.is_retriable() => ErrorCode::CoordinatorNotAvailable,
         _ => code,
     }

@@ -22,6 +22,7 @@ use hawser_protocol::kafka::messages::offset_fetch_response::{
 use hawser_protocol::kafka::messages::{OffsetFetchRequest, OffsetFetchResponse};
 
 use super::context::{Context, Progress};
+use super::profile::Profile;
 use super::wire::{distinct, text};
 use crate::coordinators::Intent;
 use crate::waiter::Outcome;
@@ -36,19 +37,19 @@ const TOPIC_ID_VERSION: i16 = 10;
 #[derive(Debug)]
 pub struct OffsetFetch {
     version: i16,
-    may_be_librdkafka: bool,
+    calls_unstable: bool,
     groups: Vec<(AskedGroup, Result<Group, ErrorCode>)>,
 }
 
 pub fn handle(
     cx: &mut Context,
     rights: &Rights,
-    is_librdkafka: bool,
+    profile: Profile,
     version: i16,
     request: OffsetFetchRequest,
 ) -> Progress<OffsetFetch> {
-    // Under a name of its application's, it still asks for stable offsets by default.
-    let may_be_librdkafka = is_librdkafka || request.require_stable;
+    // Under a name of its application's, librdkafka still asks for stable offsets by default.
+    let calls_unstable = profile.calls_offsets_unstable || request.require_stable;
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
     let groups = distinct(groups, |group| group.group_id.clone()).into_iter().enumerate();
@@ -65,7 +66,7 @@ pub fn handle(
         (asked, read)
     });
     let groups = groups.collect();
-    cx.complete(OffsetFetch { version, may_be_librdkafka, groups }, OffsetFetch::into_response)
+    cx.complete(OffsetFetch { version, calls_unstable, groups }, OffsetFetch::into_response)
 }
 
 impl OffsetFetch {
@@ -79,7 +80,7 @@ impl OffsetFetch {
     fn into_response(self) -> OffsetFetchResponse {
         let groups = self.groups.into_iter().map(|(asked, read)| {
             read.unwrap_or_else(|code| {
-                let each = partition_error(self.may_be_librdkafka, self.version, code);
+                let each = partition_error(self.calls_unstable, self.version, code);
                 let topics = asked.topics.iter().flatten();
                 let topics = topics.filter_map(|it| each.map(|code| answer(it, |_| failed(code))));
                 let topics = topics.collect();
@@ -98,7 +99,7 @@ impl OffsetFetch {
 }
 
 /// What each partition says when its whole group is refused with `code`.
-fn partition_error(may_be_librdkafka: bool, version: i16, code: ErrorCode) -> Option<ErrorCode> {
+fn partition_error(calls_unstable: bool, version: i16, code: ErrorCode) -> Option<ErrorCode> {
     use ErrorCode::*;
     match code {
         // The oldest version has error codes only on its partitions.
@@ -107,7 +108,7 @@ fn partition_error(may_be_librdkafka: bool, version: i16, code: ErrorCode) -> Op
         // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
         NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
             // sarama and aiokafka go by the partition's error alone.
-            Some(if may_be_librdkafka { UnstableOffsetCommit } else { code })
+            Some(if calls_unstable { UnstableOffsetCommit } else { code })
         }
         _ => None,
     }

@@ -5,32 +5,37 @@
 //! after the leader is confirmed.
 
 mod decision;
-mod failed_sends;
 mod newcomers;
 mod ownership;
 mod refusals;
-mod resume_points;
 mod retriable_errors;
 mod retries;
+mod state;
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use hawser_access::Operation::Write;
 use hawser_access::{Resource, Rights, User};
-use hawser_coordinator::transactions::{MAY_BE_LATE, Software, Source};
-use hawser_model::{Instant, Offset, ProducerIdentity, ReplicaId, Timestamp, TimestampKind};
+use hawser_coordinator::Granted;
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
+use hawser_model::{
+    Instant, Offset, PartitionId, ProducerIdentity, ReplicaId, Timestamp, TimestampKind,
+    TransactionSerial,
+};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refusal, Written};
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_replication::RetrySearch;
 
-use self::decision::{Decision, decide, refuse_internal};
-use self::failed_sends::Attempt;
+use self::decision::{decide, refuse_internal};
 use self::refusals::{Origin, Refusals};
+use self::retries::Found;
+use self::state::{Attempt, Decision, Event, Records};
 use super::context::{Context, Progress};
-use super::kafkajs;
-use crate::coordinators::{Contents, REPEAT_PAUSE, Writer};
+use super::profile::Profile;
+use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
 use crate::event::{ConnectionId, Effect};
 use crate::metrics::Counters;
@@ -41,6 +46,10 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a batch that waits for a page of the archive is judged again.
 const PAGE_PAUSE: Duration = Duration::from_millis(10);
+
+/// How long the refusal of a write that may be late is held back, if it is answered at all. A lookup
+/// that the same election has set off then waits behind it, and does not cross the closure.
+const CLOSING_PAUSE: Duration = Duration::from_millis(500);
 
 /// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
 /// to add its partition to the transaction.
@@ -58,6 +67,9 @@ pub struct Producers {
 #[derive(Debug)]
 pub struct Produce {
     source: Source,
+    profile: Profile,
+    /// Only in transactions v1.
+    arrival: Option<Box<Arrival>>,
     acks: i16,
     version: i16,
     is_transactional: bool,
@@ -73,8 +85,9 @@ pub struct Produce {
 enum Stage {
     /// Waits for the partition to be added to the producer's transaction.
     Joining(Submitted),
-    /// Waits for the leader to be confirmed, in order to return this final error.
-    Rejecting(ErrorCode, Option<Attempt>),
+    /// Waits for the leader to be confirmed, in order to return this final error. It comes with the
+    /// partition if the client may go on to use the same sequence there again.
+    Rejecting(ErrorCode, Option<PartitionId>),
     /// Waits for its producer's state to be read from the archive.
     Paging(Submitted),
     /// May be a retry, and waits for the disk to read batch headers.
@@ -105,14 +118,14 @@ impl Producers {
     pub fn handle(
         &mut self,
         cx: &mut Context,
-        source: Source,
+        (source, profile): (Source, Profile),
         (user, rights): (&User, &Rights),
         version: i16,
         request: produce::Request,
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
         let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
-        let is_kafkajs = kafkajs::is_producer(source.software, version);
+        let waits_for_archive = profile.waits_for_archive;
         let begin = |(place, PartitionData { topic, index, mut batch })| {
             let stamp_of = |it: &Result<Submitted, _>| it.as_ref().ok()?.contents.producer;
             let sent_id = stamp_of(&batch).map(|stamp| stamp.id);
@@ -120,6 +133,7 @@ impl Producers {
             let bound_id = sealed.ok().flatten();
             let stamp = stamp_of(&batch);
             let keyless = batch.as_ref().map(|it| it.keyless.clone()).unwrap_or_default();
+            let attempt = batch.as_ref().ok().and_then(|it| attempt(it, connection, version));
             let origin = Origin {
                 connection,
                 topic,
@@ -127,8 +141,9 @@ impl Producers {
                 stamp,
                 sent_id,
                 bound_id,
+                attempt,
                 version,
-                is_kafkajs,
+                waits_for_archive,
                 keyless,
             };
             let permitted = (transactional_id.iter())
@@ -151,9 +166,13 @@ impl Producers {
         let batches = partitions.into_iter().enumerate().map(begin).collect();
         let deadline = cx.view.now() + timeout;
         let (is_transactional, hangs_up) = (transactional_id.is_some(), false);
+        let arrival = (is_transactional && version < TRANSACTIONS_V2_VERSION)
+            .then(|| cx.late_writes().arrive(source, profile.closes_at_abort).into());
         cx.complete(
             Produce {
                 source,
+                profile,
+                arrival,
                 acks,
                 version,
                 is_transactional,
@@ -173,15 +192,13 @@ impl Producers {
         place: usize,
         outcome: Outcome,
     ) -> Progress<Produce> {
-        let (origin, stage) = &mut request.batches[place];
-        let next = match (
-            std::mem::replace(stage, Stage::Rejecting(ErrorCode::UnknownServerError, None)),
-            outcome,
-        ) {
+        let unset = Stage::Rejecting(ErrorCode::UnknownServerError, None);
+        let stage = std::mem::replace(&mut request.batches[place].1, unset);
+        let origin = &request.batches[place].0;
+        let next = match (stage, outcome) {
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
-                .and_then(|()| refuse_if_late(cx, place, request.source, origin, request.version))
                 .map_err(|code| fit_for_producer(code, request.version))
-                .and_then(|()| self.write(cx, place, origin, batch, None, request.timeout)),
+                .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),
             (Stage::Paging(batch), Outcome::Due) if cx.view.now() <= request.deadline => {
                 self.write(cx, place, origin, batch, None, request.timeout)
             }
@@ -198,8 +215,12 @@ impl Producers {
                 }
             }
             (Stage::Searching(..), Outcome::ReadFailed(_)) => Err(ErrorCode::RequestTimedOut),
-            (Stage::Rejecting(code, attempt), Outcome::Confirmed(true)) => {
-                attempt.into_iter().for_each(|it| self.refusals.failed_sends.rejected(it));
+            (Stage::Rejecting(code, freed_in), Outcome::Confirmed(true)) => {
+                if let Some((partition, batch)) =
+                    freed_in.zip(origin.stamp.zip(origin.attempt.as_ref()))
+                {
+                    self.refusals.step(partition, batch, &Event::Rejected(code));
+                }
                 Err(code)
             }
             (Stage::Rejecting(..), Outcome::Confirmed(false)) => {
@@ -226,8 +247,38 @@ impl Producers {
             (refused @ Stage::Done(_), Outcome::Due) => Ok(refused),
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
-        *stage = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
+        request.batches[place].1 = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
         cx.complete(request, Produce::into_response)
+    }
+
+    /// `serial` names the batch's transaction, if its coordinator was asked.
+    fn write_unless_late(
+        &mut self,
+        cx: &mut Context,
+        request: &Produce,
+        place: usize,
+        batch: Submitted,
+        serial: Option<TransactionSerial>,
+    ) -> Result<Stage, ErrorCode> {
+        let origin = &request.batches[place].0;
+        let Some((arrival, stamp)) = request.arrival.as_deref().zip(origin.stamp) else {
+            return self.write(cx, place, origin, batch, None, request.timeout);
+        };
+        let partition = cx.view.find(&origin.topic, origin.index)?.id;
+        match cx.refuse_if_late(partition, *arrival, (stamp, serial)) {
+            Err(MAY_BE_LATE) if request.profile.answers_before_closing => {
+                cx.sleep(place, CLOSING_PAUSE);
+                cx.out().push(Effect::Close(origin.connection));
+                return Err(ErrorCode::NotEnoughReplicas);
+            }
+            admission => admission?,
+        }
+        let stage = self.write(cx, place, origin, batch, None, request.timeout)?;
+        if let (Stage::Committing { is_retry: false, .. }, Some(serial)) = (&stage, serial) {
+            let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
+            cx.late_writes().note_transaction(request.source, Granted { producer, serial });
+        }
+        Ok(stage)
     }
 
     /// Appends a batch or finds its original, and begins the wait for its commit. `place` is the
@@ -242,10 +293,13 @@ impl Producers {
         timeout: Duration,
     ) -> Result<Stage, ErrorCode> {
         let span = u64::from(batch.contents.span);
-        let (replica_id, decision) = decide(cx, &mut self.refusals, &batch, origin, search)?;
-        let is_retry = matches!(decision, Decision::Duplicate { .. });
+        let (named, now) = (cx.view.find(&origin.topic, origin.index)?, cx.view.now());
+        let (replica_id, decision) =
+            decide(cx, &mut self.refusals, named, (&batch, origin), search)?;
+        let is_retry = decision.is_break();
         let (base, log_append_time) = match decision {
-            Decision::Append(timestamps) => {
+            Continue(Decision::Append) => {
+                let timestamps = named.topic.settings.timestamps;
                 let now = cx.view.clock.cluster_now();
                 let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
                 let mut batch =
@@ -255,28 +309,41 @@ impl Producers {
                 self.counters.bytes_appended += batch.size() as u64;
                 (cx.append(replica_id, batch, now.latest), time)
             }
-            Decision::Duplicate { base, log_append_time } => {
+            Break(Found::Original { base, log_append_time }) => {
                 self.counters.batches_duplicate += 1;
                 (base, log_append_time)
             }
-            Decision::AwaitPage => {
+            // A wait would let the producer's later batches overtake this one, and be refused. So only
+            // a client that has one in flight waits, and never a batch that is behind another.
+            Break(Found::UnreadPage(page)) => {
+                origin.stamp.into_iter().for_each(|it| cx.want_archived(replica_id, page, it.id));
+                let is_first = self.refusals.inherited(origin, now).is_none();
+                if !(origin.waits_for_archive && is_first && batch.contents.kind == Kind::Plain) {
+                    return Err(ErrorCode::NotLeaderOrFollower);
+                }
+                self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
                 cx.sleep(place, PAGE_PAUSE);
                 return Ok(Stage::Paging(batch));
             }
-            Decision::Read(range, search) => {
+            Break(Found::UnreadHeaders { range, search, may_be_new }) => {
+                // The batches behind it inherit this. A final error would cost the client an epoch.
+                if may_be_new {
+                    self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
+                }
                 cx.read(place, replica_id, range, Query::Headers);
                 return Ok(Stage::Searching(batch, search));
             }
-            Decision::Reject(code, attempt) => {
+            Continue(Decision::Refuse(code)) => return Err(code),
+            Continue(Decision::Reject { code, frees_sequence }) => {
                 self.counters.batches_fenced += u64::from(code == ErrorCode::InvalidProducerEpoch);
                 cx.confirm_leader(place, replica_id);
-                return Ok(Stage::Rejecting(code, attempt));
+                return Ok(Stage::Rejecting(code, frees_sequence.then_some(named.id)));
             }
-            Decision::SlowDown => {
+            Continue(Decision::SlowDown) => {
                 cx.sleep(place, newcomers::REFUSAL_PAUSE);
                 return Err(ErrorCode::NotEnoughReplicas);
             }
-            Decision::TryAgain(code) => {
+            Continue(Decision::Inherit(code)) => {
                 self.refusals.record_inherited(origin);
                 return Ok(self.fail(code.into()));
             }
@@ -290,7 +357,10 @@ impl Producers {
         let named = cx.view.find(&origin.topic, origin.index).ok();
         let leader = named.and_then(|named| cx.view.hint(named.partition, code));
         self.refusals.record(origin, named.map(|named| named.id), code, cx.view.now());
-        let records = (code == ErrorCode::InvalidRecord).then(|| origin.keyless.clone().into());
+        let needs_keys = named.is_some_and(|it| it.topic.settings.cleanup.compact);
+        let lacks_keys =
+            code == ErrorCode::InvalidRecord && needs_keys && !origin.keyless.is_empty();
+        let records = lacks_keys.then(|| origin.keyless.clone().into());
         let message =
             records.is_some().then_some("a compacted topic takes no record without a key");
         self.fail(Refusal { code, message, leader, records })
@@ -300,6 +370,21 @@ impl Producers {
         self.counters.batches_refused += 1;
         Stage::Done(Err(refusal))
     }
+}
+
+fn attempt(batch: &Submitted, connection: ConnectionId, version: i16) -> Option<Attempt> {
+    let Submitted { contents, fingerprints, .. } = batch;
+    Some(Attempt {
+        connection,
+        sequence: contents.producer?.sequence.unwrap_or_default(),
+        span: contents.span,
+        records: Records {
+            fingerprint: fingerprints.stored(),
+            max_timestamp: contents.max_timestamp,
+            first: fingerprints.first_record(),
+        },
+        may_reuse: version < produce::UNCHANGED_RETRIES_VERSION,
+    })
 }
 
 fn join_transaction(
@@ -324,28 +409,6 @@ fn join_transaction(
     Ok(Stage::Joining(batch))
 }
 
-fn refuse_if_late(
-    cx: &mut Context,
-    place: usize,
-    source: Source,
-    origin: &Origin,
-    version: i16,
-) -> Result<(), ErrorCode> {
-    let stamp = origin.stamp.filter(|_| version < TRANSACTIONS_V2_VERSION);
-    let Some(Stamp { id, epoch, sequence }) = stamp else { return Ok(()) };
-    let partition = cx.view.find(&origin.topic, origin.index)?.id;
-    let write = (source, Contents::Records { sequence, is_kafkajs: origin.is_kafkajs });
-    let admission = cx.refuse_if_late(partition, ProducerIdentity { id, epoch }, write);
-    if admission.is_err_and(|code| code != MAY_BE_LATE) {
-        cx.sleep(place, REPEAT_PAUSE);
-        // Its repeat would close the connection, and aiokafka often sends that together with a lookup.
-        if source.software == Software::LikeAiokafka {
-            cx.out().push(Effect::Close(origin.connection));
-        }
-    }
-    admission
-}
-
 /// Turns a transaction coordinator's error into one that a producer expects from Produce.
 fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
     use ErrorCode::*;
@@ -358,10 +421,10 @@ fn fit_for_producer(code: ErrorCode, version: i16) -> ErrorCode {
     }
 }
 
-/// kafka-python 3 meets these three errors by taking a new epoch. That aborts its transaction, yet a
+/// A client may meet these three errors by taking a new epoch. That aborts its transaction, yet a
 /// commit that waits for the write then returns as if it had succeeded. It is given errors that
 /// stop it instead.
-fn fit_for_kafka_python(refusal: Refusal) -> Refusal {
+fn make_fatal(refusal: Refusal) -> Refusal {
     use ErrorCode::*;
     match refusal.code {
         InvalidProducerEpoch => ProducerFenced.into(),
@@ -375,12 +438,10 @@ fn fit_for_kafka_python(refusal: Refusal) -> Refusal {
 
 impl Produce {
     fn into_response(self) -> Response {
-        let may_feign_commit =
-            self.is_transactional && self.source.software == Software::KafkaPython3;
+        let may_feign_commit = self.is_transactional && self.profile.makes_transaction_errors_fatal;
         let results = self.batches.into_iter().map(|(Origin { topic, index, .. }, stage)| {
             let Stage::Done(result) = stage else { unreachable!("no batch waits any more") };
-            let result =
-                if may_feign_commit { result.map_err(fit_for_kafka_python) } else { result };
+            let result = if may_feign_commit { result.map_err(make_fatal) } else { result };
             PartitionResult { topic, index, result }
         });
         let partitions: Vec<_> = results.collect();

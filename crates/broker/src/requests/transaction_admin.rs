@@ -23,8 +23,7 @@ pub fn describe(
         let state = rights.check(Describe, Resource::TransactionalId(&id)).and_then(|()| {
             cx.call_coordinator(place, &id, Intent::Read, |it: &mut Transactions, context| {
                 it.admit_description(context.workload, &id)?;
-                it.describe(&id, context.cluster, context.now)
-                    .ok_or(ErrorCode::TransactionalIdNotFound)
+                it.describe(&id, context.cluster).ok_or(ErrorCode::TransactionalIdNotFound)
             })
         });
         let code = code_of(&state);

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, Software, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -21,6 +21,7 @@ use hawser_protocol::kafka::{self, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::context::{Context, Progress, respond};
+use super::profile::Profile;
 use super::wire::code_of;
 use super::wire::user_of;
 use crate::coordinators::coordinating_partition;
@@ -153,7 +154,7 @@ pub fn add_offsets(
 /// written afterwards.
 pub fn end(
     cx: &mut Context,
-    source: Source,
+    (source, profile): (Source, Profile),
     rights: &Rights,
     version: i16,
     request: EndTxnRequest,
@@ -163,8 +164,11 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    let renews = (source.software, protocol, outcome)
-        == (Software::Librdkafka, Protocol::V1, batch::Outcome::Abort);
+    let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
+    if is_v1_abort {
+        cx.late_writes().note_abort(source);
+    }
+    let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction { source, version, asked: Asked::End { renews } }.call(
         cx,
         None,
@@ -185,6 +189,9 @@ impl Transaction {
         id: &str,
         call: Result<Call, ErrorCode>,
     ) -> Progress<Self> {
+        if matches!(call, Ok(Call::Add { .. })) {
+            cx.late_writes().watch(self.source);
+        }
         match call.map(|call| cx.call_transactions(user, id, self.source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
@@ -193,7 +200,13 @@ impl Transaction {
 
     pub fn resume(self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
-            return self.answer(outcome.granted().map(|granted| granted.producer));
+            let granted = outcome.granted();
+            if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =
+                (granted, &self.asked)
+            {
+                cx.late_writes().note_transaction(self.source, granted);
+            }
+            return self.answer(granted.map(|granted| granted.producer));
         };
         let add = producer(*request.producer_id, request.producer_epoch).and_then(|producer| {
             let partition = coordinating_partition::<Groups>(cx.view, &request.group_id);
@@ -204,7 +217,7 @@ impl Transaction {
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
-        if result.is_err_and(|code| self.source.software.is_hung_up_on(code)) {
+        if result == Err(MAY_BE_LATE) {
             return respond(Response::HangUp);
         }
         let fenced_version =
@@ -222,7 +235,7 @@ impl Transaction {
                 let response = InitProducerIdResponse::default().with_error_code(code);
                 respond(response.with_producer_id(id.into()).with_producer_epoch(epoch))
             }
-            // librdkafka then takes a new epoch, which shuts out the aborted transaction's late
+            // The client then takes a new epoch, which shuts out the aborted transaction's late
             // writes, and tells its application that the abort has succeeded.
             Asked::End { renews: true } if result.is_ok() => {
                 let code = ErrorCode::InvalidProducerIdMapping.code();

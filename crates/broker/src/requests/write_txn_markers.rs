@@ -1,13 +1,11 @@
-//! WriteTxnMarkers: lets an operator abort a hanging transaction, which its coordinator has
-//! forgotten.
+//! WriteTxnMarkers: lets an operator commit or abort a transaction that a loss has left in doubt.
 //!
-//! Only an unclean election in `__transaction_state` can leave a transaction hanging. Aborting a
-//! live transaction in one partition would break its atomicity, so the producer must have been idle
-//! for longer than the maximum transaction timeout.
+//! Kafka's tools may also abort one that is not. That breaks its atomicity if it is alive, so its
+//! producer must have been idle for longer than the maximum transaction timeout.
 
 use hawser_access::Operation::{Alter, ClusterAction};
 use hawser_access::{Resource, Rights};
-use hawser_model::{PartitionId, ProducerIdentity};
+use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::messages::write_txn_markers_response::{
     WritableTxnMarkerPartitionResult, WritableTxnMarkerResult, WritableTxnMarkerTopicResult,
@@ -18,6 +16,8 @@ use hawser_protocol::peer::transaction::Marker;
 
 use super::context::Context;
 use super::wire::code_of;
+use crate::coordinators::Finding;
+use crate::replicas::Leading;
 
 pub fn handle(
     cx: &mut Context,
@@ -29,13 +29,13 @@ pub fn handle(
     let mut places = 0..;
     let markers = request.markers.into_iter().map(|asked| {
         let producer = ProducerIdentity::from_wire(*asked.producer_id, asked.producer_epoch);
-        let producer = producer.filter(|_| !asked.transaction_result);
+        let outcome = if asked.transaction_result { Outcome::Commit } else { Outcome::Abort };
         let producer = permitted.and(producer.ok_or(ErrorCode::InvalidRequest));
         let topics = asked.topics.into_iter().map(|topic| {
             let named = TopicRef::Name(topic.name.0.clone());
             let partitions =
                 topic.partition_indexes.iter().zip(&mut places).map(|(&index, place)| {
-                    let planned = producer.and_then(|it| plan(cx, it, &named, index));
+                    let planned = producer.and_then(|it| plan(cx, it, outcome, &named, index));
                     let begun = planned
                         .map(|(partition, marker)| cx.append_marker(place, partition, marker));
                     let row =
@@ -62,22 +62,39 @@ pub fn withdraw(response: &mut WriteTxnMarkersResponse, place: usize, code: Erro
 fn plan(
     cx: &Context,
     producer: ProducerIdentity,
+    outcome: Outcome,
     topic: &TopicRef,
     index: i32,
 ) -> Result<(PartitionId, Marker), ErrorCode> {
     let named = cx.view.find(topic, index)?;
-    let log = cx.leading(named.partition)?.log;
+    let Leading { leader, log, .. } = cx.leading(named.partition)?;
+    let unasked = leader.spans_loss(log, producer.id).then_some(Finding::Unasked);
+    let doubt = cx.doubt_about(named.id, producer.id).or(unasked);
+    if outcome == Outcome::Commit && doubt.is_none() {
+        return Err(ErrorCode::InvalidRequest);
+    }
     let known = log.producer(producer.id).filter(|_| log.in_transaction(producer.id));
     let known = known.ok_or(ErrorCode::InvalidTxnState)?;
     if known.epoch != producer.epoch {
         return Err(ErrorCode::InvalidProducerEpoch);
     }
     let longest = cx.view.config.settings.coordinator.max_transaction_timeout;
-    if cx.view.cluster_now_in(named.id).age_of(log.last_seen(known)) <= longest {
-        return Err(ErrorCode::ConcurrentTransactions);
-    }
+    let is_idle = cx.view.cluster_now_in(named.id).age_of(log.last_seen(known)) > longest;
+    let producer = match doubt {
+        Some(Finding::InDoubt { decided: Some(Outcome::Abort), .. })
+            if outcome == Outcome::Commit =>
+        {
+            return Err(ErrorCode::InvalidTxnState);
+        }
+        // This retires the producer id in the partition too.
+        Some(Finding::InDoubt { .. }) => {
+            ProducerIdentity { epoch: ProducerEpoch::LAST, ..producer }
+        }
+        None if is_idle => producer,
+        _ => return Err(ErrorCode::ConcurrentTransactions),
+    };
     // The marker reuses the last serial, so any marker that a coordinator may yet send is still
     // accepted.
     let serial = known.last_marker().unwrap_or_default();
-    Ok((named.id, Marker { producer, serial, outcome: Outcome::Abort }))
+    Ok((named.id, Marker { producer, serial, outcome }))
 }

@@ -16,8 +16,8 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, Peer, Pending};
 
-use crate::access_watch::version_to_tell;
 use crate::env::Env;
+use crate::lease::version_to_tell;
 use crate::replicas::Replicas;
 use crate::tick_budget::TickBudget;
 use crate::view::View;

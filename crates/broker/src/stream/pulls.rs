@@ -11,7 +11,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Offset, ReplicaId};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
@@ -83,14 +83,15 @@ impl Pulls {
     }
 
     /// Gives a feed's items to their replicas. `in_conflict` is told of each replica that stops
-    /// following because of one, and `before_cut` of each that is about to be truncated.
+    /// following because of one, and `admit` is asked about each step and its size.
+    /// A replica that is refused one gets no more, until it sends a new follow request.
     pub fn take_feed(
         &mut self,
         env: &Env,
         replicas: &mut Replicas,
         leader: NodeId,
         feed: Feed,
-        mut before_cut: impl FnMut(&Hosted, Offset),
+        mut admit: impl FnMut(&Hosted, &mut Step, usize) -> bool,
         mut in_conflict: impl FnMut(ReplicaId),
     ) {
         let Some(stream) = self.streams.get_mut(&leader) else { return };
@@ -107,18 +108,19 @@ impl Pulls {
         if !stream.exchange.receive(&envelope, !items.is_empty(), env.view.now()) {
             return self.start_over(env, replicas, leader);
         }
-        stream.received_bytes += items.iter().map(size_of_item).sum::<usize>();
+        stream.received_bytes += items.iter().map(|item| size_of_step(&item.step)).sum::<usize>();
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();
         }
-        for Item { replica_id, attempt, step } in items {
+        for Item { replica_id, attempt, mut step } in items {
             if stream.following.get(&replica_id) != Some(&attempt) {
                 continue;
             }
-            if let Step::Accept { keep, .. } = step
-                && let Some(hosted) = replicas.get(replica_id)
-            {
-                before_cut(hosted, keep);
+            let bytes = size_of_step(&step);
+            if replicas.get(replica_id).is_some_and(|it| !admit(it, &mut step, bytes)) {
+                stream.last_attempt.0 += 1;
+                stream.following.insert(replica_id, stream.last_attempt);
+                continue;
             }
             if take_step(replicas, replica_id, step) {
                 in_conflict(replica_id);
@@ -165,8 +167,8 @@ fn take_step(replicas: &mut Replicas, replica_id: ReplicaId, step: Step) -> bool
     is_new_conflict
 }
 
-fn size_of_item(item: &Item) -> usize {
-    match &item.step {
+fn size_of_step(step: &Step) -> usize {
+    match step {
         Step::Append { batches, .. } => batches.iter().map(Batch::size).sum(),
         Step::Piece(producer_state) | Step::Jump { producer_state, .. } => producer_state.size(),
         Step::Page { body, .. } => body.len(),

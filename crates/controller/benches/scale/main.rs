@@ -62,6 +62,8 @@ fn costs(brokers: u32) {
         rig.restart();
         rig.run_for(2 * SECOND);
     });
+    kill(rig, 1..=brokers * 9 / 10);
+    measure(rig, "status with most partitions offline", |rig| drop(rig.ask(Request::Status)));
     let snapshot = hawser_format::encode(rig.cluster(), rig.cluster().feature_level());
     println!("a snapshot is {} KB", snapshot.len() / 1000);
 }

@@ -106,6 +106,7 @@ impl Rig {
             for &Replica { id: replica_id, node, .. } in &state.replicas {
                 let (bytes, bytes_per_second, in_conflict) = (REPLICA_BYTES, 75_000, false);
                 let report = ReplicaReport {
+                    stale_sources: Vec::new(),
                     torn: Default::default(),
                     partition,
                     replica_id,
@@ -114,6 +115,7 @@ impl Rig {
                     backfill: None,
                     gaps: Vec::new(),
                     in_conflict,
+                    is_passed_over: false,
                 };
                 self.replicas.entry(node).or_default().push(report);
             }
@@ -226,6 +228,7 @@ impl Rig {
     fn speak(&self, id: NodeId, proposals: Vec<Proposal>, reports: bool) -> FromBroker {
         let (witness_report, clock) =
             (WitnessReport::Seen(self.cluster().witness()), Default::default());
+        let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
         let Some(known) = self.cluster().broker(id) else {
             let kafka = Address { host: format!("broker-{id}.example.com"), port: 9092 };
             let (rack, peer) = (Some(format!("rack-{}", id.get() % RACKS)), kafka.clone());
@@ -242,11 +245,11 @@ impl Rig {
                 unanswered_for: Default::default(),
                 standbys: Vec::new(),
                 metadata_copy: None,
-                disks: Vec::new(),
+                unreadable_disks: 0,
+                disks: disks.collect(),
             };
             return FromBroker::Register(Box::new(registration));
         };
-        let disks = (0..DISKS).map(|slot| DiskId::new(u64::MAX - slot));
         let growing =
             |it: &ReplicaReport| ReplicaReport { bytes: it.bytes + self.steps, ..it.clone() };
         let replicas =
@@ -255,6 +258,7 @@ impl Rig {
             broker_epoch: known.broker_epoch,
             serial: self.steps,
             applied: self.cluster().position,
+            stored: self.cluster().position,
             unanswered_for: Duration::ZERO,
             standbys: Vec::new(),
             witness_report,
@@ -268,11 +272,11 @@ impl Rig {
             disks: disks.map(|disk| disk_report(disk, self.steps, self.free_bytes)).collect(),
             unreadable: Vec::new(),
             opening: Vec::new(),
+            transactions: Default::default(),
             final_commits: Vec::new(),
             controller_disk: None,
-            stored_before: Default::default(),
             rights_age: Default::default(),
-            passed_over: Vec::new(),
+            set_aside: Vec::new(),
             unreachable: Vec::new(),
             proposals,
             candidates: Vec::new(),

@@ -1,25 +1,44 @@
-//! Salvage: carrying on from an earlier state of the metadata, when the decisions after it are
-//! lost.
+//! Salvage: carrying on from the newest copy of the metadata, when the controllers have lost decisions.
 //!
 //! # Invariant
 //!
-//! A witness is accounted for only if its metadata is a part of this history, or if a salvage has
-//! skipped its epochs and has kept or knowingly given up its structural changes.
+//! A salvage continues one history, and takes nothing of a partition from any other. It reuses no id
+//! or epoch, and keeps no leader: a lost failover may have released a holder, so every holder that
+//! commits could do without becomes doubtful, and their logs are compared. That allows for any disk
+//! which has seen only failovers more.
 
-use hawser_model::metadata::{Cluster, Position, Witness};
+use std::sync::Arc;
+
+use hawser_model::metadata::{
+    Broker, Cluster, Partition, Position, Record, Replica, ReplicaState, Witness, count_brokers,
+};
+use hawser_model::{LeaderEpoch, NodeId, PartitionEpoch, PartitionId, ReplicaId};
 
 use super::MetadataImage;
-use crate::item::Item;
+use crate::notes::Note;
+use crate::witnesses::{Roster, Testimony, Witnesses};
 
-/// Where the log was broken off, and what brokers may have seen of the part that was lost.
+/// Counters skip this many values, and one more for each entry that is known to be lost. The log's
+/// index skips as many.
+const LEAST_LEAP: u64 = 1 << 20;
+
 #[derive(Clone)]
 pub struct Salvage {
+    /// Where the log began again.
     pub resumed: Position,
-    /// The last structural change (see [`Witness`]) that was either kept or knowingly given up.
-    pub last_structural: Position,
-    /// Where the salvages before it resumed, on whichever branch. Witnesses take those for structural
-    /// changes, but they decided nothing.
-    pub earlier: Vec<Position>,
+    /// The structural changes (see [`Witness`]) whose loss an operator has accepted.
+    given_up: Vec<Position>,
+}
+
+/// The versions of the metadata that are at hand for a salvage.
+pub struct Versions {
+    own: MetadataImage,
+    /// The one to carry on from.
+    pub chosen: Arc<Cluster>,
+    /// The brokers' copies that the controllers' own history does not account for.
+    copies: Vec<Arc<Cluster>>,
+    /// What the brokers and their disks have acted on.
+    seen: Vec<Witness>,
 }
 
 impl MetadataImage {
@@ -27,49 +46,168 @@ impl MetadataImage {
     pub fn accounts_for(&self, witness: Witness) -> bool {
         let was_salvaged = self.resumed().is_some_and(|it| witness.position.index < it.index);
         self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
-            && (self.contains(witness.position)
-                || was_salvaged && self.has_settled(witness.last_structural))
+            && (self.contains(witness.position) || was_salvaged && self.has_structure_of(witness))
     }
 
-    /// Whether a salvage could allow for a witness of this log that is not accounted for. It cannot
-    /// if both have made structural changes since they parted.
-    pub fn may_reconcile(&self, witness: Witness) -> bool {
-        self.has_settled(witness.last_structural) || self.last_decided() <= witness.position
-    }
-
-    /// Whether this structural change is a part of this history, or was knowingly given up.
-    pub(super) fn has_settled(&self, change: Position) -> bool {
-        self.contains(change)
-            || self.salvage.as_ref().is_some_and(|it| {
-                let has_given_up = !self.cluster.descends_from(it.last_structural);
-                let is_covered = has_given_up || self.cluster.descends_from(change);
-                (change <= it.last_structural && is_covered) || it.earlier.contains(&change)
-            })
-    }
-
-    /// Whether these entries, applied next, would make a structural change.
-    pub fn would_change_structure(&self, entries: &[Item]) -> bool {
-        let mut trial = Self { cluster: self.cluster.clone(), ..Self::default() };
-        entries.iter().for_each(|entry| trial.apply(entry.position, &entry.data));
-        last_structural(&trial.cluster) != last_structural(&self.cluster)
-    }
-
-    /// The last structural change other than a salvage, which decides nothing itself.
-    pub(super) fn last_decided(&self) -> Position {
-        let last = last_structural(&self.cluster);
-        self.salvage.as_ref().filter(|it| it.resumed == last).map_or(last, |it| it.last_structural)
-    }
-
-    /// Where each salvage that is known of resumed.
-    pub(super) fn salvages(&self) -> Vec<Position> {
-        self.salvage.iter().flat_map(|it| it.earlier.iter().copied().chain([it.resumed])).collect()
+    /// Whether the witness has seen no structural change that we lack, unless it was given up.
+    pub fn has_structure_of(&self, witness: Witness) -> bool {
+        let change = witness.last_structural;
+        self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
+            && (self.cluster.descends_from(change)
+                || self.salvage.as_ref().is_some_and(|it| it.given_up.contains(&change)))
     }
 }
 
-pub fn last_structural(cluster: &Cluster) -> Position {
-    cluster.witness().map(|it| it.last_structural).unwrap_or_default()
+impl Versions {
+    /// Follows the controllers' `own` history, or the one that leads `from` there, to its newest copy.
+    pub fn choose(
+        own: MetadataImage,
+        mut copies: Vec<Arc<Cluster>>,
+        seen: Vec<Witness>,
+        from: Option<Witness>,
+    ) -> Self {
+        copies.retain(|it| it.witness().is_some_and(|it| !own.accounts_for(it)));
+        copies.sort_by_key(|it| it.position);
+        let mut chosen = &own.cluster;
+        for copy in &copies {
+            let continues = copy.descends_from(chosen.position)
+                && from.is_none_or(|it| copy.descends_from(it.position));
+            // What only the controllers have has not counted, and no broker has acted on it.
+            if continues || seen.iter().all(|it| copy.descends_from(it.position)) {
+                chosen = copy;
+            }
+        }
+        Self { chosen: Arc::clone(chosen), own, copies, seen }
+    }
+
+    /// Whether a copy is of another history than the chosen version. One that only has failovers which
+    /// the controllers went on without is not.
+    pub fn have_diverged(&self) -> bool {
+        let (own, chosen) = (self.own.cluster.position, &self.chosen);
+        self.copies.iter().any(|copy| {
+            let was_left_behind = chosen.descends_from(own)
+                && !copy.descends_from(own)
+                && copy.witness().is_some_and(|it| self.own.has_structure_of(it));
+            !chosen.descends_from(copy.position) && !was_left_behind
+        })
+    }
+
+    /// The structural changes that disks have seen, and that no version has. The disks of another
+    /// history may have our ids for other replicas, so none of its changes is ever given up.
+    pub fn undone(&self) -> Vec<Position> {
+        let is_lost = |it: &&Witness| {
+            !self.chosen.descends_from(it.last_structural) && !self.own.has_structure_of(**it)
+        };
+        let lost = self.seen.iter().filter(is_lost).map(|it| it.last_structural);
+        if self.have_diverged() { Vec::new() } else { lost.collect() }
+    }
+
+    /// The registration of a process whose memory is not of the chosen history. Without it, the process
+    /// would take itself for removed.
+    fn registration(&self, broker: NodeId, said: &Testimony) -> Option<Broker> {
+        let memory = said.seen.last().filter(|_| said.disks.is_none())?.position;
+        self.chosen.broker(broker).filter(|_| !self.chosen.descends_from(memory))?;
+        let mut versions = self.copies.iter().chain([&self.own.cluster]);
+        let registered = versions.rfind(|it| it.descends_from(memory))?.broker(broker)?;
+        (registered.boot == said.boot).then(|| registered.clone())
+    }
+
+    /// Resumes the log in a `term` that was never used, at an index beyond `furthest`.
+    pub fn salvaged(&self, term: u64, furthest: u64, witnesses: &Witnesses) -> MetadataImage {
+        let Self { own, chosen, copies, .. } = self;
+        let lost = furthest.max(own.applied.index).saturating_sub(chosen.position.index);
+        let resumed = Position { term, index: chosen.position.index + LEAST_LEAP + lost };
+        let leap = u32::try_from(LEAST_LEAP + lost).expect("fewer than four billion were lost");
+        let mut notes = own.notes.clone();
+        let structure = |it: &Cluster| it.witness().map(|it| it.last_structural);
+        if structure(chosen) != structure(&own.cluster) {
+            // The other notes may name topics and brokers that are gone.
+            let time = Note::Time(std::mem::take(&mut notes).steady_time());
+            notes.apply(&time);
+        }
+        let is_whole = !self.have_diverged()
+            && self.undone().is_empty()
+            && witnesses.silent(&Roster::of(chosen), chosen.metadata_log_id()).is_empty();
+        let doubt = |(id, old)| {
+            let known =
+                if is_whole { holders_beyond_doubt(chosen, old, witnesses) } else { Vec::new() };
+            Record::Partition(id, self.doubted(id, old, leap, &known))
+        };
+        let running = witnesses.all().filter_map(|(broker, said)| self.registration(broker, said));
+        let brokers = running.map(Box::new).map(Record::Broker);
+        let mut cluster = Cluster::clone(chosen);
+        brokers.chain(chosen.partitions().map(doubt)).for_each(|record| cluster.apply(&record));
+        cluster.skip_ids(copies.iter().chain([&own.cluster]).map(Arc::as_ref), leap);
+        cluster.reach(resumed);
+        let given_up = own.salvage.iter().flat_map(|it| it.given_up.clone()).chain(self.undone());
+        MetadataImage {
+            cluster: Arc::new(cluster),
+            notes,
+            event_log: own.event_log.clone(),
+            applied: resumed,
+            terms: vec![resumed],
+            salvage: Some(Salvage { resumed, given_up: given_up.collect() }),
+            follows_restart: true,
+            ..MetadataImage::default()
+        }
+    }
+
+    /// The partition without a leader, in epochs beyond those of every version.
+    fn doubted(
+        &self,
+        id: PartitionId,
+        old: &Partition,
+        leap: u32,
+        known: &[(ReplicaId, ReplicaState)],
+    ) -> Partition {
+        let mut new = Partition { leader: None, ..old.clone() };
+        for other in self.copies.iter().chain([&self.own.cluster]).filter_map(|it| it.partition(id))
+        {
+            (new.version, new.epoch) = (new.version.max(other.version), new.epoch.max(other.epoch));
+        }
+        // A lost decision may have released the holders that gave these.
+        new.evidence.commit_bounds.clear();
+        new.evidence.may_list_former_holders = true;
+        new.version = PartitionEpoch::new(new.version.get() + leap);
+        new.epoch = LeaderEpoch::new(new.epoch.get() + leap);
+        for holder in new.replicas.iter_mut().filter(|replica| replica.state.is_holder()) {
+            let known = known.iter().find(|it| it.0 == holder.id);
+            holder.state = known.map_or(ReplicaState::Doubtful, |it| it.1);
+        }
+        new
+    }
+}
+
+/// Where every commit needs every replica, those that kept running stay eligible. Elsewhere the holders
+/// whose disks are gone are released, if the comparison can do without them: too few holders have
+/// stopped running to have acknowledged a record by themselves.
+fn holders_beyond_doubt(
+    cluster: &Cluster,
+    partition: &Partition,
+    witnesses: &Witnesses,
+) -> Vec<(ReplicaId, ReplicaState)> {
+    let has_kept_running = |it: &Replica| {
+        let disk = cluster.broker(it.node).and_then(|broker| broker.disks.get(&it.disk));
+        let said = witnesses.of(it.node).filter(|_| it.state != ReplicaState::Doubtful);
+        said.zip(disk).is_some_and(|(said, disk)| said.disk_sessions.contains(&disk.disk_session))
+    };
+    let has_opened = |it: &Replica| {
+        let disks = witnesses.of(it.node).and_then(|said| said.disks.as_ref());
+        disks.is_some_and(|(opened, _)| opened.contains(&it.disk))
+    };
+    if partition.moving.is_none() && partition.replicas.len() <= partition.min_isr.into() {
+        let running = partition.holders().filter(|it| has_kept_running(it));
+        return running.map(|it| (it.id, ReplicaState::Eligible)).collect();
+    }
+    let stopped = partition.holders().filter(|it| !has_kept_running(it));
+    let are_few = count_brokers(stopped.clone()) < partition.min_isr.into()
+        && partition.holders().any(has_kept_running);
+    stopped
+        .filter(|it| are_few && !has_opened(it))
+        .map(|it| (it.id, ReplicaState::Behind))
+        .collect()
 }
 
 hawser_format::schema! {
-    struct Salvage { 0 resumed: Position, 1 last_structural: Position, 2 earlier: Vec<Position> [since 3] }
+    struct Salvage { 0 resumed: Position, 2 given_up: Vec<Position> [optional] }
 }

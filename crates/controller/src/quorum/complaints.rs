@@ -8,13 +8,12 @@
 use std::time::Duration;
 
 use hawser_model::metadata::BrokerState;
-use hawser_model::{FeatureLevel, Instant, NodeId};
+use hawser_model::{Instant, NodeId};
 
 use super::Quorum;
 use super::message::Body;
 use crate::Effect;
 
-const PLEAS_SINCE: FeatureLevel = FeatureLevel::new(3);
 /// Starved brokers look cut off to every controller, and each takeover starves them further. So a
 /// controller that has given way does not complain for most brokers for this long.
 const HUMBLED_FOR: Duration = Duration::from_secs(60);
@@ -49,20 +48,30 @@ impl Quorum {
 
     pub(super) fn complain(&mut self, now: Instant, leader: NodeId, out: &mut Vec<Effect>) {
         // Fenced brokers count too: the leader may have fenced them for not reaching it.
-        let brokers: Vec<_> = self.image.cluster.brokers().map(|broker| broker.id).collect();
+        let cluster = &self.image.cluster;
+        let callers = self.witnesses().all().filter(|(broker, said)| {
+            cluster.broker(*broker).is_some()
+                && said.seen.iter().all(|&it| self.image.accounts_for(it))
+        });
         if self.last_retreat.as_ref().is_none_or(|last| now - last.at >= HUMBLED_FOR)
-            && 2 * self.guard.count_heard(now, &brokers) > self.running_brokers().len()
+            && 2 * callers.count() > cluster.brokers().filter(|it| it.is_up()).count()
         {
             out.push(self.seal(leader, Body::Complaint));
         }
     }
 
     /// Offers to take over for a broker that calls us and hears our answers, if it is fenced.
-    pub fn plead(&mut self, now: Instant, broker: NodeId, out: &mut Vec<Effect>) {
+    pub fn plead(&mut self, now: Instant, broker: NodeId, hears_us: bool, out: &mut Vec<Effect>) {
+        if !hears_us {
+            self.callers.remove(&broker);
+        }
+        // Once is no sign: its links may have healed between the leader's answer and ours.
+        if !hears_us || self.callers.insert(broker) {
+            return;
+        }
         let cluster = &self.image.cluster;
         if let Some(leader) = self.leader().filter(|_| !self.is_leader())
             && self.may_campaign()
-            && cluster.feature_level() >= PLEAS_SINCE
             && cluster.broker(broker).is_some_and(|it| it.state == BrokerState::Fenced)
             && self.last_retreat.as_ref().is_none_or(|last| now - last.at >= last.silence)
         {

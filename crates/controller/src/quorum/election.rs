@@ -36,7 +36,7 @@ impl Quorum {
     pub(super) fn ask_for_pre_votes(&mut self, now: Instant, out: &mut Vec<Effect>) {
         self.timer.await_election(now, self.raft.term(), &mut self.rng);
         let is_prompt = self.raft.oldest_write_age(now) <= self.tick;
-        if self.may_campaign() && is_prompt && !self.awaits_testimony(now) {
+        if self.may_campaign() && is_prompt {
             let (term, last) = (self.raft.term() + 1, self.last());
             self.following = None;
             self.pre_votes = Some(PreVotes { term, granted: BTreeSet::new() });
@@ -45,15 +45,6 @@ impl Quorum {
             }
             self.count_pre_vote(now, self.raft.id(), term, out);
         }
-    }
-
-    /// A leader commits the end of its log. If our disk was restored, a later leader may have replaced
-    /// that end, which only a broker can tell us. A structural change in it would begin a second history.
-    fn awaits_testimony(&self, now: Instant) -> bool {
-        let uncommitted = self.raft.entries_after(self.image.applied.index);
-        self.has_seen_a_start
-            && self.guard.expects_first_testimony(now, self.timer.offline_for(now))
-            && self.image.would_change_structure(uncommitted)
     }
 
     pub(super) fn answer_pre_vote(&self, now: Instant, term: u64, last: Position) -> Body {
@@ -139,8 +130,7 @@ impl Quorum {
 
     pub(super) fn may_vote(&self, now: Instant, last: Position, is_transfer: bool) -> bool {
         let has_leader = self.is_leader() || (self.leader().is_some() && self.timer.is_loyal(now));
-        (is_transfer || !has_leader)
-            && self.guard.may_lead(self.image.cluster.metadata_log_id(), last)
+        (is_transfer || !has_leader) && self.guard.may_lead(self.log_id(), last)
     }
 
     pub(super) fn vote(

@@ -30,6 +30,9 @@ impl Quorum {
             return out.push(self.seal(leader, Body::Appended(self.reply(0, false))));
         }
         if append.positions().any(|position| self.contradicts_committed(position)) {
+            tracing::error!(
+                "the other controllers have lost an entry that no broker saw; dropping it"
+            );
             return self.start_over();
         }
         let Append { term, serial, commit, previous, snapshot, entries } = append;
@@ -45,7 +48,7 @@ impl Quorum {
         let reply = self.reply(serial, is_rejected);
         out.push(self.seal(leader, Body::Appended(reply)));
         (self.following, self.pre_votes) = (Some(Following { leader, reply }), None);
-        self.has_seen_a_start = false;
+        self.note_leader();
         self.timer.heard_leader(now, term, &mut self.rng);
     }
 
@@ -79,8 +82,7 @@ impl Quorum {
     }
 
     /// Behaves from here on like a controller that has restarted with an empty disk.
-    fn start_over(&mut self) {
-        tracing::error!("the other controllers have lost an entry that no broker saw; dropping it");
+    pub(super) fn start_over(&mut self) {
         let hard_state = HardState { commit: 0, ..self.raft.hard_state() };
         self.start_from(Stored { hard_state, ..Stored::default() });
     }

@@ -64,7 +64,10 @@ impl Quorum {
         match body {
             // Nobody may count on a salvage that a crash could still take back.
             Body::Query | Body::Inquiry(_) if self.is_salvaged() && self.raft.is_writing() => {}
-            Body::Query => out.push(self.seal(from, Body::Report(self.durable_report()))),
+            Body::Query => {
+                self.refresh_roster();
+                out.push(self.seal(from, Body::Report(self.durable_report())));
+            }
             Body::Report(report) => {
                 self.learn_members(now, &report, out);
                 self.guard.report(now, from, report);
@@ -73,8 +76,8 @@ impl Quorum {
             Body::Finding(nonce, report) => {
                 self.learn_members(now, &report, out);
                 self.guard.prove(report.committed);
-                if let Some(inquest) = &mut self.inquest {
-                    inquest.find(from, nonce, report);
+                if let Some(search) = &mut self.loss_search {
+                    search.find(from, nonce, report);
                 }
             }
             // All the rest is Raft, in which we take no part yet.

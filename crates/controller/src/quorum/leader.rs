@@ -140,7 +140,7 @@ impl Quorum {
 
     pub(super) fn tick_as_leader(&mut self, now: Instant) {
         self.timer.heard_leader(now, self.raft.term(), &mut self.rng);
-        (self.inquest, self.has_seen_a_start) = (None, false);
+        self.note_leader();
         let (silent, timeout) = (self.awaited(now), self.tick * CHECK_QUORUM_TICKS);
         let Some(leadership) = &mut self.leadership else { return };
         let is_heard = |it: &Progress| it.answered_at.is_some_and(|at| now - at <= timeout);

@@ -27,6 +27,8 @@ pub struct Envelope {
     topic_defaults: Option<BTreeMap<String, String>>,
     /// The sender's store has stalled.
     is_stalled: bool,
+    /// It has no space to grow.
+    is_full: bool,
 }
 
 /// Our end of the link with one other controller.
@@ -40,6 +42,7 @@ pub struct Link {
     pub last_heard: Option<Instant>,
     /// The other said last that its store has stalled.
     pub is_stalled: bool,
+    pub is_full: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -62,6 +65,7 @@ impl Link {
             their_topic_defaults: None,
             last_heard: None,
             is_stalled: false,
+            is_full: false,
         }
     }
 
@@ -70,7 +74,7 @@ impl Link {
         metadata_log_id: Option<MetadataLogId>,
         body: Body,
         topic_defaults: &BTreeMap<String, String>,
-        is_stalled: bool,
+        (is_stalled, is_full): (bool, bool),
         level: FeatureLevel,
     ) -> Bytes {
         let (boot, token, echo) = (self.our_boot, self.our_token, self.their_token);
@@ -84,6 +88,7 @@ impl Link {
             levels,
             topic_defaults,
             is_stalled,
+            is_full,
         };
         hawser_format::encode(&envelope, level)
     }
@@ -111,7 +116,7 @@ impl Link {
         }
         (self.last_heard, self.their_levels) = (Some(now), Some(envelope.levels));
         self.their_topic_defaults.clone_from(&envelope.topic_defaults);
-        self.is_stalled = envelope.is_stalled;
+        (self.is_stalled, self.is_full) = (envelope.is_stalled, envelope.is_full);
         Admission::Accepted
     }
 }
@@ -120,7 +125,7 @@ hawser_format::schema! {
     struct Envelope {
         0 boot: Nonce, 1 token: Nonce, 2 echo: Option<Nonce>,
         3 metadata_log_id: Option<MetadataLogId>, 4 body: Body, 5 levels: FeatureLevels,
-        6 topic_defaults: Option<BTreeMap<String, String>> [since 3, ignorable],
-        7 is_stalled: bool [since 3, ignorable],
+        6 topic_defaults: Option<BTreeMap<String, String>> [optional],
+        7 is_stalled: bool [optional], 20 is_full: bool [optional],
     }
 }

@@ -41,7 +41,7 @@ fn run(logs: Vec<(NodeId, Stored)>, check: impl Fn(&Quorum)) -> BTreeMap<NodeId,
         let due = std::mem::take(&mut effects);
         for (&id, quorum) in &mut quorums {
             let mut out = Vec::new();
-            quorum.guard.take_testimony(now, BROKER, &[], true);
+            quorum.guard.take_testimony(now, BROKER, Some(Default::default()));
             for (from, effect) in &due {
                 match effect {
                     Effect::Send { to, message: Message::Quorum(bytes) } if *to == id => {

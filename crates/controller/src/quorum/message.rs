@@ -148,7 +148,7 @@ hawser_format::schema! {
         9 Append(append: Append),
         10 Appended(appended: Appended),
         11 TimeoutNow { 0 term: u64 },
-        29 Plea(broker: NodeId) [since 3],
+        29 Plea(broker: NodeId),
     }
     struct Append {
         0 term: u64, 1 serial: u64, 2 commit: u64, 3 previous: Position, 4 snapshot: Option<Item>,

@@ -94,7 +94,13 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
             quorum.receive(
                 now,
                 from,
-                &links[&from].seal(None, body, &Default::default(), false, FeatureLevel::NEWEST),
+                &links[&from].seal(
+                    None,
+                    body,
+                    &Default::default(),
+                    (false, false),
+                    FeatureLevel::NEWEST,
+                ),
                 &mut out,
             );
             if quorum.leading_term().is_some() && rng.random() {
@@ -133,8 +139,13 @@ struct Candidate {
 impl Candidate {
     fn hear(&mut self, from: u32, body: Body) {
         let (from, mut out) = (NodeId::new(from), Vec::new());
-        let sealed =
-            self.links[&from].seal(None, body, &Default::default(), false, FeatureLevel::NEWEST);
+        let sealed = self.links[&from].seal(
+            None,
+            body,
+            &Default::default(),
+            (false, false),
+            FeatureLevel::NEWEST,
+        );
         self.quorum.receive(self.now, from, &sealed, &mut out);
         self.deliver(out);
     }
@@ -156,14 +167,19 @@ fn of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority()
     let quorum = Quorum::new(voters[0], &voters, &Settings::default(), Stored::default(), 0, now);
     let links = BTreeMap::from(voters.map(|id| (id, Link::new(Nonce::new(1)))));
     let mut it = Candidate { quorum, links, now };
-    it.quorum.guard.take_testimony(now, NodeId::new(9), &[], true);
     it.now = now + Duration::from_secs(1);
+    for at in [now, it.now] {
+        it.quorum.take_testimony(at, NodeId::new(9), Some(Default::default()));
+    }
+    it.quorum.guard.forget_old(it.now);
     for voter in (2..=5).chain(2..=5) {
         it.hear(
             voter,
             Body::Report(Report { members: Membership::of(voters), ..Report::default() }),
         );
     }
+    // The first survey only begins to heed the broker.
+    it.quorum.survey(it.now);
     it.quorum.survey(it.now);
     it.quorum.campaign(it.now, false, &mut Vec::new());
     let vote = || Body::Vote { term: 1, is_granted: true };

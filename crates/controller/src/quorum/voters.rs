@@ -11,9 +11,10 @@ use hawser_model::metadata::{Controller, ControllerState, Position};
 use hawser_model::{Instant, NodeId};
 
 use super::Quorum;
-use super::guard::{EVIDENCE_LIFE, Report};
+use super::guard::Report;
 use crate::Effect;
 use crate::membership::Membership;
+use crate::witnesses::EVIDENCE_LIFE;
 
 /// The membership in the furthest log that another controller has lately told us of.
 pub struct ReportedMembers {

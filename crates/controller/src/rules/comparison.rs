@@ -2,9 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Silence proves nothing, so a comparison waits for every holder that is not known to be gone,
-//! unless the operator has agreed to go on sooner. A winner that may lack an acknowledged record is
-//! marked as such, so that the record's offset is not used again.
+//! Neither silence nor an empty disk proves anything, so a comparison waits for every holder that
+//! no operator has given up. It ends in a winner or in a wait, and no timer changes which.
 
 use std::cmp::Reverse;
 
@@ -16,31 +15,41 @@ use super::{Environment, Health, Report};
 /// The outcome of comparing doubtful holders.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Comparison {
-    Winner(Winner),
-    /// These replicas may yet report. If there are none, no holder is left, or an election would
-    /// drop severed batches that may have been acknowledged, and have not been mended yet.
+    /// It has every committed record, unless every compared holder's disk has lost writes.
+    Winner(ReplicaId),
+    /// These replicas may yet report. There is at least one.
     Awaiting(Vec<Replica>),
-    /// Even the best of those that have reported lacks records that are known to have been committed.
+    /// A severed log goes furthest, and its corrupt batches are being fetched from another replica.
+    Mending,
+    /// Nobody is awaited, and an election would take an operator's acceptance of a loss.
+    Loss(Loss),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    NoHolder,
+    /// Every holder's journal is damaged at its end, so any of them may lack the last commits.
+    DamagedEnds,
+    /// See [`may_have_committed_unheard`]. This replica would lead otherwise.
+    ForgottenIsr(ReplicaId),
+    /// Even the best replica lacks records that are known to have been committed.
     Short {
         best: Replica,
         end: Offset,
         committed: LogPosition,
-        awaited: Vec<Replica>,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Winner {
-    pub id: ReplicaId,
-    pub position: LogPosition,
-    /// Whether it has every committed record, unless every holder's disk has lost writes unnoticed.
-    pub is_proven: bool,
 }
 
 /// Compares the holders' log positions to find a leader. Every holder once had every committed
 /// record. If one of those compared still does, so does the one with the greatest position. If that
 /// position is before one that any replica knew to be committed, none does.
-pub fn compare(partition: &Partition, environment: &impl Environment) -> Comparison {
+///
+/// `is_given_up` says which of the absent holders an operator has agreed to go on without.
+pub fn compare(
+    partition: &Partition,
+    environment: &impl Environment,
+    is_given_up: impl Fn(&Replica) -> bool,
+) -> Comparison {
     let (mut reported, mut awaited, mut known_committed) =
         (Vec::new(), Vec::new(), partition.known_committed);
     for &replica in &partition.replicas {
@@ -52,17 +61,14 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
             // A replica that is not a holder is only a witness, and is waited for only if it is
             // running.
             (_, Health::Gone, _) | (false, Health::Away, _) => {}
+            (true, Health::Away, _) if is_given_up(&replica) => {}
             (true, Health::Away, _) | (_, _, None) => awaited.push(replica),
             (_, _, Some(report)) => reported.push((replica, report)),
         }
     }
-    let compared = reported.iter().filter(|(it, _)| it.state.is_holder()).count();
     // A severed holder has said how far it had come, but vouches for nothing until it is there again.
-    let reach_of = |it: &Replica, report: &Report| {
-        partition.evidence.severed_reach(it.id).unwrap_or_default().max(report.position)
-    };
     for (replica, report) in &mut reported {
-        if report.position < reach_of(replica, report) {
+        if Some(report.position) < partition.evidence.severed_reach(replica.id) {
             replica.state = ReplicaState::Behind;
         }
     }
@@ -74,47 +80,45 @@ pub fn compare(partition: &Partition, environment: &impl Environment) -> Compari
     let is_vouched_for = |(it, report): &&(Replica, Report)| {
         report.reaches_commit_bound && (report.complete || it.state.is_holder())
     };
-    if let Some(&(Replica { id, .. }, Report { position, .. })) =
-        reported.iter().find(is_vouched_for)
-    {
-        return Comparison::Winner(Winner { id, position, is_proven: true });
+    if let Some((replica, _)) = reported.iter().find(is_vouched_for) {
+        return Comparison::Winner(replica.id);
+    }
+    if !awaited.is_empty() {
+        return Comparison::Awaiting(awaited);
     }
     let Some(&(best, Report { position, .. })) = reported.first() else {
-        return Comparison::Awaiting(awaited);
+        return Comparison::Loss(Loss::NoHolder);
     };
-    let is_enough =
-        awaited.is_empty() || (compared >= 2 && environment.has_comparison_wait_expired());
-    if is_enough && best.state.is_holder() && position >= known_committed {
-        let (id, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
-        // Only a holder whose journal ends whole can show that severed batches were never committed.
-        // Even that one may have lost its last write unnoticed, so they are given a while to be mended.
-        if reported.iter().any(|(_, it)| it.severed > Some(furthest))
-            && (reported.iter().all(|(it, _)| !it.state.is_holder() || has_damaged_end(it))
-                || !environment.has_grace_expired())
-        {
-            return Comparison::Awaiting(awaited);
-        }
-        // A move's new replica is sent batches before any holder has fsynced them, so after a plain
-        // crash it is often ahead. But a former holder may have batches that were committed.
-        let is_new = |it: &Replica| {
-            partition.moving.as_ref().is_some_and(|m| !m.original.contains(&it.id))
-                && !partition.evidence.joined.contains(&it.id)
-        };
-        let reach = LogPosition { end: furthest.end, ..position };
-        // A leader never leaves fewer holders than min ISR, so any that are lacking have lost data.
-        let is_proven = compared == partition.holders().count()
-            && partition.has_enough_holders()
-            && !has_damaged_end(&best)
-            && reported
-                .iter()
-                .all(|(replica, it)| is_new(replica) || reach_of(replica, it) <= reach)
-            && partition.skips.last().is_none_or(|skip| skip.to <= furthest.end);
-        Comparison::Winner(Winner { id, position: furthest, is_proven })
-    } else if position < known_committed && (awaited.is_empty() || best.state.is_holder()) {
-        Comparison::Short { best, end: position.end, committed: known_committed, awaited }
+    let is_whole = |(it, report): &(Replica, Report)| {
+        it.state.is_holder() && !has_damaged_end(it) && report.position >= known_committed
+    };
+    let (winner, furthest) = extension_of(position, &reported).unwrap_or((best.id, position));
+    // A whole holder shows that severed batches beyond its end were never committed, unless it has
+    // lost its last write unnoticed. So they are waited for if that is sure to end.
+    let is_mending = |(it, report): &(Replica, Report)| {
+        report.severed > Some(furthest) && environment.will_be_mended(it)
+    };
+    if position < known_committed {
+        Comparison::Loss(Loss::Short { best, end: position.end, committed: known_committed })
+    } else if !best.state.is_holder() {
+        Comparison::Loss(Loss::NoHolder)
+    } else if reported.iter().any(is_mending) {
+        Comparison::Mending
+    } else if !reported.iter().any(is_whole) {
+        Comparison::Loss(Loss::DamagedEnds)
+    } else if may_have_committed_unheard(partition, environment) {
+        Comparison::Loss(Loss::ForgottenIsr(winner))
     } else {
-        Comparison::Awaiting(awaited)
+        Comparison::Winner(winner)
     }
+}
+
+/// Whether a lost decision may have left an ISR of which no replica has reported.
+pub fn may_have_committed_unheard(partition: &Partition, environment: &impl Environment) -> bool {
+    let is_unheard =
+        |it: &&Replica| environment.health(it) <= Health::Away || environment.report(it).is_none();
+    partition.evidence.may_list_former_holders
+        && partition.replicas.iter().filter(is_unheard).count() >= usize::from(partition.min_isr)
 }
 
 /// The replica that goes furthest beyond the best holder, which is at `position`. Its log is a part

@@ -2,25 +2,20 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::{
-    CommitBound, OffsetSkip, Partition, Replica, ReplicaState, SeveredLog,
-};
+use hawser_model::metadata::{CommitBound, Partition, Replica, ReplicaState, SeveredLog};
 use hawser_model::{LogPosition, ReplicaId};
 use hawser_protocol::peer::control::FinalCommit;
 
 use super::links::{blocks_move, is_stranded, unless_stranded};
-use super::rivals::{forget_lost_rival, has_rival_quorum, is_skip_due, note_lost_rival};
-use super::skips::{Scatter, skip_offsets, skip_to};
-use super::{
-    Comparison, Environment, Health, compare, holds_up_election, may_be_outrun, set_leader,
-};
+use super::{Comparison, Environment, Health, compare, elect_winner, set_leader};
 
 /// What is known of a replica whose disk has just been opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reopening {
-    /// The disk was closed cleanly in the last broker epoch that used it.
+    /// The disk was closed cleanly in the last broker epoch that used it, and the controllers have
+    /// not all restarted since.
     Intact,
-    /// The disk was not closed cleanly, so it may have been restored from an older image.
+    /// Nothing vouches for the disk. It or the controllers may have been restored from an older image.
     Unclean,
     /// The end of the disk's journal is damaged, which may have cost writes that were durable.
     DamagedEnd,
@@ -32,24 +27,13 @@ pub enum Reopening {
 ///
 /// A follower that is unhealthy, or that its leader cannot reach, leaves the ISR, but stays eligible to lead.
 pub fn review(partition: &mut Partition, environment: &impl Environment) {
-    note_lost_rival(partition, environment);
-    let may_have_rival = holds_up_election(partition, environment);
-    match choose_trusted(partition, environment).ok_or_else(|| compare(partition, environment)) {
-        Ok(best) if partition.leader == Some(best) || !may_have_rival => {
-            elect(partition, unless_stranded(partition, best, environment), environment)
-        }
-        Err(Comparison::Winner(winner)) if !may_have_rival && winner.is_proven => {
-            elect(partition, Some(winner.id), environment)
-        }
-        Err(Comparison::Winner(winner)) if !may_have_rival => {
-            let scatter = Scatter::draw(partition, environment);
-            set_leader(partition, Some(winner.id));
-            skip_offsets(partition, winner.position, scatter, false);
-        }
-        // There is no leader. The replica that told of this commit may not be waited for again.
-        Err(Comparison::Short { committed, .. }) => partition.known_committed = committed,
-        _ if partition.leader.is_none() => note_witnessed_commits(partition, environment),
-        _ => set_leader(partition, None),
+    match choose_trusted(partition, environment) {
+        Some(best) => set_leader(partition, unless_stranded(partition, best, environment)),
+        None if partition.leader.is_some() => set_leader(partition, None),
+        None => match compare(partition, environment, |_| false) {
+            Comparison::Winner(winner) => elect_winner(partition, winner, environment),
+            _ => note_witnessed_commits(partition, environment),
+        },
     }
     let leader = partition.leading_replica().map(|leader| leader.node);
     for replica in &mut partition.replicas {
@@ -62,50 +46,19 @@ pub fn review(partition: &mut Partition, environment: &impl Environment) {
             replica.state = ReplicaState::Eligible;
         }
     }
-    forget_lost_rival(partition, environment);
     forget_spent_evidence(partition);
-    note_joined(partition);
 }
 
-/// Elects a replica that has every record which this metadata knows to be committed. If an unheard
-/// holder may have more, that is given a while to turn up, and then its offsets are skipped.
-fn elect(partition: &mut Partition, leader: Option<ReplicaId>, environment: &impl Environment) {
-    let newcomer = leader.and_then(|id| partition.replica(id));
-    let newcomer = newcomer.filter(|it| it.state != ReplicaState::InSync);
-    let Some(newcomer) = newcomer.filter(|_| may_be_outrun(partition, environment)) else {
-        return set_leader(partition, leader);
-    };
-    match environment
-        .report(newcomer)
-        .filter(|it| is_skip_due(partition, newcomer, it, environment))
-    {
-        Some(report) => {
-            // A branch that lacks the holders which are here will skip the whole way, and so past us.
-            let target = match has_rival_quorum(partition, newcomer, environment) {
-                true => OffsetSkip::target,
-                false => OffsetSkip::near_target,
-            };
-            let scatter = Scatter::draw(partition, environment);
-            set_leader(partition, leader);
-            skip_to(target, partition, report.position, scatter, false);
-        }
-        None => set_leader(partition, None),
-    }
-}
-
-/// A replica that is no holder is not waited for once it is away, so its word is kept at once.
+/// The replica that told of a commit may not be waited for again. So its word is kept if it is no
+/// holder, or if the holders that have reported all fall short of it.
 fn note_witnessed_commits(partition: &mut Partition, environment: &impl Environment) {
-    let witnesses = partition.replicas.iter().filter(|it| !it.state.is_holder());
-    let commits = witnesses.filter_map(|it| Some(environment.report(it)?.committed));
+    let running = partition.holders().filter(|it| environment.health(it) >= Health::Degraded);
+    let furthest = running.filter_map(|it| Some(environment.report(it)?.position)).max();
+    let commits = partition.replicas.iter().filter_map(|it| {
+        let committed = environment.report(it)?.committed;
+        (!it.state.is_holder() || Some(committed) > furthest).then_some(committed)
+    });
     partition.known_committed = commits.fold(partition.known_committed, LogPosition::max);
-}
-
-fn note_joined(partition: &mut Partition) {
-    let Partition { replicas, moving, evidence, .. } = partition;
-    let new =
-        replicas.iter().filter(|it| moving.as_ref().is_some_and(|m| !m.original.contains(&it.id)));
-    let joined = new.filter(|it| it.state.is_holder() || evidence.joined.contains(&it.id));
-    evidence.joined = joined.map(|it| it.id).collect();
 }
 
 /// The best of the running replicas that kept running or stopped cleanly.
@@ -132,11 +85,15 @@ fn is_trusted(replica: &Replica) -> bool {
 
 /// Commits no longer wait for a holder that was released, and one that has caught up lacks nothing.
 fn forget_spent_evidence(partition: &mut Partition) {
-    let Partition { replicas, evidence, .. } = partition;
+    let Partition { replicas, evidence, start, leader, .. } = partition;
+    evidence.may_list_former_holders &= leader.is_none();
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));
     evidence.severed.retain(|it| state(it.replica_id) == Some(ReplicaState::Doubtful));
+    evidence.forced.retain(|it| it.resumed_at >= start.offset);
+    let set_aside = std::mem::take(&mut evidence.set_aside).into_iter();
+    evidence.set_aside = set_aside.filter(|it| evidence.keeps(it, start.offset)).collect();
 }
 
 /// Records that a corrupt batch has cut short the log of a replica that was just reopened. It stays a

@@ -101,7 +101,6 @@ mod tests {
             commit_bound: None,
             reaches_commit_bound: false,
             severed: None,
-            has_had_leader: false,
         }
     }
 

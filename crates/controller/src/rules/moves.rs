@@ -86,7 +86,6 @@ pub fn end_move(partition: &mut Partition, environment: &impl Environment) {
 fn take_target(partition: &mut Partition, environment: &impl Environment) {
     let staying = target(partition);
     let moving = partition.moving.take().expect("it is moving");
-    partition.evidence.joined.clear();
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
         let mut successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
         let successor = match moving.reason {

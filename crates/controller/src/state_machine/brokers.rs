@@ -7,18 +7,13 @@
 //! since it took over.
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
-use hawser_model::{FeatureLevel, Instant, Map, NodeId, Nonce};
+use hawser_model::{Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
-use super::arrivals::note_arrival;
 use super::features::refusal_of;
 use super::liveness::Contact;
 use super::pending::PendingImage;
 use super::reporter::{ChangeKind, EventText};
-use super::unheard::note_new_process;
-use crate::notes::Note;
-
-const ENDS_NOTED_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// The outcome of a registration.
 #[derive(Debug, PartialEq, Eq)]
@@ -62,7 +57,6 @@ impl Sessions {
         match known {
             Some(known) if known.boot == registration.boot => {
                 self.contact(id).hear(now, registration.unanswered_for);
-                note_end(pending, id, false);
                 return Admission::Repeated;
             }
             Some(known) if known.peer != registration.peer && known.is_up() => {
@@ -98,20 +92,16 @@ impl Sessions {
         let Registration { boot, rack, kafka, peer, feature_levels, .. } = registration.clone();
         let broker_epoch = pending.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
-            None => {
-                pending.count_change(ChangeKind::BrokerJoined, id);
-                note_arrival(pending, id, broker_epoch);
-            }
+            None => pending.count_change(ChangeKind::BrokerJoined, id),
             Some(BrokerState::Fenced) => pending.count_change(ChangeKind::BrokerRestarted, id),
             Some(_) => pending.open_event(EventText::broker_restarted(id)),
         }
-        note_new_process(pending, id);
         let state = BrokerState::Live;
         pending.put_broker(Broker {
             id,
             broker_epoch,
             boot,
-            chosen_range: pending.cluster().next_producer_range(),
+            chosen_range: Some(pending.cluster().next_producer_range()),
             state,
             rack,
             kafka,
@@ -133,7 +123,6 @@ impl Sessions {
             epoch == Some(heartbeat.broker_epoch) && self.contact(id).admit(heartbeat.serial);
         if is_new {
             self.contact(id).hear(pending.now(), heartbeat.unanswered_for);
-            note_end(pending, id, false);
         }
         is_new
     }
@@ -155,12 +144,16 @@ impl Sessions {
 
     pub fn peer_down(&mut self, pending: &mut PendingImage, id: NodeId) {
         self.contacts.entry(id).and_modify(|it| it.note_end(pending.now()));
-        note_end(pending, id, true);
         let state = pending.cluster().broker(id).map(|broker| broker.state);
         if let Some(state) = state.filter(|&state| state != BrokerState::Fenced) {
             pending.open_event(EventText::broker_ended(id, state));
             self.fence(pending, &[id]);
         }
+    }
+
+    /// Whether every broker that counts as running has been heard lately, and by this controller.
+    pub fn is_settled(&self, now: Instant, cluster: &Cluster) -> bool {
+        running(cluster).all(|id| self.contacts[&id].is_steady(now))
     }
 
     pub fn is_out_of_touch(&self, now: Instant, broker: NodeId) -> bool {
@@ -198,23 +191,11 @@ impl Sessions {
     }
 }
 
-/// Whether the process has neither the broker's address nor any of its disks. A build of feature
-/// level 2 does not say which disks it has.
+/// Whether the process has neither the broker's address nor any of its disks.
 fn is_stranger_to(known: &Broker, registration: &Registration) -> bool {
     known.peer != registration.peer
-        && registration.feature_levels.newest >= FeatureLevel::new(3)
         && !known.disks.is_empty()
         && !registration.disks.iter().any(|disk| known.disks.contains_key(disk))
-}
-
-/// Tells later controllers whether the registered process has ended, which they cannot see.
-fn note_end(pending: &mut PendingImage, id: NodeId, has_ended: bool) {
-    if let Some(broker) = pending.cluster().broker(id)
-        && pending.cluster().feature_level() >= ENDS_NOTED_SINCE
-        && pending.notes().has_ended(broker) != has_ended
-    {
-        pending.note(Note::Ended(id, has_ended.then_some(broker.boot)));
-    }
 }
 
 fn new_contact(pending: &PendingImage) -> Contact {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hawser_model::metadata::{Cluster, Partition};
 use hawser_model::{Map, NodeId, Timestamp};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ConfirmedTimes {
     pub now: Timestamp,
     /// For the brokers that have not told this controller.

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use hawser_model::metadata::{Broker, Disk, DiskState, EVIDENCE_LEVEL, Replica};
+use hawser_model::metadata::{Broker, Disk, DiskState, Replica};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::{DiskReport, FinalCommit, Heartbeat, OpenedDisk};
@@ -20,7 +20,7 @@ use super::reporter::{ChangeKind, EventText};
 use crate::notes::Note;
 use crate::rules::{self, Reopening};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Disks {
     /// The disks' write counters that have been reported but not yet written to the notes.
     positions: BTreeMap<Place, u64>,
@@ -28,8 +28,6 @@ pub struct Disks {
     controller_disks: Map<NodeId, String>,
     /// The paths that each broker could not open or was still opening, as of its last heartbeat.
     unopened: Map<NodeId, Vec<(String, DiskState)>>,
-    /// The disks that the metadata did not have when this controller last attached them.
-    new: BTreeSet<DiskId>,
 }
 
 impl Disks {
@@ -87,10 +85,6 @@ impl Disks {
         for (opened, _) in opened_disks {
             let place = Place { broker: id, disk: opened.disk };
             self.positions.remove(&place);
-            match old.disks.contains_key(&opened.disk) {
-                true => self.new.remove(&opened.disk),
-                false => self.new.insert(opened.disk),
-            };
             pending.note(Note::Position(place, opened.position));
         }
         let final_commits = beat.final_commits.iter().map(|&it| (it.replica_id, it)).collect();
@@ -132,10 +126,6 @@ impl Disks {
         paths.filter(move |(path, _)| known.clone().all(|disk| disk.path != *path))
     }
 
-    pub fn is_new(&self, disk: DiskId) -> bool {
-        self.new.contains(&disk)
-    }
-
     pub fn note_positions(&mut self, pending: &mut PendingImage) {
         for (place, position) in std::mem::take(&mut self.positions) {
             pending.note(Note::Position(place, position));
@@ -148,13 +138,27 @@ impl Disks {
     }
 }
 
+/// Controllers that have restarted may have been restored from a backup. What they knew of a disk that
+/// was closed, or had failed, then no longer shows that nothing was committed without it.
+pub fn note_restart(pending: &mut PendingImage) {
+    pending.note(Note::Restarted(pending.cluster().position));
+    let bounded =
+        pending.cluster().partitions().filter(|it| !it.1.evidence.commit_bounds.is_empty());
+    for id in Vec::from_iter(bounded.map(|(id, _)| id)) {
+        pending.revise(id, |partition, _| partition.evidence.commit_bounds.clear());
+    }
+}
+
 fn judge(pending: &PendingImage, broker: &Broker, opened: &OpenedDisk) -> Reopening {
     let noted = pending.notes().position(Place { broker: broker.id, disk: opened.disk });
     let last_user = broker.disks.get(&opened.disk).map(|disk| disk.broker_epoch);
+    let restarted_at = pending.notes().restarted_at();
     if opened.lossy || opened.position < noted {
         Reopening::Lossy
     } else if opened.damaged_end {
         Reopening::DamagedEnd
+    } else if opened.witness.map(|it| it.position).unwrap_or_default() < restarted_at {
+        Reopening::Unclean
     } else if opened.closed_by.is_some() && opened.closed_by == last_user {
         Reopening::Intact
     } else {
@@ -172,9 +176,12 @@ fn log_disk_changes(
 ) {
     let mut notable = Vec::new();
     for &(id, disk) in changed {
-        let found = opened_disks.iter().find(|(opened, _)| opened.disk == id).map(|it| it.1);
+        let opened = opened_disks.iter().find(|(opened, _)| opened.disk == id);
+        let has_crashed =
+            old.disks.contains_key(&id) && opened.is_some_and(|it| it.0.closed_by.is_none());
+        let found = opened.map(|it| it.1);
         let kind = match found {
-            Some(Reopening::Unclean | Reopening::DamagedEnd) if old.disks.contains_key(&id) => {
+            Some(Reopening::Unclean | Reopening::DamagedEnd) if has_crashed => {
                 ChangeKind::DiskOpenedAfterCrash
             }
             Some(Reopening::Unclean | Reopening::DamagedEnd | Reopening::Intact) => {
@@ -202,10 +209,9 @@ fn revise_replicas(
 ) {
     let here = pending.partition(id).replicas.iter().filter(|replica| replica.node == broker);
     let here: Vec<Replica> = here.copied().collect();
-    let keeps_evidence = pending.cluster().feature_level() >= EVIDENCE_LEVEL;
     let severed = |replica: &Replica| {
         let mut logs = disks.iter().flat_map(|(opened, _)| &opened.severed);
-        logs.find(|it| it.replica_id == replica.id && keeps_evidence).copied()
+        logs.find(|it| it.replica_id == replica.id).copied()
     };
     // The verdict on each reopened replica's log, and whether it still has its producer state.
     let reopened = here.iter().filter_map(|replica| {
@@ -258,14 +264,20 @@ fn is_unreadable(disk: &Disk, heartbeat: &Heartbeat) -> bool {
 }
 
 /// Mounts can be swapped. So a disk that has come from another path replaces nothing, and the one whose
-/// path it has taken is now expected at the path that it left.
+/// path it has taken is now expected at the path that it left. If an empty disk has been found there
+/// already, that one is what it replaced.
 fn attach(broker: &mut Broker, opened: &OpenedDisk) {
     let is_listed = |disk: &Disk| disk.state != DiskState::Replaced;
-    let known = broker.disks.get(&opened.disk).filter(|it| is_listed(it) && it.path != opened.path);
-    let left = known.map(|disk| disk.path.clone());
+    let known = broker.disks.get(&opened.disk).filter(|it| it.path != opened.path);
+    let left = known.cloned();
     for disk in broker.disks.values_mut().filter(|it| is_listed(it) && it.path == opened.path) {
         match &left {
-            Some(path) => disk.path.clone_from(path),
+            Some(left) => {
+                disk.path.clone_from(&left.path);
+                if !is_listed(left) {
+                    disk.state = DiskState::Replaced;
+                }
+            }
             None if opened.witness.is_none() => disk.state = DiskState::Replaced,
             // A disk that has been used may be the older of the two.
             None => {}

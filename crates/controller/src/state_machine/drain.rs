@@ -2,20 +2,26 @@
 //!
 //! A drain only marks the broker or disk. Repair then moves its replicas a few at a time, as it
 //! would those of a disk that had failed.
+//!
+//! A removal unregisters its broker at once, but ends only when its replicas have been rebuilt, since the
+//! others may have damage that nobody has read yet. Until then they stay listed, and can fill such gaps
+//! if the broker is started again.
 
-use hawser_model::metadata::{DiskState, MoveReason, Record, Replica};
+use std::collections::BTreeSet;
+
+use hawser_model::metadata::{MoveReason, Record, Replica};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Place, Plan};
+use hawser_protocol::peer::admin::{Place, Plan, Removal};
 
 use super::disks::Disks;
-use super::gaps::{gaps_of_all_running_replicas, last_reported_gaps};
+use super::gaps::{gaps_of_all_running_replicas, lacks_source, last_reported_gaps};
 use super::index::place;
 use super::mover::{Mover, Queue, cancel_move, describe_move, plan_of};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
-use super::repair::{evacuate, places_of};
+use super::repair::{Repair, evacuate, places_of};
 use crate::notes::Note;
 use crate::rules::{Environment, Health};
 
@@ -35,10 +41,9 @@ pub fn drain(
         );
         return reject(ErrorCode::InvalidRequest, why);
     }
-    let savepoint = pending.begin_savepoint();
-    pending.note(Note::Draining { broker, disk, draining: true });
-    let (plan, unplaceable) = evacuate_all(pending, &places, MoveReason::Drain);
-    pending.roll_back(savepoint);
+    let mut forecast = pending.clone();
+    forecast.note(Note::Draining { broker, disk, draining: true });
+    let (plan, unplaceable) = evacuate_all(&mut forecast, &places, MoveReason::Drain);
     if let Some(&first) = unplaceable.first() {
         let (count, name) = (unplaceable.len(), pending.name(first));
         let why = format!(
@@ -76,6 +81,14 @@ pub fn remove_broker(
     progress: &ReplicaProgress,
     broker: NodeId,
 ) -> Outcome<Plan> {
+    let unfinished = format!(
+        "broker {broker} is removed from the cluster once its replicas have been rebuilt; keep its \
+         disks until then"
+    );
+    let has_replicas = !pending.index().partitions_on(broker).is_empty();
+    if has_replicas && pending.cluster().broker(broker).is_none() {
+        return Ok(remark(unfinished));
+    }
     let places = known_places(pending, broker, None)?;
     if pending.broker(broker).is_up() {
         let why = format!("broker {broker} is running; drain it, then stop it");
@@ -118,13 +131,37 @@ pub fn remove_broker(
     pending.record(Record::RemoveBroker(broker));
     places.iter().for_each(|&place| disks.forget(pending, place));
     pending.review_broker(broker);
-    let savepoint = pending.begin_savepoint();
-    let (mut plan, unplaceable) = evacuate_all(pending, &places, MoveReason::Repair);
-    pending.roll_back(savepoint);
+    let (mut plan, unplaceable) = evacuate_all(&mut pending.clone(), &places, MoveReason::Repair);
     let waits = |&id| format!("{} is a replica short until a broker is added", pending.name(id));
-    plan.remarks.push(format!("broker {broker} is removed from the cluster"));
+    plan.remarks.push(if has_replicas {
+        unfinished
+    } else {
+        format!("broker {broker} is removed from the cluster")
+    });
     plan.remarks.extend(unplaceable.iter().map(waits));
     Ok(plan)
+}
+
+/// The unregistered brokers that partitions still list.
+pub fn removals(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    repair: &Repair,
+) -> Vec<Removal> {
+    let occupied = pending.index().occupied_disks().map(|(place, _)| place.broker);
+    let brokers =
+        BTreeSet::from_iter(occupied.filter(|&it| pending.cluster().broker(it).is_none()));
+    let is_held_up = |&&id: &&PartitionId| {
+        let partition = pending.partition(id);
+        let mut reports = partition.replicas.iter().filter_map(|it| progress.report(it.id));
+        partition.leader.is_none() || repair.is_unplaceable(id) || reports.any(lacks_source)
+    };
+    let removal = |broker| {
+        let left = pending.index().partitions_on(broker);
+        let held_up = left.iter().filter(is_held_up).count() as u32;
+        Removal { broker, replicas: left.len() as u32, held_up }
+    };
+    brokers.into_iter().map(removal).collect()
 }
 
 /// The holders on other brokers that are not known to have lost their disks, or the ends of their logs.
@@ -175,14 +212,13 @@ fn may_fill_a_gap(
 pub fn remove_disk(pending: &mut PendingImage, disk: Place) -> Outcome<Plan> {
     known_places(pending, disk.broker, Some(disk.disk))?;
     let mut broker = pending.broker(disk.broker).clone();
-    let entry = broker.disks.get_mut(&disk.disk).expect("the disk is known");
+    let entry = broker.disks.remove(&disk.disk).expect("the disk is known");
     let name = format!("{} on broker {}", entry.path, disk.broker);
     if entry.state.is_in_use() {
         let why =
             format!("{name} was working when it was last heard of; drain it, or remove its broker");
         return reject(ErrorCode::InvalidRequest, why);
     }
-    entry.state = DiskState::Replaced;
     pending.put_broker(broker);
     pending.review(pending.index().disk(disk).partitions.clone());
     Ok(remark(format!("{name} is removed from the cluster")))

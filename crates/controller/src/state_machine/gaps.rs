@@ -1,10 +1,10 @@
-//! Which committed offsets a partition would be left without if it gave up on an absent replica.
+//! Which committed offsets no running replica has, and which absent ones may have them.
 
 use std::ops::Range;
 
 use hawser_model::metadata::{Partition, Replica};
-use hawser_model::{NodeId, Offset, PartitionId};
-use hawser_protocol::peer::control::Candidate;
+use hawser_model::{NodeId, Offset, OffsetSet, PartitionId, intersection};
+use hawser_protocol::peer::control::{Candidate, ReplicaReport};
 
 use super::index::place;
 use super::pending::PendingImage;
@@ -28,6 +28,50 @@ pub fn gaps_of_all_running_replicas(
         view.candidate(replica).map(lacked_by)
     });
     lacked_by_all(partition, lacking)
+}
+
+/// The offsets that the leader has asked its followers for in vain, and that every running replica lacks
+/// too, or has only in a form that it will never compact far enough for the leader to take.
+pub fn gaps_that_no_replica_can_fill(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Vec<Range<Offset>> {
+    let partition = pending.partition(id);
+    let of_leader = partition.leader.and_then(|leader| progress.report(leader));
+    let Some(report) = of_leader.filter(|it| lacks_source(it) && !it.torn.is_unknown) else {
+        return Vec::new();
+    };
+    let is_compacted =
+        pending.cluster().topic(id.topic).is_some_and(|it| it.settings.cleanup.compact);
+    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
+    let lacking = running.map(|replica| {
+        let own = progress.report(replica.id);
+        let will_compact = is_compacted && !own.is_some_and(lacks_source);
+        let stale =
+            report.stale_sources.iter().filter(|it| it.replica_id == replica.id && !will_compact);
+        let gaps = own.into_iter().flat_map(|it| it.gaps.iter().cloned());
+        OffsetSet::from_iter(gaps.chain(stale.map(|it| Offset::ZERO..it.before))).into_ranges()
+    });
+    lacked_by_all(partition, lacking.chain([report.gaps.clone()]))
+}
+
+/// Whether every other replica has failed to supply what this one last asked for.
+pub fn lacks_source(report: &ReplicaReport) -> bool {
+    report.backfill.is_some_and(|it| it.lacks_source)
+}
+
+/// Names the replicas that do not run, but may have what the others lack, with the way to bring each back.
+pub fn name_absent_replicas(pending: &PendingImage, id: PartitionId) -> Vec<String> {
+    let absent = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
+    let name = |&Replica { node, disk, .. }: &Replica| match pending.cluster().broker(node) {
+        None => Some(format!("the removed broker {node} to be started again")),
+        Some(broker) if !broker.is_up() => Some(format!("broker {node} to be started")),
+        Some(broker) => {
+            Some(format!("{} on broker {node} to be brought back", broker.disks.get(&disk)?.path))
+        }
+    };
+    absent.filter_map(name).collect()
 }
 
 /// While no replica leads: the offsets that the replicas on other brokers than this one all lacked
@@ -78,17 +122,8 @@ fn reported_gaps(progress: &ReplicaProgress, replica: &Replica) -> Option<Vec<Ra
     gaps.or_else(|| replica.state.is_holder().then(Vec::new))
 }
 
-pub fn unless_written_off(partition: &Partition, common: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
+fn unless_written_off(partition: &Partition, common: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
     // Reports trail a write-off by a second or so.
     let given_up = partition.written_off.as_ref().map_or(&[][..], |it| &it.gaps);
     if intersection(&common, given_up) == common { Vec::new() } else { common }
-}
-
-pub fn intersection(these: &[Range<Offset>], those: &[Range<Offset>]) -> Vec<Range<Offset>> {
-    let overlaps = these.iter().flat_map(|this| {
-        let later = &those[those.partition_point(|that| that.end <= this.start)..];
-        let overlapping = later.iter().take_while(|that| that.start < this.end);
-        overlapping.map(|that| this.start.max(that.start)..this.end.min(that.end))
-    });
-    overlaps.collect()
 }

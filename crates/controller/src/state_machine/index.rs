@@ -10,6 +10,7 @@
 //! Loads count a moving partition at its target, so that planners see the effect of their plans.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, TopicId};
@@ -25,19 +26,22 @@ const TRAFFIC_HORIZON_SECONDS: u64 = 600;
 /// A size is kept to about one part in this many.
 const SIZE_PRECISION: u64 = 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Index {
-    brokers: Map<NodeId, BrokerTally>,
+    /// Shared, so that a plan copies only the tallies that it changes.
+    brokers: Map<NodeId, Arc<BrokerTally>>,
     topics: Map<TopicId, TopicTally>,
     pub partitions: u32,
     pub replicas: usize,
     pub unprotected: u32,
     pub under_replicated: BTreeSet<PartitionId>,
     pub moving: BTreeSet<PartitionId>,
-    pub with_skips: BTreeSet<PartitionId>,
+    /// Those that have skipped offsets, or of which records were copied aside.
+    pub with_losses: BTreeSet<PartitionId>,
+    pub with_transactions_in_doubt: BTreeSet<PartitionId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DiskTally {
     /// Every partition with a replica here, whether it is coming, staying or leaving.
     pub partitions: BTreeSet<PartitionId>,
@@ -45,7 +49,7 @@ pub struct DiskTally {
     pub bytes: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BrokerTally {
     pub leaders: u32,
     pub preferred: u32,
@@ -59,7 +63,7 @@ pub struct BrokerTally {
 
 /// The sizes of a topic's partitions. Every busy replica's report is compared with these, so they
 /// are packed to stay in the CPU cache.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TopicTally {
     /// Indexed by partition, up to the last one that has been reported.
     sizes: Vec<Size>,
@@ -138,13 +142,16 @@ impl Index {
 
     fn count_state(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         if let Some(leader) = partition.leading_replica() {
-            direction.count(&mut self.brokers.entry(leader.node).or_default().leaders, 1);
+            direction.count(&mut self.broker_mut(leader.node).leaders, 1);
         }
         if brokers_in_sync(partition.replicas.iter()) < partition.replication_factor() {
             direction.list(&mut self.under_replicated, id);
         }
-        if !partition.skips.is_empty() {
-            direction.list(&mut self.with_skips, id);
+        if partition.transactions_in_doubt().next().is_some() {
+            direction.list(&mut self.with_transactions_in_doubt, id);
+        }
+        if !partition.skips.is_empty() || !partition.evidence.set_aside.is_empty() {
+            direction.list(&mut self.with_losses, id);
         }
     }
 
@@ -155,15 +162,15 @@ impl Index {
             direction.list(&mut self.moving, id);
         }
         for replica in &partition.replicas {
-            let disks = &mut self.brokers.entry(replica.node).or_default().disks;
+            let disks = &mut self.broker_mut(replica.node).disks;
             direction.list(&mut disks.entry(replica.disk).or_default().partitions, id);
         }
         let mut nodes: Vec<_> = target(partition).iter().map(|replica| replica.node).collect();
         direction.count(&mut self.unprotected, u32::from(nodes.len() == 1));
-        direction.count(&mut self.brokers.entry(nodes[0]).or_default().preferred, 1);
+        direction.count(&mut self.broker_mut(nodes[0]).preferred, 1);
         nodes.sort();
         for node in &nodes {
-            let tally = self.brokers.entry(*node).or_default();
+            let tally = self.broker_mut(*node);
             direction.tally(&mut tally.copysets, nodes.clone());
             for peer in nodes.iter().filter(|&peer| peer != node) {
                 direction.tally(&mut tally.peers, *peer);
@@ -174,7 +181,7 @@ impl Index {
     fn count_load(&mut self, id: PartitionId, partition: &Partition, direction: Direction) {
         let size = self.size(id);
         for replica in &target(partition) {
-            let broker = self.brokers.entry(replica.node).or_default();
+            let broker = self.broker_mut(replica.node);
             let disk = broker.disks.entry(replica.disk).or_default();
             direction.count(&mut disk.load, size.weight());
             direction.count(&mut disk.bytes, size.bytes);
@@ -201,7 +208,11 @@ impl Index {
             copysets: BTreeMap::new(),
             disks: BTreeMap::new(),
         };
-        self.brokers.get(&id).unwrap_or(&NONE)
+        self.brokers.get(&id).map_or(&NONE, Arc::as_ref)
+    }
+
+    fn broker_mut(&mut self, id: NodeId) -> &mut BrokerTally {
+        Arc::make_mut(self.brokers.entry(id).or_default())
     }
 
     pub fn disk(&self, place: Place) -> &DiskTally {

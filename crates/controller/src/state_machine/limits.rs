@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! No client makes the metadata, or a broker's share of the replicas, outgrow these settings. What
-//! exists already is never touched, and repairs and moves are not held back.
+//! No client makes the metadata, or a broker's share of the replicas, outgrow these settings or a
+//! controller's disk. What exists already is never touched, and repairs and moves are not held back.
 
 use hawser_model::metadata::{Quota, Record};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
@@ -24,6 +24,8 @@ pub fn check_limit_on_topic(pending: &PendingImage) -> Outcome {
 pub fn record_configs(pending: &mut PendingImage, records: Vec<Record>) -> Outcome {
     let cluster = pending.cluster();
     check_limit_on_configs(pending, records.iter().map(|it| cluster.config_growth(it)).sum())?;
+    let added = records.iter().filter(|it| !matches!(it, Record::Throttle(_)));
+    check_space(pending, added.map(|it| cluster.config_growth(it)).sum())?;
     records.into_iter().for_each(|record| pending.record(record));
     Ok(())
 }
@@ -53,6 +55,7 @@ pub fn check_limit_on_configs(pending: &PendingImage, new_bytes: usize) -> Outco
 }
 
 pub fn check_limit_on_replicas(pending: &PendingImage, new: usize) -> Outcome {
+    check_space(pending, new)?;
     let (have, brokers) = (pending.index().replicas, pending.cluster().brokers().len());
     let by_brokers = pending.settings().max_replicas_per_broker.saturating_mul(brokers);
     let limits = [
@@ -67,5 +70,13 @@ pub fn check_limit_on_replicas(pending: &PendingImage, new: usize) -> Outcome {
         "the cluster has {have} replicas of partitions and takes {most}, so {new} more do not \
          fit; delete topics, {mend}"
     );
+    reject(ErrorCode::PolicyViolation, why)
+}
+
+/// A full controller keeps the space that it has set aside for failovers, and for what frees space:
+/// deletions, moves and topic configs.
+fn check_space(pending: &PendingImage, growth: usize) -> Outcome {
+    let Some(full) = pending.full_controllers.first().filter(|_| growth > 0) else { return Ok(()) };
+    let why = format!("the disk of controller {full} is full; free space on its file system");
     reject(ErrorCode::PolicyViolation, why)
 }

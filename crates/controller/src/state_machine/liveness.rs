@@ -94,6 +94,10 @@ impl Contact {
         now - self.heard_at >= self.least_timeout / 2
     }
 
+    pub fn is_steady(&self, now: Instant) -> bool {
+        self.steady_since.is_some() && !self.is_overdue(now)
+    }
+
     pub fn is_silent(&self, now: Instant) -> bool {
         let allowed = GAPS_ALLOWED * self.usual_gap(now);
         now - self.heard_at >= allowed.clamp(self.least_timeout, self.longest_timeout())

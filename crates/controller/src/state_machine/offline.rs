@@ -1,178 +1,225 @@
-//! Tells an operator what an offline partition is waiting for, and how the wait can be ended.
+//! Tells an operator what the offline partitions are waiting for, and how the wait can be ended.
 //!
 //! # Invariant
 //!
-//! A command that accepts a loss is named only after those that would end the wait with no known
-//! loss. Which those are is found by asking the election rules, so the advice cannot disagree with
-//! them.
+//! A command that accepts a loss is named only where `hawser resume` would refuse. The advice and
+//! that command both ask [`wait_of`], so they cannot disagree.
 
-use hawser_model::PartitionId;
-use hawser_model::metadata::{DiskState, Replica, ReplicaState, count_brokers};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::arrivals::awaited_replicas;
+use hawser_model::metadata::{DiskState, Replica};
+use hawser_model::{NodeId, PartitionId};
+use hawser_protocol::peer::admin::{OfflineCause, Place, Resume};
+
 use super::gaps::gaps_of_all_running_replicas;
-use super::pending::{PendingImage, View};
+use super::index::place;
+use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
+use super::reporter::count;
 use super::unclean::{running_candidates, unclean_election_command};
-use crate::rules::{self, Comparison, Environment, Health, Report};
+use crate::rules::{self, Comparison, Loss};
 
-/// How things would be if the operator removed every broker and disk that is away.
-struct WithoutTheAbsent<'a>(View<'a>);
+/// The status compares the logs of only this many partitions, so that it does not hold up a failover.
+const MOST_COMPARED: usize = 5000;
 
+const FORGOTTEN_ISR: &str = "the controllers have lost decisions, so the missing replicas may have \
+                             acknowledged records without the others";
+
+pub enum Wait {
+    /// For these running replicas to say how far they have come.
+    Reports(Vec<Replica>),
+    /// For the corrupt batches of the furthest log to be fetched from another replica.
+    Mending,
+    /// For the absent holders, or for an operator.
+    Operator {
+        absent: Vec<Replica>,
+        /// Who would lead without them or, as the error, why that takes the acceptance of a loss.
+        winner: Result<Replica, String>,
+    },
+}
+
+/// What keeps partitions offline, in the order in which the status lists it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    BrokerDown(NodeId),
+    DiskNotOpen(Place),
+    EmptyDisks,
+    ForgottenIsr,
+    Loss,
+    Comparing,
+}
+
+pub fn wait_of(pending: &PendingImage, progress: &ReplicaProgress, id: PartitionId) -> Wait {
+    wait_given(pending, progress, id, false)
+}
+
+/// `in_sync` is the operator's word of [`Resume::in_sync`].
+pub fn wait_given(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    in_sync: bool,
+) -> Wait {
+    let (partition, view) = (pending.partition(id), pending.view(id));
+    let comparison = match rules::compare(partition, &view, |_| true) {
+        Comparison::Loss(Loss::ForgottenIsr(best)) if in_sync => Comparison::Winner(best),
+        other => other,
+    };
+    let winner = match comparison {
+        Comparison::Awaiting(running) => return Wait::Reports(running),
+        Comparison::Mending => return Wait::Mending,
+        Comparison::Loss(loss) => Err(describe_loss(loss)),
+        Comparison::Winner(_)
+            if !gaps_of_all_running_replicas(pending, progress, id).is_empty() =>
+        {
+            Err("every running replica lacks some acknowledged records".to_owned())
+        }
+        Comparison::Winner(winner) => Ok(*partition.replica(winner).expect("it is listed")),
+    };
+    Wait::Operator { absent: absent_holders(pending, id), winner }
+}
+
+fn absent_holders(pending: &PendingImage, id: PartitionId) -> Vec<Replica> {
+    let is_absent =
+        |it: &&Replica| !pending.is_running(it) && pending.cluster().disk_state(it).is_some();
+    pending.partition(id).holders().filter(is_absent).copied().collect()
+}
+
+fn describe_loss(loss: Loss) -> String {
+    match loss {
+        Loss::NoHolder => "no other replica is known to hold every acknowledged record".to_owned(),
+        Loss::DamagedEnds => "the journal of every holder left is damaged at its end".to_owned(),
+        Loss::ForgottenIsr(_) => FORGOTTEN_ISR.to_owned(),
+        Loss::Short { best, end, committed } => format!(
+            "all before offset {} was acknowledged, but the best replica left, on broker {}, ends \
+             at {end}",
+            committed.end, best.node
+        ),
+    }
+}
+
+/// What one partition waits for.
 pub fn awaited_for_election(
     pending: &PendingImage,
     progress: &ReplicaProgress,
     id: PartitionId,
 ) -> Vec<String> {
-    let partition = pending.partition(id);
-    let view = pending.view(id);
-    let comparison = rules::compare(partition, &view);
-    let is_candidate = |it: &&Replica| {
-        it.state == ReplicaState::Eligible && pending.is_running(it)
-            || matches!(&comparison, Comparison::Winner(winner) if winner.id == it.id)
-    };
-    let candidates = Vec::from_iter(partition.replicas.iter().filter(is_candidate));
-    let holders = partition.holders().filter(|it| !view.is_unheard(it));
-    let could_elect =
-        !candidates.is_empty() || count_brokers(holders) >= usize::from(partition.min_isr);
-    if could_elect && rules::holds_up_election(partition, &view) {
-        return Vec::from_iter(awaited_rivals(pending, id));
-    }
-    if !candidates.is_empty() && rules::may_be_outrun(partition, &view) {
-        let may_wait = candidates.iter().any(|it| rules::has_rival_quorum(partition, it, &view));
-        let absent = rules::unheard_holders(partition, &view).filter(|_| may_wait);
-        let absent = Vec::from_iter(absent.copied());
-        let skip = || "a few seconds for absent brokers, before offsets are skipped".to_owned();
-        return vec![describe_rivals(pending, &absent).unwrap_or_else(skip)];
-    }
     let describe = |replica: &Replica| match progress.fault(pending, replica) {
         Some(fault) => format!("a replica that may hold acknowledged records: {fault}"),
         None => format!("broker {} to say how far its replica has come", replica.node),
+    };
+    let (absent, winner) = match wait_of(pending, progress, id) {
+        Wait::Reports(running) => return running.iter().map(describe).collect(),
+        Wait::Mending => return vec!["corrupt batches to be fetched from other replicas".into()],
+        Wait::Operator { absent, winner } => (absent, winner),
     };
     let election = match running_candidates(pending, id) {
         Ok(_) => format!("an unclean election ({})", unclean_election_command(pending, id)),
         Err(awaited) => format!("{awaited}, and then an unclean election"),
     };
-    let awaited = match comparison {
-        Comparison::Awaiting(awaited) | Comparison::Short { awaited, .. } => awaited,
-        Comparison::Winner(_) => return vec!["an election, which is due".to_owned()],
-    };
-    let mut lines: Vec<_> = awaited.iter().map(describe).collect();
-    if awaited.iter().any(|replica| pending.is_running(replica)) {
-        return lines;
-    }
-    let loss = match rules::compare(partition, &WithoutTheAbsent(pending.view(id))) {
-        Comparison::Winner(_) if awaited.is_empty() => {
-            return vec!["corrupt batches to be fetched from other replicas".to_owned()];
+    let away = pending.partition(id).replicas.iter().find(|it| !pending.is_running(it));
+    let way_out = match (winner, away) {
+        (Ok(_), _) => format!("or `{}`, with no known loss", giving_up(pending, &absent)),
+        (Err(loss), _) if !absent.is_empty() => {
+            format!("or, if none comes back, {election}: {loss}")
         }
-        Comparison::Winner(_)
-            if !gaps_of_all_running_replicas(pending, progress, id).is_empty() =>
-        {
-            "every running replica lacks some acknowledged records".to_owned()
-        }
-        Comparison::Winner(_) => {
-            let mut commands: Vec<_> =
-                awaited.iter().map(|it| removal_command(pending, it)).collect();
-            commands.dedup();
-            let commands = commands.join(" and ");
-            let proviso = match awaited.iter().all(|it| is_only_its_disk_away(pending, it)) {
-                true => "",
-                false => ", once no other partition may need that broker",
-            };
-            lines.push(format!(
-                "or, if that is gone for good, {commands}, with no known loss{proviso}"
-            ));
-            return lines;
-        }
-        Comparison::Short { best, end, committed, .. } => format!(
-            "all before offset {} was acknowledged, but the best replica left, on broker {}, ends \
-             at {end}",
-            committed.end, best.node
-        ),
-        Comparison::Awaiting(_) => {
-            "no other replica is known to hold every acknowledged record".to_owned()
-        }
-    };
-    let is_any_gone = partition.replicas.iter().any(|it| view.health(it) == Health::Gone);
-    let away = partition.replicas.iter().find(|it| !pending.is_running(it));
-    lines.push(match away {
-        _ if !awaited.is_empty() => format!("or, if none comes back, {election}: {loss}"),
-        _ if is_any_gone => format!("a lost disk to be brought back, or {election}: {loss}"),
-        Some(it) => {
+        (Err(loss), Some(it)) => {
             format!("the replica on broker {} to come back, or {election}: {loss}", it.node)
         }
-        None => format!("{election}: {loss}"),
-    });
-    lines
-}
-
-/// Names the absent holders that may have gone on under metadata that the controllers have lost.
-pub fn awaited_rivals(pending: &PendingImage, id: PartitionId) -> Option<String> {
-    describe_rivals(pending, &rules::possible_rivals(pending.partition(id), &pending.view(id)))
-}
-
-/// Names the brokers that keep replicas out of the ISR because they have missed another's arrival.
-pub fn awaited_for_arrival(pending: &PendingImage, id: PartitionId) -> Option<String> {
-    let awaited = awaited_replicas(pending, id);
-    let brokers = Vec::from_iter(awaited.iter().map(|it| it.node.to_string())).join(" or ");
-    let commands = Vec::from_iter(awaited.iter().map(|it| removal_command(pending, it)));
-    (!awaited.is_empty()).then(|| {
-        format!(
-            "broker {brokers} to learn of the brokers that were added since, before those may take \
-             writes; or, if they are gone for good, {}",
-            commands.join(" or ")
-        )
-    })
-}
-
-fn describe_rivals(pending: &PendingImage, rivals: &[Replica]) -> Option<String> {
-    let name = |it: &Replica| match pending.broker(it.node) {
-        broker if broker.is_up() => format!("{} to open {}", it.node, broker.disks[&it.disk].path),
-        _ => it.node.to_string(),
+        (Err(loss), None) => format!("{election}: {loss}"),
     };
-    let brokers = Vec::from_iter(rivals.iter().map(name)).join(" or ");
-    let commands = Vec::from_iter(rivals.iter().map(|it| removal_command(pending, it)));
-    (!rivals.is_empty()).then(|| {
-        format!(
-            "broker {brokers}: if the controllers were restored from a backup before they last \
-             started, those brokers may have acknowledged records since; or, if they are gone for \
-             good, {}",
-            commands.join(" or ")
-        )
-    })
+    absent.iter().map(describe).chain([way_out]).collect()
 }
 
-/// The command that declares an absent replica's broker gone, or only its disk if that is enough.
-fn removal_command(pending: &PendingImage, replica: &Replica) -> String {
-    let broker = pending.broker(replica.node);
-    match is_only_its_disk_away(pending, replica) {
-        true => format!("`hawser remove-disk {} {}`", broker.id, broker.disks[&replica.disk].path),
-        false => format!("`hawser remove-broker {}`", broker.id),
-    }
-}
-
-fn is_only_its_disk_away(pending: &PendingImage, replica: &Replica) -> bool {
-    let broker = pending.broker(replica.node);
-    broker.is_up() || broker.disks[&replica.disk].state == DiskState::Failed
-}
-
-impl Environment for WithoutTheAbsent<'_> {
-    fn health(&self, replica: &Replica) -> Health {
-        match self.0.health(replica) {
-            Health::Away => Health::Gone,
-            health => health,
+/// One entry for each cause, however many partitions it keeps offline. Of very many, only a sample is
+/// looked at, so a rare cause may show only once the common ones are mended.
+pub fn offline_causes(pending: &PendingImage, progress: &ReplicaProgress) -> Vec<OfflineCause> {
+    // Each cause's partitions, and all the holders that those of them which can resume wait for.
+    let mut tallies = BTreeMap::<Cause, (Vec<PartitionId>, Vec<Replica>)>::new();
+    let step = pending.elections().len().div_ceil(MOST_COMPARED).max(1);
+    for &id in pending.elections().keys().step_by(step) {
+        let (absent, other) = match wait_of(pending, progress, id) {
+            Wait::Reports(_) | Wait::Mending => (Vec::new(), Some(Cause::Comparing)),
+            Wait::Operator { absent, winner: Err(why) } if why == FORGOTTEN_ISR => {
+                (absent, Some(Cause::ForgottenIsr))
+            }
+            Wait::Operator { absent, winner } => (absent, winner.err().map(|_| Cause::Loss)),
+        };
+        let causes = absent.iter().map(|it| cause_of_absence(pending, it)).chain(other);
+        for cause in BTreeSet::from_iter(causes) {
+            let (partitions, awaited) = tallies.entry(cause).or_default();
+            partitions.push(id);
+            awaited.extend(absent.iter().filter(|_| other.is_none()));
         }
     }
+    let describe = |(cause, (partitions, awaited)): (Cause, (Vec<_>, Vec<_>))| {
+        let resume = (!awaited.is_empty()).then(|| giving_up(pending, &awaited));
+        let or_resume = resume.as_ref().map_or(String::new(), |it| format!(", or run `{it}`"));
+        let advice = advise(pending, cause, &partitions, &or_resume);
+        let (number, about) = (partitions.len() * step, if step > 1 { "about " } else { "" });
+        let text = format!("{about}{} offline: {advice}", count(number, "partition", "partitions"));
+        OfflineCause { partitions: number as u32, text, resume }
+    };
+    tallies.into_iter().map(describe).collect()
+}
 
-    fn report(&self, replica: &Replica) -> Option<Report> {
-        self.0.report(replica)
+fn advise(
+    pending: &PendingImage,
+    cause: Cause,
+    partitions: &[PartitionId],
+    or_resume: &str,
+) -> String {
+    match cause {
+        Cause::BrokerDown(broker) => format!(
+            "broker {broker} is down. Start it{or_resume}. If it is gone for good, run \
+             `hawser remove-broker {broker}`"
+        ),
+        Cause::DiskNotOpen(Place { broker, disk }) => {
+            let path = &pending.broker(broker).disks[&disk].path;
+            format!(
+                "broker {broker} has not opened {path}. Bring it back{or_resume}. If it is gone \
+                 for good, run `hawser remove-disk {broker} {path}`"
+            )
+        }
+        Cause::EmptyDisks => {
+            let holders = partitions.iter().flat_map(|&id| pending.partition(id).holders());
+            let emptied = holders.filter(|it| cause_of_absence(pending, it) == cause);
+            let name = |Place { broker, disk }| {
+                format!("{} on broker {broker}", pending.broker(broker).disks[&disk].path)
+            };
+            let disks = BTreeSet::from_iter(emptied.map(place)).into_iter().map(name);
+            format!(
+                "empty disks have taken the place of {}. Mount the right ones{or_resume}",
+                Vec::from_iter(disks).join(", ")
+            )
+        }
+        Cause::ForgottenIsr => format!(
+            "{FORGOTTEN_ISR}. Unless they come back, resume all other partitions, and then accept \
+             the loss with `hawser resume --restored`. Only if you know that a remaining replica of \
+             each was in sync to the end, run `hawser resume --in-sync` instead"
+        ),
+        Cause::Loss => format!(
+            "no running replica is known to have every acknowledged record. Unless another comes \
+             back, accept the loss for each, beginning with {}",
+            unclean_election_command(pending, partitions[0])
+        ),
+        Cause::Comparing => "the running replicas are being compared, which needs no help".into(),
     }
+}
 
-    fn has_comparison_wait_expired(&self) -> bool {
-        self.0.has_comparison_wait_expired()
+fn cause_of_absence(pending: &PendingImage, holder: &Replica) -> Cause {
+    match pending.cluster().disk_state(holder) {
+        Some(DiskState::Replaced) => Cause::EmptyDisks,
+        Some(DiskState::Failed) => Cause::DiskNotOpen(place(holder)),
+        _ if pending.cluster().is_up(holder.node) => Cause::DiskNotOpen(place(holder)),
+        _ => Cause::BrokerDown(holder.node),
     }
+}
 
-    fn leader_count(&self, replica: &Replica) -> u32 {
-        self.0.leader_count(replica)
-    }
+/// The least that gives up these absent holders.
+fn giving_up(pending: &PendingImage, absent: &[Replica]) -> Resume {
+    let (emptied, others): (Vec<&Replica>, Vec<_>) =
+        absent.iter().partition(|it| cause_of_absence(pending, it) == Cause::EmptyDisks);
+    let without = others.iter().map(|it| it.node).collect();
+    Resume { without, empty_disks: !emptied.is_empty(), ..Resume::default() }
 }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! A rejected operation changes nothing. A dry run is the same code, run and then rolled back.
+//! A rejected operation changes nothing. A dry run is the same code, run on a copy of the state.
 
 use std::mem::discriminant;
 
@@ -12,10 +12,12 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
 use super::balance::{Tolerance, even_out_everything};
+use super::brokers::Sessions;
 use super::controllers::{add_controller, remove_controller};
 use super::disks::Disks;
 use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
 use super::features::raise_feature_level;
+use super::in_doubt::decide_transaction;
 use super::index::place;
 use super::leadership::{elect_preferred, is_preferred_stranded};
 use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
@@ -25,6 +27,7 @@ use super::placement::listed_disks;
 use super::progress::ReplicaProgress;
 use super::relief::relieve_filling_disks;
 use super::reporter::EventText;
+use super::resume::resume;
 use super::spread::restore_spread;
 use super::time::Clocks;
 use super::topic_defaults;
@@ -37,11 +40,12 @@ use crate::rules::{self, Health};
 /// A forecast of a rebalance stops here, so that it does not hold up a failover.
 const LONGEST_FORECAST: usize = 1000;
 /// How many partitions one request may move or elect. An operation on a broker, or on the whole
-/// cluster, counts as a forecast's worth.
+/// cluster, counts as a forecast's worth, or as all the partitions, since its forecast copies them.
 const MOST_PARTITIONS_AT_ONCE: usize = 100_000;
 
 /// Carries out one request's operations, with the parts of the state machine that they need.
 pub struct Operator<'a> {
+    pub sessions: &'a Sessions,
     pub progress: &'a ReplicaProgress,
     pub disks: &'a mut Disks,
     pub clocks: &'a mut Clocks,
@@ -56,8 +60,24 @@ impl Operator<'_> {
         operations: &[Operation],
     ) -> Vec<Outcome<Plan>> {
         let asked = operations.len();
-        let operations = as_many_as_fit(operations);
-        let savepoint = self.dry_run.then(|| pending.begin_savepoint());
+        let operations = as_many_as_fit(pending, operations);
+        let mut plans = if self.dry_run {
+            let mut planner =
+                Operator { disks: &mut self.disks.clone(), clocks: self.clocks, ..*self };
+            planner.carry_out_all(&mut pending.clone(), operations)
+        } else {
+            self.carry_out_all(pending, operations)
+        };
+        let why = "the request has too many operations; send this one in another";
+        plans.resize_with(asked, || reject(ErrorCode::PolicyViolation, why));
+        plans
+    }
+
+    fn carry_out_all(
+        &mut self,
+        pending: &mut PendingImage,
+        operations: &[Operation],
+    ) -> Vec<Outcome<Plan>> {
         let mut plans = Vec::new();
         // Moves come by the thousand. They share one `Mover`, since making it walks all moves.
         let is_move = |operation: &Operation| {
@@ -71,12 +91,7 @@ impl Operator<'_> {
                 _ => plans.extend(move_all(pending, run)),
             }
         }
-        match savepoint {
-            Some(savepoint) => pending.roll_back(savepoint),
-            None => log_operations(pending, operations, &plans),
-        }
-        let why = "the request has too many operations; send this one in another";
-        plans.resize_with(asked, || reject(ErrorCode::PolicyViolation, why));
+        log_operations(pending, operations, &plans);
         plans
     }
 
@@ -94,6 +109,10 @@ impl Operator<'_> {
             Operation::ElectSurvivor(id) => {
                 elect_survivor(pending, progress, known(pending, id)?).map(remark)
             }
+            Operation::DecideTransaction { partition, producer, first_offset, outcome } => {
+                let id = known(pending, partition)?;
+                decide_transaction(pending, id, (producer, first_offset), outcome).map(remark)
+            }
             Operation::Drain { broker, disk } => drain(pending, self.disks, broker, disk),
             Operation::Undrain { broker, disk } => undrain(pending, broker, disk),
             Operation::RemoveBroker(broker) => {
@@ -102,9 +121,10 @@ impl Operator<'_> {
             Operation::RemoveDisk(disk) => remove_disk(pending, disk),
             Operation::AddController(id, ref peer) => add_controller(pending, id, peer, dry_run),
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
+            Operation::Resume(ref asked) => resume(pending, self.sessions, progress, asked),
             Operation::Rebalance => Ok(rebalance(pending)),
             Operation::ApplyTopicDefaults => topic_defaults::apply(pending, heard, dry_run),
-            Operation::TrustClocks => self.clocks.trust_clocks(pending, dry_run),
+            Operation::TrustClocks => self.clocks.trust_clocks(dry_run),
             Operation::RaiseFeatureLevel(level) => {
                 raise_feature_level(pending, heard, FeatureLevel::new(level), dry_run)
             }
@@ -177,13 +197,12 @@ fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
 
 fn rebalance(pending: &mut PendingImage) -> Plan {
     pending.note(Note::Rebalancing(true));
-    let savepoint = pending.begin_savepoint();
-    let mut mover = Mover::new(pending, Queue::Unlimited);
+    let mut forecast = pending.clone();
+    let mut mover = Mover::new(&mut forecast, Queue::Unlimited);
     restore_spread(&mut mover, PartitionId::default(), LONGEST_FORECAST);
     relieve_filling_disks(&mut mover, LONGEST_FORECAST);
     even_out_everything(&mut mover, Tolerance::AT_WORK, LONGEST_FORECAST);
     let mut plan = plan_of(mover.pending, &mover.started);
-    pending.roll_back(savepoint);
     if let pinned @ 1.. = pending.notes().pinned_count() {
         plan.remarks.push(format!("{pinned} partitions that an operator placed stay put"));
     }
@@ -208,6 +227,7 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
     match *operation {
         Operation::Reassign { partition, .. }
         | Operation::MoveToDisk { partition, .. }
+        | Operation::DecideTransaction { partition, .. }
         | Operation::Cancel(partition)
         | Operation::ElectPreferred(partition)
         | Operation::ElectUnclean(partition)
@@ -221,6 +241,7 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         Operation::AddController(id, _) | Operation::RemoveController(id) => {
             format!("controller {id}")
         }
+        Operation::Resume(ref resume) => format!("`{resume}`"),
         Operation::Rebalance
         | Operation::TrustClocks
         | Operation::ApplyTopicDefaults
@@ -228,15 +249,17 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
     }
 }
 
-fn as_many_as_fit(operations: &[Operation]) -> &[Operation] {
-    use Operation::{Drain, Rebalance, RemoveBroker, RemoveDisk, Undrain};
+fn as_many_as_fit<'a>(pending: &PendingImage, operations: &'a [Operation]) -> &'a [Operation] {
+    use Operation::{Drain, Rebalance, RemoveBroker, RemoveDisk, Resume, Undrain};
+    let all =
+        (pending.index().partitions as usize).clamp(LONGEST_FORECAST, MOST_PARTITIONS_AT_ONCE);
     let mut partitions = 0;
     let fitting = operations.iter().take_while(|operation| {
         let is_wide = matches!(
             operation,
-            Drain { .. } | Undrain { .. } | RemoveBroker(_) | RemoveDisk(_) | Rebalance
+            Drain { .. } | Undrain { .. } | RemoveBroker(_) | RemoveDisk(_) | Rebalance | Resume(_)
         );
-        partitions += if is_wide { LONGEST_FORECAST } else { 1 };
+        partitions += if is_wide { all } else { 1 };
         partitions <= MOST_PARTITIONS_AT_ONCE
     });
     &operations[..fitting.count()]

@@ -9,14 +9,10 @@
 //! Every partition is checked before it is recorded, so a bug in a decision stops this controller
 //! before the decision reaches the log.
 
-mod savepoint;
-
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use hawser_model::Timestamp;
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
-use hawser_model::metadata::{EVIDENCE_LEVEL, Evidence};
 use hawser_model::{
     Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
 };
@@ -27,30 +23,26 @@ use hawser_storage::fs::Space;
 use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
-use super::reporter::{ChangeCounts, ChangeKind, EventReporter, EventText};
+use super::reporter::{ChangeKind, EventReporter, EventText};
 use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
 use crate::rules::{self, Environment, Health, Report};
-use crate::timekeeper::FULL_NOTES_SINCE;
 
-/// See [`Environment::has_grace_expired`].
-const ELECTION_GRACE: Duration = Duration::from_secs(10);
-
+/// A plan is made on a clone, so that it leaves no trace.
+#[derive(Clone)]
 pub struct PendingImage {
     settings: Settings,
+    /// Those whose stores have no space to grow, as of the last request.
+    pub full_controllers: Vec<NodeId>,
     cluster: Cluster,
     notes: Notes,
     unproposed: Decisions,
-    /// How to undo each record since the latest savepoint, if there is one.
-    undo: Option<Vec<savepoint::Undo>>,
     index: Index,
     racks: Racks,
     reporter: EventReporter,
     now: Instant,
     brokers_changed_at: Instant,
-    /// When an unheard broker or disk was last heard.
-    last_arrival: Instant,
     elections: BTreeMap<PartitionId, Election>,
     /// Since when each partition's preferred replica has been able to lead, and has not.
     displaced: BTreeMap<PartitionId, Instant>,
@@ -65,7 +57,6 @@ pub struct PendingImage {
 #[derive(Clone)]
 pub struct Election {
     pub epoch: LeaderEpoch,
-    pub since: Instant,
     /// When a replica last made its first report.
     pub last_arrival: Instant,
     /// The candidates' reports. Each is valid only for the disk session in which it was made.
@@ -85,16 +76,15 @@ impl PendingImage {
     pub fn new(now: Instant, image: &MetadataImage, settings: &Settings) -> Self {
         let mut pending = Self {
             settings: settings.clone(),
+            full_controllers: Vec::new(),
             cluster: Cluster::clone(&image.cluster),
             notes: Notes::default(),
             unproposed: Decisions::default(),
-            undo: None,
             index: Index::default(),
             racks: Racks::default(),
             reporter: EventReporter::default(),
             now,
             brokers_changed_at: now,
-            last_arrival: now,
             elections: BTreeMap::new(),
             displaced: BTreeMap::new(),
             spaces: Map::default(),
@@ -232,7 +222,6 @@ impl PendingImage {
 
     /// Ends a step, and returns its records, notes and events.
     pub fn take_decisions(&mut self, wall: Timestamp) -> Decisions {
-        assert!(self.undo.is_none(), "a savepoint was not rolled back");
         let is_under_replicated = !self.index.under_replicated.is_empty();
         let event_log =
             self.reporter.take_events(self.now, wall, &self.cluster, is_under_replicated);
@@ -300,9 +289,6 @@ impl PendingImage {
     }
 
     pub fn note(&mut self, note: Note) {
-        if let Note::Unheard(..) | Note::UnheardDisk(_, false) = note {
-            self.last_arrival = self.now;
-        }
         self.notes.apply(&note);
         self.unproposed.notes.push(note);
     }
@@ -323,8 +309,6 @@ impl PendingImage {
     }
 
     pub fn record(&mut self, record: Record) {
-        let undo = self.undo.is_some().then(|| self.undo_for(&record));
-        self.undo.iter_mut().zip(undo).for_each(|(list, undo)| list.push(undo));
         if let Record::Partition(id, new) = &record {
             let old = self.cluster.partition(*id);
             assert_sound(old, new);
@@ -353,6 +337,7 @@ impl PendingImage {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::NewcomersCounted
             | Record::TopicDefaults(_)
             | Record::Controllers(_)
             | Record::Access(_)
@@ -378,13 +363,8 @@ impl PendingImage {
             Some(it) if self.elections.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {
                 let (reports, up_to_date) = Default::default();
-                let election = Election {
-                    epoch: it.epoch,
-                    since: self.now,
-                    last_arrival: self.now,
-                    reports,
-                    up_to_date,
-                };
+                let election =
+                    Election { epoch: it.epoch, last_arrival: self.now, reports, up_to_date };
                 self.elections.insert(id, election);
             }
             None => drop(self.elections.remove(&id)),
@@ -417,9 +397,7 @@ impl PendingImage {
         let mut new = old.clone();
         edit(&mut new, &view);
         self.settle(id, &mut new);
-        if self.cluster.feature_level() >= FULL_NOTES_SINCE {
-            self.confirmed_times.note_gap(old, &mut new, self.settings.broker_session_timeout);
-        }
+        self.confirmed_times.note_gap(old, &mut new, self.settings.broker_session_timeout);
         if new != *old {
             new.version = old.version.next();
             self.record(Record::Partition(id, new));
@@ -439,13 +417,7 @@ impl PendingImage {
         partition.min_isr = capped(partition);
         rules::review(partition, &view);
         rules::advance_move(partition, &view);
-        if view.ends_moves_unasked(partition) {
-            rules::end_move(partition, &view);
-        }
         partition.min_isr = capped(partition);
-        if self.cluster.feature_level() < EVIDENCE_LEVEL {
-            (partition.evidence, partition.skips) = (Evidence::default(), Vec::new());
-        }
         let was_holder = |it: &Replica| !it.state.is_holder() || candidates.contains(&it.id);
         assert!(
             partition.replicas.iter().all(was_holder),
@@ -477,21 +449,13 @@ impl<'a> View<'a> {
         let (disk_session, candidate) = self.election?.reports.get(&replica.id)?;
         (self.pending.disk_session(replica) == Some(*disk_session)).then_some(candidate)
     }
-
-    /// Whether the leader is of a release that never proposes the end of a move. Such a leader
-    /// releases a replica that has failed, so its moves may end once none is awaiting that.
-    fn ends_moves_unasked(&self, partition: &Partition) -> bool {
-        let leader =
-            partition.leading_replica().and_then(|it| self.pending.cluster.broker(it.node));
-        leader.is_some_and(|broker| broker.feature_levels.newest < EVIDENCE_LEVEL)
-            && !partition.replicas.iter().any(|replica| replica.state.is_suspect())
-    }
 }
 
 impl Environment for View<'_> {
     fn health(&self, replica: &Replica) -> Health {
-        // A disk that has failed, or cannot be opened, may come back with every record.
-        if self.pending.cluster.disk_state(replica) == Some(DiskState::Failed) {
+        // A disk that has failed, cannot be opened or is not mounted may come back with every record.
+        let state = self.pending.cluster.disk_state(replica);
+        if matches!(state, Some(DiskState::Failed | DiskState::Replaced)) {
             return Health::Away;
         }
         self.pending.health(place(replica))
@@ -507,7 +471,6 @@ impl Environment for View<'_> {
             commit_bound,
             reaches_commit_bound,
             ref severed,
-            has_had_leader,
             ..
         } = self.candidate(replica)?;
         Some(Report {
@@ -518,38 +481,32 @@ impl Environment for View<'_> {
             last_batch,
             commit_bound,
             reaches_commit_bound,
-            has_had_leader,
             severed: severed.as_ref().map(|it| it.position),
         })
     }
 
-    fn has_comparison_wait_expired(&self) -> bool {
-        let waited = self.election.map(|it| self.pending.now - it.since);
-        waited
-            .zip(self.pending.settings.comparison_wait)
-            .is_some_and(|(waited, wait)| waited >= wait)
-    }
-
-    fn has_grace_expired(&self) -> bool {
-        let last_arrival = self.election.map(|it| it.last_arrival.max(self.pending.last_arrival));
-        last_arrival.is_some_and(|at| self.pending.now - at >= ELECTION_GRACE)
-    }
-
-    fn is_unheard(&self, replica: &Replica) -> bool {
-        let notes = &self.pending.notes;
-        notes.is_unheard(replica.node) || notes.unheard_disks().contains(&place(replica))
-    }
-
-    fn term(&self) -> u64 {
-        self.pending.cluster.position.term
-    }
-
-    fn count_unheard(&self, partition: &Partition) -> usize {
-        let brokers = self.pending.notes.unheard();
-        let of_disks = self.pending.notes.unheard_disks().iter().map(|it| it.broker);
-        let mut counted = BTreeSet::new();
-        let all = brokers.iter().copied().chain(of_disks).filter(|&it| counted.insert(it));
-        all.take(usize::from(partition.min_isr)).count()
+    /// Logs of one epoch are parts of one leader's, so a complete one that is long enough has the same
+    /// batches, unless they have been deleted or compacted.
+    fn will_be_mended(&self, replica: &Replica) -> bool {
+        let Some(own) = self.candidate(replica) else { return false };
+        let Some(tail) = &own.severed else { return false };
+        let partition = self.pending.partition(own.partition);
+        let topic = self.pending.cluster.topic(own.partition.topic);
+        let may_be_compacted = topic.is_some_and(|it| it.ever_compacted);
+        let is_reached = |it: &&Replica| {
+            self.health(it) == Health::Healthy && self.are_linked(it.node, replica.node)
+        };
+        let sources = partition.replicas.iter().filter(is_reached);
+        let sources = sources.filter_map(|it| self.candidate(it));
+        tail.gaps.iter().all(|gap| {
+            sources.clone().any(|it| {
+                it.complete
+                    && it.position.epoch == tail.position.epoch
+                    && it.position.end >= gap.end
+                    && partition.start.offset <= gap.start
+                    && !(may_be_compacted && it.committed.end > gap.start)
+            })
+        })
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

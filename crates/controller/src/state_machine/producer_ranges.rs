@@ -7,9 +7,8 @@ use super::pending::PendingImage;
 
 pub fn renew_if_due(pending: &mut PendingImage, id: NodeId) {
     let (cluster, broker) = (pending.cluster(), pending.broker(id));
-    if cluster.reused_names().is_due_for_renewal(broker.producer_range())
-        && let Some(range) = cluster.next_producer_range()
-    {
+    if cluster.reused_names().is_due_for_renewal(broker.producer_range()) {
+        let range = cluster.next_producer_range();
         pending.put_broker(Broker { chosen_range: Some(range), ..broker.clone() });
     }
 }

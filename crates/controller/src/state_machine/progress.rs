@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
+use hawser_model::{Instant, NodeId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::ReplicaReport;
 
+use super::in_doubt::DoubtReports;
 use super::index::{Size, place};
 use super::pending::PendingImage;
 use crate::rules::{self, Health};
@@ -22,13 +23,12 @@ const LONGEST_WITHOUT_REPORTS: Duration = Duration::from_secs(2);
 pub struct ReplicaProgress {
     /// The latest reports of the replicas that are backfilling or in conflict.
     reports: BTreeMap<ReplicaId, ReplicaReport>,
-    /// For each broker, the partitions of which it keeps a replica that an election passed over.
-    passed_over: BTreeMap<NodeId, Vec<PartitionId>>,
     /// The brokers whose gaps this controller has been told since it became active.
     reported: BTreeSet<NodeId>,
     first_heard: BTreeMap<NodeId, Instant>,
     /// When this controller first and last heard each disk's broker while the disk was in use.
     heard_in_use: BTreeMap<Place, Range<Instant>>,
+    pub transactions: DoubtReports,
 }
 
 impl ReplicaProgress {
@@ -53,33 +53,9 @@ impl ReplicaProgress {
         self.reports.values()
     }
 
-    pub fn take_passed_over(&mut self, broker: NodeId, partitions: &[PartitionId]) {
-        match partitions {
-            [] => self.passed_over.remove(&broker),
-            _ => self.passed_over.insert(broker, partitions.to_vec()),
-        };
-    }
-
     /// The partition's replicas that have stopped following, since their leader lacks a commit.
     pub fn in_conflict<'a>(&self, partition: &'a Partition) -> impl Iterator<Item = &'a Replica> {
         partition.replicas.iter().filter(|it| self.report(it.id).is_some_and(|it| it.in_conflict))
-    }
-
-    /// The brokers that keep committed records which the partition's leader has skipped, in a
-    /// replica that the partition still lists or in one that it has dropped.
-    pub fn keepers_of_skipped_records(
-        &self,
-        pending: &PendingImage,
-        id: PartitionId,
-    ) -> Vec<NodeId> {
-        let partition = pending.partition(id);
-        let listed = self.in_conflict(partition).map(|replica| replica.node);
-        let dropped =
-            self.passed_over.iter().filter(|(_, kept)| kept.contains(&id)).map(|it| *it.0);
-        let is_due = partition.retained_skips().any(|skip| !skip.is_written_off);
-        let keepers =
-            listed.chain(dropped).filter(|&it| is_due && pending.cluster().broker(it).is_some());
-        BTreeSet::from_iter(keepers).into_iter().collect()
     }
 
     /// Every busy replica reports every second, so the usual case must cost next to nothing. The
@@ -139,7 +115,8 @@ impl ReplicaProgress {
         let path = broker.disks.get(&replica.disk).map_or("a disk", |disk| &disk.path);
         let disk = |trouble| Some(format!("{path} on broker {node} {trouble}"));
         match (broker.state, pending.disk_state(place(replica))) {
-            (_, None | Some(DiskState::Replaced)) => disk("was replaced"),
+            (_, None) => disk("was removed"),
+            (_, Some(DiskState::Replaced)) => disk("was replaced"),
             (_, Some(DiskState::Failed)) => disk("has failed"),
             (BrokerState::Fenced, _) => Some(format!("broker {node} is down")),
             (BrokerState::Stopping, _) => Some(format!("broker {node} is stopping")),

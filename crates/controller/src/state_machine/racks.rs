@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_model::metadata::{Cluster, Partition};
 use hawser_model::{NodeId, PartitionId};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Racks {
     /// The brokers that may be given replicas, by rack. Brokers without a rack do not count as
     /// sharing one.

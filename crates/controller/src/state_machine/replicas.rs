@@ -4,21 +4,14 @@ use hawser_model::NodeId;
 use hawser_model::metadata::Replica;
 use hawser_protocol::peer::control::{Candidate, Joiner, Proposal};
 
-use super::arrivals::awaited_replicas;
 use super::index::place;
 use super::pending::PendingImage;
-use crate::rules::{self, Environment, Health};
+use crate::rules::{self, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {
     let Some(partition) = pending.cluster().partition(proposal.partition) else { return };
     if partition.version != proposal.version
         || partition.leading_replica().is_none_or(|leader| leader.node != from)
-    {
-        return;
-    }
-    // The leader repeats its proposal, and commits nothing meanwhile.
-    if !rules::possible_rivals(partition, &pending.view(proposal.partition)).is_empty()
-        || !awaited_replicas(pending, proposal.partition).is_empty()
     {
         return;
     }
@@ -41,8 +34,7 @@ fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bo
         && pending.disk_session(replica) == Some(joiner.disk_session)
 }
 
-/// Records a candidate's report. Brokers repeat these, so this is also where an election's
-/// waits are found to have expired.
+/// Records a candidate's report.
 pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) {
     let id = candidate.partition;
     let Some(replica) =
@@ -63,8 +55,7 @@ pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &
         election.last_arrival = now;
     }
     let has_changed = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
-    let view = pending.view(id);
-    if has_changed || view.has_comparison_wait_expired() || view.has_grace_expired() {
+    if has_changed {
         pending.review([id]);
     }
 }

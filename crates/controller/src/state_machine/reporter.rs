@@ -18,14 +18,14 @@ use hawser_model::{Instant, Timestamp};
 use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 
 pub use change_counts::{ChangeCounts, ChangeKind};
-pub use wording::EventText;
+pub use wording::{EventText, count};
 
 /// Routine changes are reported when there has been none for this long.
 const QUIET_INTERVAL: Duration = Duration::from_secs(1);
 /// Routine changes are also reported when the first of them is this old.
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct EventReporter {
     /// The event to which the changes that are being recorded now are attributed.
     open: Option<EventText>,
@@ -41,6 +41,7 @@ pub struct EventReporter {
     pub leader_changes: u64,
 }
 
+#[derive(Clone)]
 struct Routine {
     change_counts: ChangeCounts,
     first: Instant,

@@ -1,25 +1,27 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
-use hawser_model::metadata::{Broker, DiskState, Replica, ReplicaState};
+use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
     BrokerStatus, DiskStatus, MoveStatus, UnderReplicatedPartition,
 };
 use hawser_protocol::peer::admin::{
-    ClockStatus, FeatureStatus, Place, SkippedOffsets, Status, Totals,
+    ClockStatus, FeatureStatus, Place, SetAsideRecords, SkippedOffsets, Status, Totals,
 };
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::disks::Disks;
+use super::drain::removals;
+use super::gaps::{gaps_that_no_replica_can_fill, lacks_source, name_absent_replicas};
 use super::index::place;
 use super::mover::{describe_move, staying_brokers, target_places};
-use super::offline::{awaited_for_arrival, awaited_for_election, awaited_rivals};
+use super::offline::{awaited_for_election, offline_causes};
 use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::{ReplicaProgress, broken_link};
 use super::repair::{Repair, RepairAction, places_of};
 use super::spread::is_as_requested;
-use super::unclean::{describe_gaps, gaps_that_no_replica_can_fill, unclean_election_command};
+use super::unclean::{describe_gaps, unclean_election_command};
 use crate::rules::{self, Health};
 
 const LONGEST_LIST: usize = 1000;
@@ -42,8 +44,9 @@ impl StatusSources<'_> {
         under_replicated.sort_by_cached_key(|&id| {
             rules::brokers_in_sync(pending.partition(id).replicas.iter())
         });
-        let is_under_min_isr =
-            |id: &&PartitionId| pending.partition(**id).leader.is_some() && !self.is_writable(**id);
+        let is_under_min_isr = |id: &&PartitionId| {
+            pending.partition(**id).leader.is_some() && !pending.partition(**id).meets_min_isr()
+        };
         let poorly_spread = &pending.racks().poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
         let totals = Totals {
@@ -61,6 +64,8 @@ impl StatusSources<'_> {
             active_controller: NodeId::default(),
             controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
+            full_controllers: Vec::new(),
+            metadata_wait: None,
             other_topic_defaults: Vec::new(),
             totals,
             brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
@@ -70,10 +75,14 @@ impl StatusSources<'_> {
                 .map(|&id| self.describe_under_replicated(id))
                 .collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
+            removals: removals(pending, self.progress, self.repair),
             rebalancing: pending.notes().is_rebalancing(),
             clocks,
+            transactions: self.progress.transactions.status(pending),
             features,
             skipped_offsets: self.skipped_offsets(),
+            offline_causes: offline_causes(pending, self.progress),
+            set_aside: self.set_aside(),
         }
     }
 
@@ -108,36 +117,28 @@ impl StatusSources<'_> {
         }
     }
 
-    /// A partition that waits for absent rivals commits nothing, however many replicas are in sync.
-    fn is_writable(&self, id: PartitionId) -> bool {
-        self.pending.partition(id).meets_min_isr() && awaited_rivals(self.pending, id).is_none()
-    }
-
     fn describe_under_replicated(&self, id: PartitionId) -> UnderReplicatedPartition {
         let partition = self.pending.partition(id);
         let target = rules::target(partition);
         let missing = target.iter().filter(|replica| replica.state != ReplicaState::InSync);
-        let rivals = awaited_rivals(self.pending, id);
         UnderReplicatedPartition {
             topic: self.pending.topic_name(id).to_owned(),
             partition: id.index,
             leader: partition.leading_replica().map(|leader| leader.node),
             in_sync: rules::brokers_in_sync(partition.replicas.iter()) as u32,
             replicas: partition.replication_factor() as u32,
-            writable: self.is_writable(id),
+            writable: partition.meets_min_isr(),
             waiting_for: match partition.leader {
                 Some(_) => {
                     let outlooks = missing.map(|replica| self.awaited_for_replica(id, replica));
-                    let holdups =
-                        [rivals, awaited_for_arrival(self.pending, id), self.advice_on_gaps(id)];
-                    holdups.into_iter().flatten().chain(outlooks).collect()
+                    self.advice_on_gaps(id).into_iter().chain(outlooks).collect()
                 }
                 None => awaited_for_election(self.pending, self.progress, id),
             },
         }
     }
 
-    /// The partitions that lack no replica, but whose replicas all lack the same records.
+    /// The partitions that lack no replica, but whose leader has a gap that it cannot fill.
     fn in_sync_but_incomplete(&self) -> impl Iterator<Item = PartitionId> {
         let leads = |report: &&ReplicaReport| {
             let partition = self.pending.cluster().partition(report.partition);
@@ -150,32 +151,57 @@ impl StatusSources<'_> {
     }
 
     fn advice_on_gaps(&self, id: PartitionId) -> Option<String> {
+        let leader = self.pending.partition(id).leading_replica()?;
+        let report = self.progress.report(leader.id).filter(|it| lacks_source(it))?;
         let gaps = gaps_that_no_replica_can_fill(self.pending, self.progress, id);
         if gaps.is_empty() {
-            return None;
+            return Some(format!("broker {} to repair records that it cannot read", leader.node));
         }
+        let mut awaited = name_absent_replicas(self.pending, id);
+        awaited.push("a lost disk or file to be brought back".to_owned());
+        let stale = match report.stale_sources.is_empty() {
+            true => "",
+            false => " (one from before a purge of tombstones could bring deleted keys back)",
+        };
         Some(format!(
-            "a lost disk or broker to be brought back, since no running replica has all records; \
-             or for {}, with which {}",
+            "{}, since no running replica can supply all records{stale}; only if those are gone \
+             for good, for {}, with which {}",
+            awaited.join(", or "),
             unclean_election_command(self.pending, id),
             describe_gaps(&gaps, &self.pending.partition(id).skips)
         ))
     }
 
     fn skipped_offsets(&self) -> Vec<SkippedOffsets> {
-        let skips = self.pending.index().with_skips.iter().flat_map(|&id| {
+        let skips = self.pending.index().with_losses.iter().flat_map(|&id| {
             self.pending.partition(id).retained_skips().map(move |skip| SkippedOffsets {
                 topic: self.pending.topic_name(id).to_owned(),
                 partition: id.index,
                 from: skip.from.end.get(),
                 to: skip.to.get(),
-                kept_on: self.progress.keepers_of_skipped_records(self.pending, id),
             })
         });
-        let mut skips: Vec<_> = skips.collect();
-        skips.sort_by_key(|skip| skip.kept_on.is_empty());
-        skips.truncate(LONGEST_LIST);
-        skips
+        skips.take(LONGEST_LIST).collect()
+    }
+
+    fn set_aside(&self) -> Vec<SetAsideRecords> {
+        let records = self.pending.index().with_losses.iter().flat_map(|&id| {
+            let Partition { evidence, start, .. } = self.pending.partition(id);
+            evidence.set_aside.iter().filter(|it| evidence.keeps(it, start.offset)).map(move |it| {
+                let broker = self.pending.cluster().broker(it.broker);
+                let disk = broker.and_then(|broker| broker.disks.get(&it.disk));
+                let folder = disk.map_or(String::new(), |disk| format!("{}/", disk.path));
+                SetAsideRecords {
+                    topic: self.pending.topic_name(id).to_owned(),
+                    partition: id.index,
+                    from: it.offsets.start.get(),
+                    to: it.offsets.end.get(),
+                    broker: it.broker,
+                    files: format!("{folder}replica-{}.*.log.aside", it.replica_id),
+                }
+            })
+        });
+        records.take(LONGEST_LIST).collect()
     }
 
     /// What will bring a replica, or its replacement, into sync.
@@ -186,6 +212,14 @@ impl StatusSources<'_> {
         };
         let nowhere = "its replica has nowhere to go; add or undrain a disk or broker";
         match self.repair.action(self.pending, place(replica)) {
+            RepairAction::Stay
+                if self
+                    .progress
+                    .report(replica.id)
+                    .is_some_and(|it| it.in_conflict && !it.is_passed_over) =>
+            {
+                format!("{fault}; {} rebuilds it", unclean_election_command(self.pending, id))
+            }
             RepairAction::Stay => fault,
             RepairAction::Leave(_) if self.repair.is_unplaceable(id) => {
                 format!("{fault}, and {nowhere}")

@@ -11,8 +11,8 @@ use hawser_protocol::peer::admin::{Layout, NewTopic};
 use hawser_protocol::peer::control::{Registration, WitnessReport};
 
 use super::brokers::{Admission, Sessions};
-use super::deletions::Deletions;
 use super::features::raise_feature_level;
+use super::held_names::HeldNames;
 use super::index::place;
 use super::outcome::{Outcome, reject};
 use super::repair::{Repair, RepairAction};
@@ -40,7 +40,9 @@ fn cluster() -> (PendingImage, PartitionId) {
     }
     let layout = Layout::Assigned(vec![[1, 2, 3].map(NodeId::new).to_vec()]);
     let topic = NewTopic { name: "scans".to_owned(), layout, settings: Default::default() };
-    let created = topics::create_topics(&mut pending, &[topic], false).remove(0).unwrap();
+    let created = topics::create_topics(&mut pending, &HeldNames::default(), &[topic], false)
+        .remove(0)
+        .unwrap();
     (pending, PartitionId { topic: created.id.unwrap(), index: 0 })
 }
 
@@ -57,6 +59,7 @@ fn registration() -> Registration {
         unanswered_for: Default::default(),
         standbys: Vec::new(),
         metadata_copy: None,
+        unreadable_disks: 0,
         disks: Vec::new(),
     }
 }
@@ -159,7 +162,8 @@ fn the_feature_level_rises_only_once_every_node_supports_it_and_then_keeps_old_b
     let controller = Controller::voter(NodeId::new(1001), registration().peer);
     let (old, new) = ((controller.id, FeatureLevels::SUPPORTED), (controller.id, UPGRADED));
     pending.record(Record::Controllers(vec![controller]));
-    let heard_of = |&(id, levels): &_| HeardController { id, levels, topic_defaults: None };
+    let heard_of =
+        |&(id, levels): &_| HeardController { id, levels, topic_defaults: None, is_full: false };
     let raise = |pending: &mut PendingImage, heard: &[_]| {
         raise_feature_level(pending, &heard.iter().map(heard_of).collect(), NEXT, false)
             .map_err(|it| it.message)
@@ -210,7 +214,7 @@ fn a_leader_outside_the_isr_never_reaches_the_log() {
 fn a_rejected_request_that_changed_something_never_reaches_the_log() {
     let (mut pending, id) = cluster();
     let _: Outcome = pending.all_or_nothing(|pending| {
-        topics::delete_topic(pending, &mut Deletions::default(), id.topic)?;
+        topics::delete_topic(pending, &mut HeldNames::default(), id.topic)?;
         reject(ErrorCode::InvalidRequest, "too late")
     });
 }

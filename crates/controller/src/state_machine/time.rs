@@ -12,7 +12,7 @@ use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
 use super::reporter::EventText;
 use crate::notes::Note;
-use crate::timekeeper::{FULL_NOTES_SINCE, SteadyTime, Timekeeper};
+use crate::timekeeper::{SteadyTime, Timekeeper};
 use crate::wall_clocks::WallClocks;
 
 pub struct Clocks {
@@ -64,13 +64,7 @@ impl Clocks {
 
         let wall = self.wall_clocks.agreed(self.now.instant);
         let uptime = Uptime { wall, ..self.timekeeper.uptime(committed)? };
-        let latest_wall = wall.map_or(self.now.wall, |(_, latest)| latest);
-        Some(TimeReply {
-            asked,
-            earliest: wall.map(|(earliest, _)| earliest.min(uptime.earliest)),
-            latest: latest_wall.max(uptime.current).max(uptime.least_stamp),
-            uptime: Some(uptime),
-        })
+        Some(TimeReply { asked, uptime })
     }
 
     fn review_clocks(&mut self, pending: &PendingImage) {
@@ -83,11 +77,10 @@ impl Clocks {
 
     /// Writes the cluster time to the log if that is due, and reports any change in the clock status.
     pub fn note_time(&mut self, pending: &mut PendingImage, committed: SteadyTime) {
-        let (last, level) = (pending.notes().steady_time(), pending.cluster().feature_level());
+        let last = pending.notes().steady_time();
         // One at a time, or they would pile up on a slow disk.
-        if let Some(next) = self.timekeeper.next_note(last, level).filter(|_| last == committed) {
+        if let Some(next) = self.timekeeper.next_note(last).filter(|_| last == committed) {
             let confirmed = pending.confirmed_times().earliest(pending.cluster());
-            let confirmed = confirmed.filter(|_| level >= FULL_NOTES_SINCE);
             pending.note(Note::Time(next.with_confirmed(confirmed)));
         }
         let status = self.status();
@@ -97,14 +90,7 @@ impl Clocks {
         }
     }
 
-    pub fn trust_clocks(&mut self, pending: &PendingImage, dry_run: bool) -> Outcome<Plan> {
-        if pending.cluster().feature_level() < FULL_NOTES_SINCE {
-            let why = format!(
-                "an outage can be added to ages only from feature level {FULL_NOTES_SINCE} on; \
-                 see `hawser features upgrade`"
-            );
-            return reject(ErrorCode::InvalidRequest, why);
-        }
+    pub fn trust_clocks(&mut self, dry_run: bool) -> Outcome<Plan> {
         let Some(outage) = self.timekeeper.outage() else {
             let why = "the nodes' clocks show no outage of over a minute within the last day";
             return reject(ErrorCode::InvalidRequest, why);

@@ -3,13 +3,13 @@
 //! # Invariant
 //!
 //! No controller's file changes an existing topic, except on an operator's command. The defaults
-//! are recorded when the cluster is founded or reaches feature level 3, and a controller whose file
+//! are recorded when the cluster is founded, and a controller whose file
 //! differs from them is only reported.
 
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::{Cluster, Record};
-use hawser_model::{FeatureLevel, NodeId, TOPIC_SETTINGS, TopicSettings};
+use hawser_model::{NodeId, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Plan, Rejection};
 
@@ -17,8 +17,6 @@ use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::topics::{change_settings, checked};
 use crate::heard::HeardControllers;
-
-const RECORDED_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 /// Records this controller's defaults if the cluster has none yet. No topic changes.
 pub fn record_first(pending: &mut PendingImage) {
@@ -28,9 +26,7 @@ pub fn record_first(pending: &mut PendingImage) {
 }
 
 fn record_own(pending: &mut PendingImage) {
-    if pending.cluster().feature_level() >= RECORDED_SINCE {
-        pending.record(Record::TopicDefaults(pending.settings().topic_defaults.clone()));
-    }
+    pending.record(Record::TopicDefaults(pending.settings().topic_defaults.clone()));
 }
 
 /// The controllers whose files differ from the cluster's defaults.
@@ -44,7 +40,6 @@ pub fn differing(cluster: &Cluster, heard: &HeardControllers) -> Vec<NodeId> {
 /// Makes the defaults in the controllers' files those of the cluster, and of every topic.
 pub fn apply(pending: &mut PendingImage, heard: &HeardControllers, dry_run: bool) -> Outcome<Plan> {
     let (own, listed) = (&pending.settings().topic_defaults, pending.cluster().controllers());
-    // Below feature level 3, controllers do not tell each other their defaults.
     let agrees = |id| {
         let is_alike = |configs: &BTreeMap<_, _>| configs == own;
         heard.iter().any(|it| it.id == id && it.topic_defaults.as_ref().is_none_or(is_alike))

@@ -12,9 +12,9 @@ use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{
     ConfigChange, CreatedTopic, Edit, Layout, NewPartitions, NewTopic,
 };
-use hawser_protocol::peer::admin::{Place, Rejection};
+use hawser_protocol::peer::admin::{MOST_NEW_PARTITIONS, Place, Rejection};
 
-use super::deletions::{Deletions, check_name_is_free};
+use super::held_names::HeldNames;
 use super::limits::{check_limit_on_configs, check_limit_on_replicas, check_limit_on_topic};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
@@ -25,8 +25,9 @@ use crate::notes::Note;
 use crate::rules;
 
 const LONGEST_NAME: usize = 249;
-/// Keeps one entry of the log to a few megabytes.
-const MOST_REPLICAS_AT_ONCE: usize = 300_000;
+/// Partitions with fewer replicas than [`COUNTED_REPLICAS`] take less work, so more of them fit.
+const MOST_REPLICAS_AT_ONCE: usize = MOST_NEW_PARTITIONS as usize * COUNTED_REPLICAS;
+const COUNTED_REPLICAS: usize = 3;
 /// Each topic costs a look at every disk, even one that is then refused. Kafka takes no more.
 const MOST_TOPICS_AT_ONCE: usize = 10_000;
 /// Any change to a topic's configs writes them all again. This is enough for both lists of
@@ -42,16 +43,19 @@ struct Shape<'a> {
 
 pub fn create_topics(
     pending: &mut PendingImage,
+    held: &HeldNames,
     topics: &[NewTopic],
     validate_only: bool,
 ) -> Vec<Outcome<CreatedTopic>> {
     let mut budget = MOST_REPLICAS_AT_ONCE;
-    let create = |pending: &mut _, it: &_| create_topic(pending, it, validate_only, &mut budget);
+    let create =
+        |pending: &mut _, it: &_| create_topic(pending, held, it, validate_only, &mut budget);
     serve_each(pending, topics, |topic| &topic.name, create)
 }
 
 fn create_topic(
     pending: &mut PendingImage,
+    held: &HeldNames,
     NewTopic { name, layout, settings }: &NewTopic,
     validate_only: bool,
     budget: &mut usize,
@@ -60,7 +64,7 @@ fn create_topic(
     if pending.cluster().topic_named(name).is_some() {
         return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
     }
-    check_name_is_free(pending, name)?;
+    held.check(pending.cluster(), name)?;
     let mut overrides = settings.clone();
     if Topic::is_internal_name(name) {
         overrides.entry("cleanup.policy".to_owned()).or_insert("compact".to_owned());
@@ -77,7 +81,6 @@ fn create_topic(
         }
     };
     let placer = check_shape(pending, &shape, budget)?;
-    check_min_isr(&settings, shape.replicas)?;
     // Groups and transactions must work in a cluster that is full.
     if !Topic::is_internal_name(name) {
         check_limit_on_topic(pending)?;
@@ -166,10 +169,6 @@ fn alter_topic(
     }
     let settings = checked(pending, topic.settings.altered(overrides, &defaults(pending)?))?;
     check_cleanup(&topic.name, &settings)?;
-    if settings.min_isr > topic.settings.min_isr {
-        let fewest = topic.partitions().map(|(_, it)| rules::target(it).len()).min();
-        check_min_isr(&settings, fewest.unwrap_or(0))?;
-    }
     let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
     check_limit_on_configs(pending, growth)?;
     if !validate_only {
@@ -178,7 +177,7 @@ fn alter_topic(
     Ok(())
 }
 
-/// Below feature level 3 the metadata has no defaults, and this controller's own stand in.
+/// Until the metadata has defaults, this controller's own stand in.
 fn defaults(pending: &PendingImage) -> Outcome<TopicSettings> {
     let configs = pending.cluster().topic_defaults().unwrap_or(&pending.settings().topic_defaults);
     checked(pending, TopicSettings::default().overridden(configs.clone()))
@@ -229,23 +228,27 @@ fn check_shape(pending: &PendingImage, shape: &Shape, budget: &mut usize) -> Out
         let why = "every disk that could take a replica has failed; replace one and try again";
         return reject(ErrorCode::InvalidReplicationFactor, why);
     }
-    let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas)) else {
-        let why = format!("one request may create {MOST_REPLICAS_AT_ONCE} replicas; use several");
+    let Some(left) = budget.checked_sub(partitions.saturating_mul(replicas.min(COUNTED_REPLICAS)))
+    else {
+        let why = format!(
+            "one request may create {} such partitions; add the rest with further requests",
+            MOST_REPLICAS_AT_ONCE / replicas.min(COUNTED_REPLICAS)
+        );
         return reject(ErrorCode::PolicyViolation, why);
     };
     *budget = left;
     Ok(placer)
 }
 
-pub fn delete_topic(pending: &mut PendingImage, deletions: &mut Deletions, id: TopicId) -> Outcome {
+pub fn delete_topic(pending: &mut PendingImage, held: &mut HeldNames, id: TopicId) -> Outcome {
     let Some(topic) = pending.cluster().topic(id) else {
         return reject(ErrorCode::UnknownTopicId, "the topic does not exist");
     };
     if topic.is_internal() {
         return reject(ErrorCode::InvalidRequest, "the brokers' own topics cannot be deleted");
     }
+    held.hold(&topic.name);
     pending.log_event(EventText::topic_deleted(&topic.name));
-    deletions.note(pending, id);
     pending.record(Record::RemoveTopic(id));
     Ok(())
 }
@@ -371,20 +374,6 @@ fn check_name(name: &str) -> Outcome {
 fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
     if Topic::is_internal_name(name) && (settings.cleanup.delete || !settings.cleanup.compact) {
         let why = "groups and transactions need their topics compacted, and nothing deleted";
-        return reject(ErrorCode::InvalidConfig, why);
-    }
-    Ok(())
-}
-
-/// Refuses a `min.insync.replicas` set on the topic that its replicas could never meet. The
-/// cluster's default is not checked, because it is capped for a topic with fewer replicas.
-fn check_min_isr(settings: &TopicSettings, replicas: usize) -> Outcome {
-    let minimum = settings.min_isr;
-    if settings.overrides.contains_key("min.insync.replicas") && usize::from(minimum) > replicas {
-        let why = format!(
-            "min.insync.replicas={minimum} cannot be met with a replication factor of {replicas}; \
-             lower the one or raise the other"
-        );
         return reject(ErrorCode::InvalidConfig, why);
     }
     Ok(())

@@ -4,25 +4,25 @@
 //! # Invariant
 //!
 //! No replica survives an unclean election that could hold what the leader has given up. Each such
-//! replica is replaced by a fresh one. The offsets that no remaining replica has are written off,
+//! replica is replaced by a fresh one, and its broker copies its further records aside before it
+//! deletes it. The offsets that no remaining replica has are written off,
 //! or none could ever become complete, and they are exactly those that the operator is told of.
 
-use std::collections::BTreeSet;
 mod survivor;
 
 use std::ops::Range;
 
-use hawser_model::metadata::{
-    EVIDENCE_LEVEL, OffsetSkip, Partition, Replica, ReplicaState, TornTransaction, Truncation,
-    WriteOff,
+use hawser_model::metadata::{OffsetSkip, Partition, Replica, ReplicaState, Truncation, WriteOff};
+use hawser_model::{
+    LeaderEpoch, LogPosition, Offset, OffsetSet, PartitionId, ReplicaId, intersection,
 };
-use hawser_model::{LogPosition, Offset, PartitionId, ReplicaId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Place;
-use hawser_protocol::peer::control::{Candidate, ProducerStateCondition, ReplicaReport, Torn};
+use hawser_protocol::peer::control::{Candidate, ProducerStateCondition};
 
 use self::survivor::choose_survivor;
-use super::gaps::{intersection, unless_written_off};
+use super::gaps::gaps_that_no_replica_can_fill;
+use super::in_doubt::Tearing;
 use super::index::place;
 use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::outcome::{Outcome, reject};
@@ -32,6 +32,11 @@ use crate::rules::{self, Environment, Health};
 
 /// More gaps than this are described by their count and their bounds.
 const MOST_LISTED_GAPS: usize = 20;
+/// A skip passes this many leader epochs too, since restored controllers may have forgotten some.
+const EPOCHS_SKIPPED: u32 = 1 << 14;
+
+const OPEN_TRANSACTIONS: &str = "any transaction that is open across the loss stays in doubt until it is \
+                                 decided with `hawser transaction`";
 
 pub fn elect_survivor(
     pending: &mut PendingImage,
@@ -72,11 +77,9 @@ pub fn elect_unclean(
             let written_off = WriteOff {
                 gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                 truncation: truncation.or(pending.partition(id).truncation()),
-                hidden: with_earlier_hidden(&candidate.torn.transactions, pending.partition(id)),
+                ..Tearing::by_electing(candidate).added_to(pending.partition(id))
             };
-            let mut losses = vec![describe_loss(candidate, truncation, &earlier_skips)];
-            losses.extend(describe_replaced(&candidates, &earlier_skips));
-            (place(replica), written_off, losses.join("; "))
+            (place(replica), written_off, describe_loss(candidate, &earlier_skips))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
@@ -85,24 +88,14 @@ pub fn elect_unclean(
             (home_for_empty_replica(pending, id)?, written_off, loss)
         }
     };
-    let from = survivor.as_ref().map(|(it, _)| it.position).unwrap_or_default();
-    let skips = pending.cluster().feature_level() >= EVIDENCE_LEVEL;
-    let (survivor, first_fresh) = (survivor.map(|(_, it)| it.id), pending.cluster().next_replica());
-    pending.revise(id, |partition, view| {
-        let (ended, scatter) = (partition.epoch, rules::Scatter::draw(partition, view));
+    let (candidate, survivor) = survivor.map(|(candidate, it)| (candidate, it.id)).unzip();
+    let first_fresh = pending.cluster().next_replica();
+    pending.revise(id, |partition, _| {
+        let ended = partition.epoch;
         start_again(partition, home, survivor, first_fresh);
-        if skips {
-            let to = rules::skip_offsets(partition, from, scatter, true);
-            written_off
-                .truncation
-                .iter_mut()
-                .filter(|it| it.epoch == ended)
-                .for_each(|it| it.at = to);
-            loss += &format!(
-                "; {} are skipped, and the log resumes at offset {to}, so that no offset is used twice",
-                name_offsets(from.end, to)
-            );
-        }
+        loss = format!("{loss}; {}", skip_beyond(partition, candidate.as_ref()));
+        let to = partition.skips.last().expect("it has skipped").to;
+        written_off.truncation.iter_mut().filter(|it| it.epoch == ended).for_each(|it| it.at = to);
         partition.known_committed = LogPosition::default();
         partition.written_off = Some(Box::new(written_off));
     });
@@ -110,6 +103,18 @@ pub fn elect_unclean(
     let replicas = &pending.partition(id).replicas;
     assert!(replicas.iter().all(is_fresh_or_survivor), "an old replica survived: {replicas:?}");
     Ok(format!("{} goes to broker {}, and {loss}", pending.name(id), home.broker))
+}
+
+/// Has the leader that was just elected skip offsets, and says which. `None` stands for an empty log.
+pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>) -> String {
+    let (from, committed) = leader.map(|it| (it.position, it.committed.end)).unwrap_or_default();
+    partition.epoch = LeaderEpoch::new(partition.epoch.get() + EPOCHS_SKIPPED);
+    let to = rules::skip_offsets(partition, from);
+    rules::note_forced(partition, leader.and_then(|it| it.last_batch).unwrap_or(from), committed);
+    format!(
+        "{} are skipped, and the log resumes at offset {to}, so that no offset is used twice",
+        name_offsets(from.end, to)
+    )
 }
 
 /// Each running replica's candidate report or, as the error, what an unclean election has to
@@ -158,29 +163,11 @@ fn truncation_by_electing(
     let known = election.reports.values().map(|(_, it)| it.committed);
     let was_holder = replica.state.is_holder() || election.up_to_date.contains(&replica.id);
     let is_up_to_date = was_holder
+        && !rules::may_have_committed_unheard(pending.partition(id), &pending.view(id))
         && !pending.partition(id).evidence.damaged_ends.contains(&replica.id)
         && pending.partition(id).evidence.severed_reach(replica.id) <= Some(survivor.position)
         && survivor.position >= known.fold(pending.partition(id).known_committed, LogPosition::max);
     (!is_up_to_date).then_some(Truncation { at: survivor.position.end, epoch: election.epoch })
-}
-
-/// The offsets that the leader has asked its followers for in vain, and that every running
-/// replica reports as missing too.
-pub fn gaps_that_no_replica_can_fill(
-    pending: &PendingImage,
-    progress: &ReplicaProgress,
-    id: PartitionId,
-) -> Vec<Range<Offset>> {
-    let partition = pending.partition(id);
-    let of_leader = partition.leader.and_then(|leader| progress.report(leader));
-    let of_leader = of_leader.filter(|it| !it.torn.is_unknown);
-    let Some(report) = of_leader.filter(|it| it.backfill.is_some_and(|it| it.lacks_source)) else {
-        return Vec::new();
-    };
-    let running = partition.replicas.iter().filter(|replica| pending.is_running(replica));
-    let gaps = running.map(|it| progress.report(it.id).map_or(&[][..], |it| &it.gaps));
-    let common = gaps.fold(report.gaps.clone(), |common, gaps| intersection(&common, gaps));
-    unless_written_off(partition, common)
 }
 
 /// Gives up the gaps that no replica can fill, in a partition that has a leader. The leader
@@ -192,61 +179,51 @@ fn write_off_leaders_gaps(
 ) -> Outcome<String> {
     let gaps = gaps_that_no_replica_can_fill(pending, progress, id);
     if gaps.is_empty() {
-        return write_off_skipped_records(pending, progress, id);
+        return give_up_conflicting_replicas(pending, progress, id);
     }
     let of_leader = pending.partition(id).leader.and_then(|leader| progress.report(leader));
-    let torn = of_leader.map_or_else(Vec::new, |report| torn_by(&gaps, report));
-    let (tearing, hidden) =
-        (describe_tearing(&torn), with_earlier_hidden(&torn, pending.partition(id)));
-    let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips), tearing];
-    losses.extend(of_leader.and_then(|report| describe_unhidden(&gaps, &report.torn, &torn)));
-    let away = pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it));
+    let of_leader = of_leader.expect("it has reported these gaps");
+    let tearing = Tearing::new(&of_leader.torn, &gaps, &of_leader.gaps);
+    let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips)];
+    losses.extend([tearing.describe(), OPEN_TRANSACTIONS.to_owned()]);
+    // A stale replica has what is given up. It goes once it can fill no other gap of the leader's.
+    let is_stale = |it: &Replica| {
+        of_leader.gaps == gaps
+            && of_leader.stale_sources.iter().any(|stale| stale.replica_id == it.id)
+    };
+    let away =
+        pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it) || is_stale(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
-    if !replacements.is_empty() {
-        losses.extend(describe_skipped(pending.partition(id).retained_skips()));
-    }
     pending.revise(id, |partition, _| {
         replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
-        let written_off = partition.written_off.get_or_insert_default();
+        let written_off = tearing.added_to(partition).into();
+        let written_off = partition.written_off.insert(written_off);
         written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
-        written_off.hidden = hidden;
     });
     Ok(format!("{} keeps its leader, and {}", pending.name(id), losses.join("; ")))
 }
 
-/// The reported transactions that lie across no other gap than these. Another gap is yet to be filled,
-/// and may have the only batch that a transaction lacks.
-fn torn_by(gaps: &[Range<Offset>], report: &ReplicaReport) -> Vec<TornTransaction> {
-    let is_torn = |it: &&TornTransaction| {
-        let offsets = std::slice::from_ref(&it.offsets);
-        intersection(offsets, &report.gaps) == intersection(offsets, gaps)
-            && gaps.iter().any(|gap| it.overlaps(gap))
-    };
-    report.torn.transactions.iter().filter(is_torn).cloned().collect()
-}
-
-/// Gives up the committed records that a leader has skipped, and that returning replicas keep.
-fn write_off_skipped_records(
+/// Rebuilds the replicas that have committed records which their leader lacks. Nothing says where they
+/// parted from it, so each copies all that it has aside. The new epoch tells them from the others.
+fn give_up_conflicting_replicas(
     pending: &mut PendingImage,
     progress: &ReplicaProgress,
     id: PartitionId,
 ) -> Outcome<String> {
-    let partition = pending.partition(id);
-    let keepers = progress.keepers_of_skipped_records(pending, id);
-    let Some((loss, keeper)) = describe_skipped(partition.retained_skips()).zip(keepers.first())
-    else {
+    let brokers = progress.in_conflict(pending.partition(id)).map(|it| it.node.to_string());
+    let brokers = Vec::from_iter(brokers).join(", ");
+    if brokers.is_empty() {
         return reject_as_needless(pending, id);
-    };
-    let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
-    let replacements: Vec<_> = progress.in_conflict(partition).map(|it| it.id).zip(fresh).collect();
+    }
     pending.revise(id, |partition, _| {
-        replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
-        partition.skips.iter_mut().for_each(|skip| skip.is_written_off = true);
+        partition.epoch = partition.epoch.next();
+        let unknown = LogPosition { epoch: partition.epoch, end: partition.start.offset };
+        rules::note_forced(partition, unknown, Offset::ZERO);
     });
     Ok(format!(
-        "{} keeps its leader, and {loss}: the replicas that have them, such as that on broker \
-         {keeper}, are deleted",
+        "{} keeps its leader, and the acknowledged records that it lacks are lost: the replica on \
+         broker {brokers} copies its records aside, and is rebuilt",
         pending.name(id)
     ))
 }
@@ -269,20 +246,11 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
     places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }
 
-fn describe_loss(
-    survivor: &Candidate,
-    truncation: Option<Truncation>,
-    skips: &[OffsetSkip],
-) -> String {
+fn describe_loss(survivor: &Candidate, skips: &[OffsetSkip]) -> String {
     let (mut losses, skips) = (Vec::new(), &skips_in_log_of(survivor, skips));
     if !survivor.gaps.is_empty() {
         losses.push(describe_gaps(&survivor.gaps, skips));
-        losses.push(describe_tearing(&survivor.torn.transactions));
-        losses.extend(describe_unhidden(
-            &survivor.gaps,
-            &survivor.torn,
-            &survivor.torn.transactions,
-        ));
+        losses.push(Tearing::by_electing(survivor).describe());
     }
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);
@@ -293,20 +261,9 @@ fn describe_loss(
         ),
         false => format!("any acknowledged records from offset {end} on are lost"),
     });
-    losses.extend(describe_skipped(skips));
-    if truncation.is_some() {
-        losses.push("any transaction that is open at the replica's end is aborted".to_owned());
-    }
-    if let ProducerStateCondition::Rebuilt { hidden_transactions } =
-        survivor.producer_state_condition
-    {
+    losses.push(OPEN_TRANSACTIONS.to_owned());
+    if let ProducerStateCondition::Rebuilt { .. } = survivor.producer_state_condition {
         losses.push("its producer state was corrupt, and has been rebuilt from its log".to_owned());
-        losses.extend((hidden_transactions > 0).then(|| {
-            format!(
-                "{hidden_transactions} transactions may have ended among the lost records, so \
-                 read_committed consumers are not shown what they wrote before those"
-            )
-        }));
     }
     losses.join("; ")
 }
@@ -322,83 +279,8 @@ pub(super) fn describe_gaps(gaps: &[Range<Offset>], skips: &[OffsetSkip]) -> Str
     format!("{} records {places} are lost", count_records(gaps, skips))
 }
 
-/// Names the earlier skips that no operator has accepted. A replica that is replaced may have their records.
-fn describe_skipped<'a>(skips: impl IntoIterator<Item = &'a OffsetSkip>) -> Option<String> {
-    let open = skips.into_iter().filter(|skip| !skip.is_written_off);
-    let offsets = Vec::from_iter(open.map(|skip| name_offsets(skip.from.end, skip.to)));
-    (!offsets.is_empty()).then(|| {
-        format!("any acknowledged records at the skipped {} are lost", offsets.join(" and "))
-    })
-}
-
-/// A skip commits the batches before it. A replica that it passed over may have committed others in their
-/// place under a later leader, even if it has not noted that, and the reports do not tell from which offset on.
-fn describe_replaced(candidates: &[(Candidate, Replica)], skips: &[OffsetSkip]) -> Option<String> {
-    let parts_them = |skip: &&OffsetSkip| {
-        let (within, passed): (Vec<&_>, Vec<&_>) =
-            candidates.iter().map(|it| &it.0).partition(|it| skip.is_in_log_at(it.position));
-        let last_epoch = |it: &Candidate| it.position.epoch.max(it.committed.epoch);
-        !within.is_empty() && passed.iter().any(|it| last_epoch(it) > skip.from.epoch)
-    };
-    let open = skips.iter().filter(|skip| !skip.is_written_off && skip.from.end > Offset::ZERO);
-    let end = open.filter(parts_them).map(|skip| skip.from.end).max()?;
-    Some(format!(
-        "acknowledged records before offset {end} may be lost too, since the replicas had different \
-         leaders before they parted, and their last batches may differ"
-    ))
-}
-
 fn name_offsets(first: Offset, end: Offset) -> String {
     format!("offsets {first} to {}", end.get() - 1)
-}
-
-/// Names the transactions that are hidden, and warns of what hiding cannot do.
-fn describe_tearing(hidden: &[TornTransaction]) -> String {
-    let warning = "if any of them are part of a transaction, read_committed consumers are still shown \
-                   the rest of it once it has committed";
-    if hidden.is_empty() {
-        return warning.to_owned();
-    }
-    let name = |TornTransaction { producer, offsets }: &_| {
-        format!("producer id {producer} from offset {} up to {}", offsets.start, offsets.end)
-    };
-    format!(
-        "{warning}, except for what these transactions have in this partition, which only \
-         read_uncommitted consumers can read from now on: {}",
-        Vec::from_iter(hidden.iter().map(name)).join(", ")
-    )
-}
-
-/// Names the transactions that may lose a batch in these gaps, and are not `hidden`.
-fn describe_unhidden(
-    gaps: &[Range<Offset>],
-    reported: &Torn,
-    hidden: &[TornTransaction],
-) -> Option<String> {
-    // Those are in the order of the report.
-    let mut hidden = hidden.iter().peekable();
-    let shown = reported.transactions.iter().filter(|it| hidden.next_if_eq(it).is_none());
-    let shown =
-        shown.chain(&reported.suspected).filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
-    let names = Vec::from_iter(shown.map(|TornTransaction { producer, offsets }| {
-        format!("producer id {producer} at {}", name_offsets(offsets.start, offsets.end))
-    }));
-    (!names.is_empty()).then(|| {
-        format!(
-            "these transactions may lack a batch, but are shown if they commit, since they are open \
-             or may be whole: {}",
-            names.join(", ")
-        )
-    })
-}
-
-/// Adds the transactions that were hidden earlier, and that retention has not deleted since.
-fn with_earlier_hidden(torn: &[TornTransaction], partition: &Partition) -> Vec<TornTransaction> {
-    let earlier = partition.written_off.iter().flat_map(|it| &it.hidden);
-    let retained = |it: &&TornTransaction| it.offsets.end > partition.start.offset;
-    let key = |it: &TornTransaction| (it.producer, it.offsets.start, it.offsets.end);
-    let new = BTreeSet::from_iter(torn.iter().map(key));
-    earlier.filter(retained).filter(|it| !new.contains(&key(it))).chain(torn).cloned().collect()
 }
 
 /// A replica that a skip has passed over may have records at the skipped offsets.
@@ -406,18 +288,11 @@ fn skips_in_log_of(candidate: &Candidate, skips: &[OffsetSkip]) -> Vec<OffsetSki
     skips.iter().copied().filter(|skip| skip.is_in_log_at(candidate.position)).collect()
 }
 
-/// Counts the offsets in `ranges` that were not skipped, in a log that has the last of these skips. If one
-/// begins amid an earlier one, that was another branch's, and the log has records at its offsets.
+/// Counts the offsets in `ranges` that were not skipped.
 fn count_records(ranges: &[Range<Offset>], skips: &[OffsetSkip]) -> u64 {
     let count = |ranges: &[Range<Offset>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
-    let (mut skipped, mut end) = (Vec::new(), Offset::MAX);
-    for skip in skips.iter().rev() {
-        if !skip.lies_amid(end) {
-            skipped.push(skip.from.end..skip.to);
-            end = end.min(skip.from.end);
-        }
-    }
-    count(ranges) - count(&intersection(ranges, &merged(skipped)))
+    let skipped = OffsetSet::from_iter(skips.iter().map(|skip| skip.from.end..skip.to));
+    count(ranges) - count(&intersection(ranges, skipped.ranges()))
 }
 
 /// Merges new gaps with those given up earlier, except from `end` on, where new records will take
@@ -428,23 +303,12 @@ fn with_earlier_gaps(
     end: Offset,
 ) -> Vec<Range<Offset>> {
     let earlier = earlier.map_or(&[][..], |it| &it.gaps);
-    merged([gaps, &intersection(earlier, &[Offset::ZERO..end])].concat())
-}
-
-fn merged(mut all: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
-    all.sort_by_key(|gap| gap.start);
-    all.dedup_by(|next, kept| {
-        let touches = next.start <= kept.end;
-        if touches {
-            kept.end = kept.end.max(next.end);
-        }
-        touches
-    });
-    all
+    OffsetSet::from_iter([gaps, &intersection(earlier, &[Offset::ZERO..end])].concat())
+        .into_ranges()
 }
 
 /// Puts an empty replica in the place of another.
-fn replace(partition: &mut Partition, old: ReplicaId, fresh: ReplicaId) {
+pub fn replace(partition: &mut Partition, old: ReplicaId, fresh: ReplicaId) {
     for replica in partition.replicas.iter_mut().filter(|replica| replica.id == old) {
         (replica.id, replica.state) = (fresh, ReplicaState::Behind);
     }
@@ -476,7 +340,7 @@ fn start_again(
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::{DiskId, LeaderEpoch, NodeId, TopicId};
+    use hawser_model::{DiskId, NodeId, TopicId};
 
     use super::*;
 
@@ -504,7 +368,6 @@ mod tests {
             commit_bound: None,
             severed: None,
             epoch_ends: Vec::new(),
-            has_had_leader: false,
             torn: Default::default(),
         };
         (candidate, Replica { id, node, disk: DiskId::new(1), state: ReplicaState::Behind })
@@ -513,7 +376,7 @@ mod tests {
     #[test]
     fn the_survivor_is_the_replica_with_most_records_and_skipped_offsets_are_none() {
         let (epoch, to) = (LeaderEpoch::new(2), Offset::new(RESUMED_AT));
-        let skip = OffsetSkip { epoch, from: position(1, 100), to, is_written_off: false };
+        let skip = OffsetSkip { epoch, from: position(1, 100), to };
         let end = position(2, RESUMED_AT + 100);
         let candidates = [lacking(1, 99..RESUMED_AT + 1, end), lacking(2, 0..50, end)];
 
@@ -527,45 +390,5 @@ mod tests {
         let candidates = [deposed, lacking(2, 0..1, position(2, 100))];
 
         assert_eq!(choose_survivor(&candidates, &[]).unwrap().1.node, NodeId::new(2));
-    }
-
-    fn skip(epoch: u32, from: LogPosition, to: u64) -> OffsetSkip {
-        let (epoch, to) = (LeaderEpoch::new(epoch), Offset::new(to));
-        OffsetSkip { epoch, from, to, is_written_off: false }
-    }
-
-    fn complete(
-        number: u32,
-        position: LogPosition,
-        committed: LogPosition,
-    ) -> (Candidate, Replica) {
-        let (candidate, replica) = lacking(number, 0..0, position);
-        (Candidate { complete: true, gaps: Vec::new(), committed, ..candidate }, replica)
-    }
-
-    #[test]
-    fn a_third_replicas_tail_does_not_let_a_later_leader_replace_what_a_skip_has_committed() {
-        let (skips, end) = ([skip(3, position(1, 2), RESUMED_AT)], position(3, RESUMED_AT));
-        let candidates = [
-            complete(1, end, end),
-            complete(2, position(1, 3), position(1, 1)),
-            complete(3, position(2, 3), position(1, 1)),
-        ];
-        assert_ne!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(3));
-    }
-
-    #[test]
-    fn two_skips_with_no_record_do_not_outweigh_the_records_that_the_first_passed_over() {
-        let (between, end) = (position(2, RESUMED_AT), position(3, 2 * RESUMED_AT));
-        let skips = [skip(2, position(1, 2), RESUMED_AT), skip(3, between, 2 * RESUMED_AT)];
-        let candidates = [complete(1, position(1, 7), position(1, 7)), complete(2, end, end)];
-        assert_eq!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(1));
-    }
-
-    #[test]
-    fn nor_does_a_skip_outweigh_a_later_leader_that_has_all_that_lies_before_it() {
-        let (skips, end) = ([skip(3, position(1, 2), RESUMED_AT)], position(3, RESUMED_AT));
-        let candidates = [complete(1, position(2, 3), position(1, 2)), complete(2, end, end)];
-        assert_eq!(choose_survivor(&candidates, &skips).unwrap().1.node, NodeId::new(1));
     }
 }

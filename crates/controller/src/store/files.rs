@@ -15,7 +15,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_storage::fs::{Access, File, FileSystem, if_found, is_full};
+use hawser_storage::fs::{Access, File, FileSystem, if_found, unless_full};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
@@ -42,8 +42,7 @@ pub fn current(names: &[String]) -> Option<&'static str> {
 impl Files {
     /// Makes `contents` the whole log, durably. It may be called again after an error.
     pub fn replace(&self, contents: &[u8]) -> io::Result<Arc<dyn File>> {
-        // The log grows by as much as its snapshot, and the next snapshot may be twice as large.
-        let size = 3 * contents.len() as u64 + self.snapshot_bytes + SLACK_BYTES;
+        let size = self.size_for(contents.len() as u64);
         if current(&self.fs.list()?) == Some(LOG) {
             self.recycle_outgoing()?;
         }
@@ -61,6 +60,25 @@ impl Files {
         reserve(&*self.spare()?, size)?;
         unless_full(self.take_on_ballast(size))?;
         Ok(next)
+    }
+
+    /// Whether the three files have their sizes for a log that begins with so many bytes, or could
+    /// have, with the space for a fourth left over.
+    pub fn can_grow(&self, first_bytes: u64) -> io::Result<bool> {
+        let (size, mut available_bytes) = (self.size_for(first_bytes), self.fs.space()?.free_bytes);
+        for name in [LOG, SPARE, BALLAST] {
+            if available_bytes < 4 * size
+                && let Some(file) = if_found(self.fs.open(name, Access::Buffered))?
+            {
+                available_bytes += file.size()?;
+            }
+        }
+        Ok(available_bytes >= 4 * size)
+    }
+
+    /// The log grows by as much as its snapshot, and the next snapshot may be twice as large.
+    fn size_for(&self, first_bytes: u64) -> u64 {
+        3 * first_bytes + self.snapshot_bytes + SLACK_BYTES
     }
 
     /// Frees half of the ballast, since the brokers may take whatever is not used at once. Returns
@@ -107,11 +125,4 @@ impl Files {
 fn reserve(file: &dyn File, size: u64) -> io::Result<()> {
     let end = file.size()?;
     unless_full(file.write_at(end, &vec![0; size.saturating_sub(end) as usize]))
-}
-
-fn unless_full(outcome: io::Result<()>) -> io::Result<()> {
-    match outcome {
-        Err(error) if is_full(&error) => Ok(()),
-        outcome => outcome,
-    }
 }

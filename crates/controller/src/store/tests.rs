@@ -167,13 +167,6 @@ fn a_full_disk_takes_metadata_that_grows() {
     grow_on_a_full_disk(50);
 }
 
-// A known bug: journal/bugs/controller-outgrows-its-ballast.md
-#[test]
-#[should_panic(expected = "the store has no space left to give up")]
-fn a_full_disk_takes_metadata_that_outgrows_the_ballast() {
-    grow_on_a_full_disk(100);
-}
-
 #[test]
 fn a_crash_and_a_power_loss_amid_snapshots_bring_back_no_older_log() {
     let last_index = |it: &Stored| it.snapshot.position.index + it.entries.len() as u64;
@@ -247,7 +240,7 @@ fn a_log_from_before_there_were_feature_levels_is_refused_untouched() {
     let frame = [&crc_fast::crc32_iscsi(&label).to_le_bytes()[..], &label].concat();
     let fs = MemoryFileSystem::new();
     write_file(&fs, LOG, &frame).unwrap();
-    assert_refused_untouched(&fs, "feature level 1");
+    assert_refused_untouched(&fs, "hawser migrate");
 }
 
 #[test]

@@ -7,7 +7,6 @@ const DAY_MS: i64 = 86_400_000;
 /// One controller after another, each of whose notes commits at once.
 struct Cluster {
     now: Now,
-    level: FeatureLevel,
     keeper: Timekeeper,
     committed: SteadyTime,
     /// How far all wall clocks are ahead.
@@ -15,16 +14,12 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn at_level(level: FeatureLevel) -> Self {
+    fn new() -> Self {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(20_000 * DAY_MS) };
         let (keeper, committed) = (Timekeeper::new(SteadyTime::default(), now), Default::default());
-        let mut cluster = Self { now, level, keeper, committed, error_ms: 0 };
+        let mut cluster = Self { now, keeper, committed, error_ms: 0 };
         cluster.run_for(SECOND);
         cluster
-    }
-
-    fn new() -> Self {
-        Self::at_level(FeatureLevel::NEWEST)
     }
 
     fn pass(&mut self, time: Duration) {
@@ -38,7 +33,7 @@ impl Cluster {
             self.pass(SECOND / 2);
             self.keeper.advance(self.now);
             self.keeper.date(self.now.wall.plus_millis(self.error_ms));
-            let next = self.keeper.next_note(self.committed, self.level);
+            let next = self.keeper.next_note(self.committed);
             self.committed = next.unwrap_or(self.committed);
         }
         self.committed.time - before
@@ -56,20 +51,18 @@ impl Cluster {
 }
 
 #[test]
-fn no_leap_moves_the_cluster_time_at_any_level_however_soon_after_an_outage() {
-    for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
-        for outage in [Duration::ZERO, 200 * SECOND, 24 * HOUR] {
-            let mut cluster = Cluster::at_level(level);
-            cluster.restart_after(outage);
-            let calm = 10 * HOUR + 1500 * SECOND;
-            assert_eq!(cluster.run_for(calm), calm);
+fn no_leap_moves_the_cluster_time_however_soon_after_an_outage() {
+    for outage in [Duration::ZERO, 200 * SECOND, 24 * HOUR] {
+        let mut cluster = Cluster::new();
+        cluster.restart_after(outage);
+        let calm = 10 * HOUR + 1500 * SECOND;
+        assert_eq!(cluster.run_for(calm), calm);
 
-            for error_ms in [10 * DAY_MS, 240_000, -10 * DAY_MS] {
-                cluster.error_ms = error_ms;
-                assert_eq!(cluster.run_for(HOUR / 2), HOUR / 2);
-                cluster.restart_after(SECOND);
-                assert_eq!(cluster.run_for(HOUR), HOUR);
-            }
+        for error_ms in [10 * DAY_MS, 240_000, -10 * DAY_MS] {
+            cluster.error_ms = error_ms;
+            assert_eq!(cluster.run_for(HOUR / 2), HOUR / 2);
+            cluster.restart_after(SECOND);
+            assert_eq!(cluster.run_for(HOUR), HOUR);
         }
     }
 }

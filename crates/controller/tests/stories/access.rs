@@ -2,10 +2,10 @@
 
 use std::num::NonZeroU32;
 
-use hawser_controller::{Event, Settings};
+use hawser_controller::Settings;
 use hawser_model::metadata::{AccessChange, Credential, ScramHash};
 use hawser_protocol::peer::admin::Request;
-use hawser_protocol::peer::control::ACCESS_LEASE;
+use hawser_protocol::peer::control::LEASE;
 
 use crate::quorum::cut_apart;
 use crate::world::*;
@@ -41,7 +41,7 @@ fn nor_while_one_broker_that_is_cut_off_still_takes_it() {
 
         assert!(changes_password(&mut world, 13));
 
-        assert!(world.now - cut_at > ACCESS_LEASE + seconds(1));
+        assert!(world.now - cut_at > LEASE + seconds(1));
     }
 }
 
@@ -56,7 +56,7 @@ fn nor_just_after_the_other_brokers_have_told_that_one_that_the_controllers_are_
 
     assert!(changes_password(&mut world, 15));
 
-    assert!(world.now - mended_at > ACCESS_LEASE + seconds(1));
+    assert!(world.now - mended_at > LEASE + seconds(1));
 }
 
 #[test]
@@ -70,45 +70,44 @@ fn nor_just_after_a_broker_whose_metadata_lagged_has_told_it_so() {
 
     assert!(changes_password(&mut world, 15));
 
-    assert!(world.now - caught_up_at > ACCESS_LEASE + seconds(1));
+    assert!(world.now - caught_up_at > LEASE + seconds(1));
 }
 
 #[test]
-fn a_broker_that_has_ended_or_has_long_been_silent_holds_up_no_change_of_a_password() {
+fn a_broker_that_has_long_been_silent_holds_up_no_change_of_a_password() {
     let mut world = World::with_brokers(5);
     world.unplug(A);
-    world.run_for(seconds(15));
     world.kill(B);
+    world.run_for(seconds(15));
 
     assert!(changes_password(&mut world, 1));
 }
 
+/// To the controller, a firewall that answers with resets looks like these deaths.
 #[test]
-fn a_restarted_controller_knows_that_most_brokers_have_ended() {
+fn a_refused_connection_does_not_cut_a_brokers_lease_short() {
     let mut world = World::with_brokers(3);
-    [A, B].into_iter().for_each(|broker| world.kill(broker));
-    assert!(changes_password(&mut world, 1));
-    world.run_for(seconds(10));
-    let controller = world.active().unwrap();
-    world.kill(controller);
-    world.start(controller);
-    world.run_for(seconds(600));
-    assert!(world.try_ask(Request::Barrier, seconds(1)).is_some());
+    world.run_for(seconds(20));
+    let refused_at = world.now;
+    world.kill(A);
 
-    assert!(changes_password(&mut world, 15), "the change timed out");
+    assert!(changes_password(&mut world, 13));
+
+    assert!(world.now - refused_at > LEASE + seconds(1));
 }
 
 #[test]
-fn but_not_if_they_have_been_heard_since() {
+fn no_controller_says_that_a_password_is_changed_while_most_brokers_refuse_connections() {
     let mut world = World::new(0, 3, 3, Settings::default());
     world.run_for(seconds(5));
-    let controller = world.active().unwrap();
-    [A, B].into_iter().for_each(|broker| world.tell(controller, Event::PeerDown(broker)));
-    world.run_for(seconds(5));
-    [A, B].into_iter().for_each(|broker| world.unplug(broker));
-    world.kill(controller);
+    [A, B].into_iter().for_each(|broker| world.kill(broker));
+    assert!(!changes_password(&mut world, 60));
+
+    world.kill(world.active().unwrap());
     world.run_for(seconds(600));
     assert!(world.try_ask(Request::Barrier, seconds(1)).is_some());
-
     assert!(!changes_password(&mut world, 15));
+
+    world.start(A);
+    assert!(changes_password(&mut world, 15));
 }

@@ -6,6 +6,7 @@ use hawser_controller::Settings;
 use hawser_controller::rules::{brokers_in_sync, target};
 use hawser_model::metadata::{DiskState, Partition, Record, ReplicaState};
 use hawser_model::{NodeId, Nonce, PartitionId};
+use hawser_protocol::peer::admin::Resume;
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -108,10 +109,11 @@ fn mend(world: &mut World, partitions: &[PartitionId]) {
     for broker in brokers {
         world.operate(Operation::Undrain { broker, disk: None }).unwrap();
     }
+    _ = world.operate(Operation::Resume(Resume { empty_disks: true, ..Resume::default() }));
     for &id in partitions {
         if world.leader(id).is_none() {
             let waiting_for = world.status().under_replicated.remove(0).waiting_for;
-            assert!(waiting_for[0].contains("unclean election"), "{waiting_for:?}");
+            assert!(waiting_for.concat().contains("unclean election"), "{waiting_for:?}");
             world.operate(Operation::ElectUnclean(id)).unwrap();
         }
     }

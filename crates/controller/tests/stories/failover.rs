@@ -5,6 +5,7 @@ use hawser_model::Nonce;
 use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 use hawser_model::metadata::{Address, BrokerState, DiskState, Record};
 use hawser_protocol::peer::Message;
+use hawser_protocol::peer::admin::Resume;
 use hawser_protocol::peer::admin::{Operation, Place, Request};
 use hawser_protocol::peer::control::{FromBroker, Registration, WitnessReport};
 
@@ -145,16 +146,16 @@ fn two_doubtful_replicas_wait_for_the_third_until_its_broker_is_removed() {
     [A, B].into_iter().for_each(|id| world.start(id));
     world.run_for(seconds(1000));
     assert_eq!(world.leader(scans), None);
-    let advice = world.status().under_replicated.remove(0).waiting_for.concat();
+    let advice = world.status().offline_causes.remove(0).text;
     assert!(advice.contains("`hawser remove-broker 3`") && !advice.contains("unclean"), "{advice}");
 
     world.operate(Operation::RemoveBroker(C)).unwrap();
     assert_eq!(world.leader(scans), Some(B));
-    assert_eq!(world.status().skipped_offsets[0].from, 7);
+    assert_eq!(world.status().skipped_offsets, []);
 }
 
 #[test]
-fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
+fn standing_consent_resumes_a_partition_once_no_replica_has_turned_up_for_that_long() {
     let settings = Settings { comparison_wait: Some(seconds(30)), ..Settings::default() };
     let mut world = World::new(0, 1, 3, settings);
     let scans = world.create_partition(&[A, B, C]);
@@ -162,13 +163,15 @@ fn two_doubtful_replicas_suffice_after_a_wait_but_one_never_does() {
     world.broker(B).log_end = 7;
 
     world.start(A);
-    world.run_for(seconds(100));
+    world.run_for(seconds(20));
     assert_eq!(world.leader(scans), None);
 
     world.start(B);
-    world.run_for(seconds(1));
+    world.run_for(seconds(29));
+    assert_eq!(world.leader(scans), None);
+    world.run_for(seconds(2));
     assert_eq!(world.leader(scans), Some(B));
-    assert_eq!(world.partition(scans).skips.len(), 1);
+    assert_eq!(world.partition(scans).skips, []);
 }
 
 #[test]
@@ -197,7 +200,7 @@ fn a_failed_disk_whose_broker_vouches_for_nothing_is_waited_for_until_it_is_remo
     for broker in [B, C] {
         world.run_for(seconds(100));
         assert_eq!(world.leader(scans), None);
-        let advice = world.status().under_replicated.remove(0).waiting_for.concat();
+        let advice = world.status().offline_causes.remove(0).text;
         assert!(advice.contains(&format!("`hawser remove-disk {broker} disk-")), "{advice}");
         let removal = Operation::RemoveDisk(Place { broker, disk: world.disk(broker, scans).id });
         let before = (world.cluster().broker(broker).cloned(), world.partition(scans).clone());
@@ -209,7 +212,7 @@ fn a_failed_disk_whose_broker_vouches_for_nothing_is_waited_for_until_it_is_remo
     }
 
     assert_eq!(world.leader(scans), Some(A));
-    assert_eq!(world.partition(scans).skips.len(), 1);
+    assert_eq!(world.partition(scans).skips, []);
 }
 
 #[test]
@@ -224,7 +227,11 @@ fn when_two_replicas_are_wiped_the_third_wins_only_if_it_was_a_holder() {
 
         [A, B, C].into_iter().for_each(|id| world.start(id));
         world.run_for(seconds(2));
+        assert_eq!(world.leader(scans), None);
+        let outcome =
+            world.operate(Operation::Resume(Resume { empty_disks: true, ..Resume::default() }));
 
+        assert_eq!(outcome.is_err(), was_released);
         assert_eq!(world.leader(scans), (!was_released).then_some(C));
     }
 }
@@ -355,6 +362,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         unanswered_for: Default::default(),
         standbys: Vec::new(),
         metadata_copy: None,
+        unreadable_disks: 0,
         disks: Vec::new(),
     });
 

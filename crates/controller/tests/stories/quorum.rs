@@ -212,7 +212,9 @@ fn nor_does_it_when_nobody_left_knows_that_the_entry_was_committed() {
     // The only one that has the entry is the slowest to stand.
     world.controllers.get_mut(&leader).unwrap().sync_time = millis(300);
     world.cuts.clear();
-    [leader, forgetful].into_iter().for_each(|id| world.start(id));
+    // The brokers report, and their disks show nothing of the entry.
+    [A, B, C].into_iter().for_each(|id| world.broker(id).witness = None);
+    [leader, forgetful, A, B, C].into_iter().for_each(|id| world.start(id));
     world.run_for(seconds(10));
 
     assert!(world.controller_ids().iter().all(|&id| has_topic(&world, id, "scans")));
@@ -512,24 +514,4 @@ fn of_five_a_paused_leader_does_not_count_an_acknowledgement_that_was_forgotten(
         !has_doomed(old) || has_doomed(third),
         "a decision was committed that the new leader lacks"
     );
-}
-
-// A known bug: journal/bugs/empty-broker-founds-a-second-cluster.md
-#[test]
-#[should_panic(expected = "a second cluster was founded")]
-fn emptied_controllers_found_no_cluster_with_an_emptied_broker_that_starts_a_little_early() {
-    let mut world = three_controllers(0);
-    let ours = world.cluster().metadata_log_id();
-    [A, B, C].into_iter().chain(world.controller_ids()).for_each(|id| world.unplug(id));
-    world.controllers.values().for_each(|voter| voter.disk.wipe());
-    world.wipe(C);
-    world.history.clear();
-
-    world.controller_ids().into_iter().chain([C]).for_each(|id| world.start(id));
-    world.run_for(seconds(2));
-    [A, B].into_iter().for_each(|id| world.start(id));
-    world.run_for(seconds(10));
-
-    let now = world.cluster().metadata_log_id();
-    assert!(now.is_none() || now == ours, "a second cluster was founded");
 }

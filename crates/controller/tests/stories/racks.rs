@@ -128,9 +128,7 @@ fn a_rack_that_is_drained_is_not_missed() {
     assert_eq!((world.status().totals.poorly_spread, in_fewer_racks_than(3, &world)), (0, 20));
 }
 
-// A known bug: journal/bugs/plan-of-remove-broker-leaves-traces.md
 #[test]
-#[should_panic(expected = "the plan has changed the status")]
 fn the_plan_of_a_removal_leaves_the_count_of_poorly_spread_partitions_alone() {
     let mut world = three_racks(Settings { self_heal: false, ..Settings::default() });
     world.create_partition(&[A, D]);

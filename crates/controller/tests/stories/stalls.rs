@@ -1,8 +1,8 @@
-//! Controllers that answer, but write nothing.
+//! Controllers that answer, but write nothing, or have no space to write more.
 
 use hawser_controller::Event;
 use hawser_model::NodeId;
-use hawser_protocol::peer::admin::Operation;
+use hawser_protocol::peer::admin::{Layout, Operation, Reply, Request};
 
 use crate::quorum::three_controllers;
 use crate::world::*;
@@ -75,4 +75,27 @@ fn no_controller_is_removed_in_reliance_on_one_whose_disk_hangs() {
 
     assert!(refusal.message.contains("the quorum would be lost"), "{refusal:?}");
     world.operate(Operation::RemoveController(hung)).unwrap();
+}
+
+#[test]
+fn the_metadata_does_not_outgrow_a_full_controller() {
+    const LAYOUT: Layout = Layout::Counts { partitions: Some(500), replicas: Some(3) };
+    for is_active in [false, true] {
+        let mut world = three_controllers(0);
+        let full = if is_active { world.active().unwrap() } else { world.standbys()[0] };
+        let (first, disk) = (world.create_topic("first", 1), world.controllers[&full].disk.clone());
+        disk.set_capacity(Some(disk.used_bytes()));
+
+        let refusal = (0..100).find_map(|n| world.try_create(&format!("t{n}"), LAYOUT).err());
+
+        assert!(refusal.unwrap().message.contains(&format!("controller {full} is full")));
+        assert_eq!(world.status().full_controllers, [full]);
+        let deletion = world.ask(Request::DeleteTopics(vec![first[0].topic]));
+        assert_eq!(deletion, Reply::Each(vec![Ok(())]));
+
+        disk.set_capacity(None);
+        world.run_for(seconds(70));
+        assert_eq!(world.status().full_controllers, []);
+        assert!(world.try_create("last", LAYOUT).is_ok());
+    }
 }

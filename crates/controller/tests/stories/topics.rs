@@ -112,10 +112,8 @@ fn a_default_topic_is_refused_until_there_are_brokers_for_all_its_replicas() {
 }
 
 #[test]
-fn a_min_isr_that_a_topic_could_never_meet_is_refused_and_not_lowered() {
+fn a_min_isr_above_the_replication_factor_is_taken_as_in_kafka_and_kept_as_it_was_set() {
     let mut world = World::with_brokers(3);
-    let is_refused =
-        |code: Option<i16>| assert_eq!(code, Some(ErrorCode::InvalidConfig.code()), "not refused");
     let (name, four) = ("min.insync.replicas".to_owned(), "4".to_owned());
 
     let layout = Layout::Counts { partitions: None, replicas: None };
@@ -123,14 +121,15 @@ fn a_min_isr_that_a_topic_could_never_meet_is_refused_and_not_lowered() {
     let topics = vec![NewTopic { name: "routes".to_owned(), layout, settings }];
     let reply = world.ask(Request::CreateTopics { topics, validate_only: false });
     let Reply::Created(results) = reply else { panic!() };
-    is_refused(results[0].as_ref().err().map(|it| it.code));
+    assert_eq!(results[0].as_ref().unwrap().settings.min_isr, 4);
 
     let topic = world.create_topic("scans", 1)[0].topic;
     let topics =
         vec![ConfigChange { topic, replace_all: false, edits: vec![(name, Edit::Set(four))] }];
     let reply = world.ask(Request::AlterTopics { topics, validate_only: false });
     let Reply::Each(results) = reply else { panic!() };
-    is_refused(results[0].as_ref().err().map(|it| it.code));
+    assert_eq!(results, [Ok(())]);
+    assert_eq!(world.cluster().topic(topic).unwrap().settings.min_isr, 4);
 }
 
 #[test]
@@ -294,19 +293,17 @@ fn no_partition_starts_out_on_failed_disks_alone() {
         world.broker(id).disks.iter_mut().for_each(|disk| disk.state = DiskState::Failed);
         world.run_for(seconds(1));
     };
-    let mut world = World::with_brokers(3);
+    let mut world = World::with_brokers(4);
     [B, C].into_iter().for_each(|id| fail_disks(&mut world, id));
-    world.kill(A);
-    world.run_for(seconds(5));
 
-    world.try_create("scans", counts(6, 2)).unwrap();
+    world.try_create("scans", counts(6, 3)).unwrap();
     assert_eq!(world.replicas_on(A), 6);
     let refusal = world.try_create("chosen", Layout::Assigned(vec![vec![B, C]])).unwrap_err();
     assert_eq!(refusal.code, ErrorCode::InvalidReplicaAssignment.code());
 
-    world.start(A);
-    world.run_for(seconds(2));
     fail_disks(&mut world, A);
-    let refusal = world.try_create("late", counts(1, 2)).unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::InvalidReplicationFactor.code());
+    let late = NewTopic { name: "late".into(), layout: counts(1, 2), settings: Default::default() };
+    let request = Request::CreateTopics { topics: vec![late], validate_only: false };
+    assert_eq!(world.try_ask(request, seconds(5)), None);
+    assert!(world.cluster().topic_named("late").is_none());
 }

@@ -3,7 +3,6 @@
 //! The last four types are Hawser's own. Their numbers are far above Kafka's, and Kafka's readers skip
 //! the types that they do not know.
 
-use hawser_format::FeatureLevel;
 use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::kafka::wire::Reader;
@@ -21,9 +20,6 @@ const DEPARTURE: i16 = 20_000;
 const DELETION: i16 = 20_001;
 const SILENCE: i16 = 20_002;
 const OWNER: i16 = 20_003;
-
-/// The first feature level that has [`Item::Silence`] and [`Item::Owner`].
-pub const NOTES_LEVEL: FeatureLevel = FeatureLevel::new(3);
 
 /// The part of a group that a record holds.
 #[derive(Debug)]

@@ -1,7 +1,7 @@
 //! The user to whose share of the memory budget a group is charged: the first one with ACLs that
 //! has added to it. It is in the log, so that a user gets no new share from each new coordinator.
 
-use super::key::{Item, NOTES_LEVEL};
+use super::key::Item;
 use super::scope::Scope;
 use crate::record::Schema;
 use crate::wire::read_name;
@@ -38,7 +38,6 @@ impl Owner {
         } else if let Some(user) = &self.user
             && !self.has_record
             && scope.has_written()
-            && scope.cluster.feature_level() >= NOTES_LEVEL
         {
             self.has_record = true;
             scope.write(Item::Owner, |key| key.with_value(VALUE, |to| to.string(Some(user))));

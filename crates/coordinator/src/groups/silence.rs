@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
-use super::key::{Item, NOTES_LEVEL};
+use super::key::Item;
 use super::membership::Membership;
 use super::scope::Scope;
 use crate::record::Schema;
@@ -54,9 +54,6 @@ impl Silence {
 
     /// Shortens the sessions, which have just been started again.
     pub fn resume(&mut self, scope: &mut Scope, membership: &mut Membership) {
-        if scope.cluster.feature_level() < NOTES_LEVEL {
-            return;
-        }
         self.loaded_at = scope.now.instant;
         for (id, session) in membership.sessions(scope.settings) {
             let grace = LONGEST_GRACE.min(session / 4);

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{ClusterNow, PartitionId, Timestamp};
+use hawser_model::{PartitionId, Timestamp};
 use hawser_protocol::kafka::messages::describe_transactions_response as described;
 use hawser_protocol::kafka::messages::{
     ListTransactionsRequest, list_transactions_response as listed,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
+use super::Transactions;
 use super::state::{STATUS_NAMES, State};
-use super::{Transactions, retired};
 use crate::memory_budget::TRANSACTION_PARTITION_BYTES;
 use crate::pattern::{BadPattern, Pattern};
 use crate::wire::{milliseconds, text};
@@ -53,8 +53,7 @@ impl Filter {
     fn matches(&self, id: &str, state: &State, now: Timestamp) -> bool {
         let (states, producers) = (&self.states, &self.producers);
         let age = state.unfinished().map(|(since, _)| now - since);
-        !retired::is_reserved(id)
-            && (states.is_empty() || states.iter().any(|name| name == state_name(state)))
+        (states.is_empty() || states.iter().any(|name| name == state_name(state)))
             && (producers.is_empty() || producers.contains(&state.producer.id.to_wire()))
             && self.open_longer_than.is_none_or(|least| age.is_some_and(|age| age > least))
             && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(id))
@@ -87,15 +86,10 @@ impl Transactions {
         workload.admit_read(partitions * TRANSACTION_PARTITION_BYTES)
     }
 
-    pub fn describe(
-        &self,
-        id: &str,
-        cluster: &Cluster,
-        now: ClusterNow,
-    ) -> Option<described::TransactionState> {
+    pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
         let state = self.ids.get(id)?.state();
         let (since, topics) = match state.unfinished() {
-            Some((since, partitions)) => (now.date_of(since).get(), by_topic(partitions, cluster)),
+            Some((_, partitions)) => (state.start_date.get(), by_topic(partitions, cluster)),
             None => (-1, Vec::new()),
         };
         let described = described::TransactionState::default()

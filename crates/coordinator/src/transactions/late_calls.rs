@@ -28,48 +28,8 @@ pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 pub struct Source {
     pub connection: u64,
     pub opened_at: Instant,
-    pub software: Software,
-}
-
-/// What a client has said about itself on one connection, mostly in ApiVersions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Software {
-    /// KafkaJS, for one, gives no name.
-    Unnamed,
-    /// From version 2 on.
-    Librdkafka,
-    /// Of version 1, or of none that can be told.
-    OldLibrdkafka,
-    /// It gives no name there, but its client id begins with its name unless its application sets one.
-    Aiokafka,
-    /// It gives no name and asks in version 0, as aiokafka does and KafkaJS does not. Other clients
-    /// may too, so this earns no trust.
-    LikeAiokafka,
-    /// A producer of kafka-python 2. It gives no name, and is known by its default client id.
-    KafkaPython2,
-    /// From version 3 on, it gives its name.
-    KafkaPython3,
-    Other,
-}
-
-impl Software {
-    /// aiokafka dies if a connection closes while it waits there for the answer to a FindCoordinator.
-    pub fn may_be_aiokafka(self) -> bool {
-        matches!(self, Self::Aiokafka | Self::LikeAiokafka)
-    }
-
-    /// Whether a coordinator closes the connection in place of answering with this error.
-    pub fn is_hung_up_on(self, code: ErrorCode) -> bool {
-        use ErrorCode::{CoordinatorLoadInProgress, CoordinatorNotAvailable, NotCoordinator};
-        match code {
-            // It hangs at any error in the answer to its offsets. And it leaves a connection open
-            // when it goes on to another.
-            NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
-                self == Self::KafkaPython2
-            }
-            _ => code == MAY_BE_LATE,
-        }
-    }
+    /// Whether its client aborts without waiting for the answer to its AddPartitionsToTxn.
+    pub abort_awaits_add: bool,
 }
 
 #[derive(Debug, Default)]
@@ -149,12 +109,12 @@ impl LateCalls {
         Ok(())
     }
 
-    /// librdkafka aborts without waiting for the answer to its AddPartitionsToTxn, which may then be
-    /// held up on the connection that brought the last commit. Only that request can show that the
-    /// abort is not meant for the committed transaction, and a refusal is fatal.
+    /// An AddPartitionsToTxn may be held up on the connection that brought the last commit. Only that
+    /// request can show that the abort is not meant for the committed transaction, and a refusal is
+    /// fatal.
     fn awaits_add(&mut self, state: &State, source: Source, now: Instant) -> bool {
         let Some(end) = &mut self.last_end else { return false };
-        matches!(source.software, Software::Librdkafka | Software::OldLibrdkafka)
+        source.abort_awaits_add
             && state.outcome() == Some(Outcome::Commit)
             && !self.has_begun
             && end.connection != source.connection

@@ -2,21 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_format::FeatureLevel;
+use hawser_format::Obsolete;
 use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{ClusterNow, PartitionId, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::wire::{Reader, Writer};
 use hawser_protocol::peer::transaction::Marker;
 
-use super::marker_history::MarkerHistory;
-use super::state::{Phase, State};
-use super::survey::Knowledge;
+use super::state::{Phase, Retired, State};
 use crate::Name;
 use crate::record::{Record, Schema, Unreadable};
 use crate::wire::{by_topic, milliseconds, read_name};
 
-const OWNER_LEVEL: FeatureLevel = FeatureLevel::new(3);
 const KEY_TYPE: i16 = 0;
 const VALUE: Schema = Schema { name: "TransactionLogValue", version: 1, flexible: true };
 
@@ -30,9 +27,12 @@ struct TransactionExtras {
     partitions: BTreeSet<PartitionId>,
     earlier_truncations: BTreeMap<PartitionId, Truncation>,
     owner: Option<Name>,
-    markers: MarkerHistory,
-    knowledge: Knowledge,
+    marker_history: Obsolete,
+    survey: Obsolete,
     earlier_gaps: BTreeMap<PartitionId, u64>,
+    retired: Vec<Retired>,
+    /// The cluster time at which the unfinished transaction began. The value has the date.
+    since: Option<Timestamp>,
 }
 
 hawser_format::schema! {
@@ -42,10 +42,12 @@ hawser_format::schema! {
         2 marked_as: Option<ProducerIdentity>,
         3 partitions: BTreeSet<PartitionId>,
         4 earlier_truncations: BTreeMap<PartitionId, Truncation>,
-        5 owner: Option<Name> [since 3],
-        6 markers: MarkerHistory [since 3],
-        7 knowledge: Knowledge [since 3],
-        8 earlier_gaps: BTreeMap<PartitionId, u64> [since 3],
+        5 owner: Option<Name> [optional],
+        6 marker_history: Obsolete [optional],
+        7 survey: Obsolete [optional],
+        8 earlier_gaps: BTreeMap<PartitionId, u64> [optional],
+        9 retired: Vec<Retired> [optional],
+        10 since: Option<Timestamp> [optional],
     }
 }
 
@@ -60,18 +62,15 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         marked_as: state.marker().map(|marker| marker.producer),
         partitions: state.unfinished().map(|(_, all)| all.clone()).unwrap_or_default(),
         earlier_truncations: state.earlier_truncations.clone(),
-        owner: state.owner.clone().filter(|_| cluster.feature_level() >= OWNER_LEVEL),
-        markers: state.markers.clone(),
-        knowledge: state.knowledge,
+        owner: state.owner.clone(),
+        marker_history: Obsolete,
+        survey: Obsolete,
         earlier_gaps: state.earlier_gaps.clone(),
+        retired: state.retired.clone(),
+        since: state.unfinished().map(|(since, _)| since),
     };
-    let is_extended = extras.owner.is_some()
-        || extras.markers != MarkerHistory::default()
-        || !extras.earlier_gaps.is_empty()
-        || extras.knowledge != Knowledge::Whole;
-    let level = if is_extended { OWNER_LEVEL } else { FeatureLevel::OLDEST };
     let key = tombstone(id).written_at(now);
-    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras_at(level, &extras)
+    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras(&extras)
 }
 
 /// Returns the transactional id, and its state unless it has expired.
@@ -99,7 +98,7 @@ fn write_value(to: &mut Writer, state: &State, cluster: &Cluster, now: ClusterNo
         to.no_tags();
     });
     to.i64(now.date_of(state.updated_at).get());
-    to.i64(state.unfinished().map_or(-1, |(since, _)| now.date_of(since).get()));
+    to.i64(state.unfinished().map_or(-1, |_| state.start_date.get()));
     to.no_tags();
 }
 
@@ -111,15 +110,18 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         partitions,
         earlier_truncations,
         owner,
-        markers,
-        knowledge,
+        marker_history: Obsolete,
+        survey: Obsolete,
         earlier_gaps,
+        retired,
+        since,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
     from.array(|from| Some((read_name(from)?, from.array(Reader::i32)?, from.no_tags()?)))?;
-    let [updated_at, since] =
-        [from.i64()?, from.i64()?].map(|it| record.stamp_of(Timestamp::new(it)));
+    let [updated_on, start_date] = [from.i64()?, from.i64()?].map(Timestamp::new);
+    let (updated_at, since) =
+        (record.stamp_of(updated_on), since.unwrap_or(record.stamp_of(start_date)));
     from.no_tags()?;
     let marker = |outcome| Some(Marker { producer: marked_as?, serial, outcome });
     let phase = match status {
@@ -138,9 +140,9 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         serial,
         earlier_truncations,
         earlier_gaps,
-        markers,
-        knowledge,
+        retired,
         phase,
+        start_date,
         updated_at,
         owner,
     })

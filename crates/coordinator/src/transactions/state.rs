@@ -11,22 +11,16 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{
-    FeatureLevel, Instant, PartitionId, ProducerEpoch, ProducerIdentity, Timestamp,
-    TransactionSerial,
+    PartitionId, ProducerEpoch, ProducerId, ProducerIdentity, Timestamp, TransactionSerial,
 };
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol, Sought};
+use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol};
 
-use super::inquiry::FoundCommit;
-use super::marker_history::MarkerHistory;
-use super::survey::{Knowledge, Survey};
 use crate::{Context, Granted, Name};
 
-/// No producer is given this epoch, so that there is always one left for a marker to fence with.
-const LAST_EPOCH: ProducerEpoch = ProducerEpoch::new(i16::MAX as u16);
-
-const GAPS_SINCE: FeatureLevel = FeatureLevel::new(3);
+/// How many retired producer ids are kept, to name their transactions to an operator.
+const MOST_RETIRED: usize = 4;
 
 /// Every state that Kafka has a name for. Hawser never reports the last two.
 pub const STATUS_NAMES: [&str; 8] = [
@@ -74,17 +68,29 @@ pub struct State {
     pub timeout: Duration,
     /// The serial number of the open or latest transaction.
     pub serial: TransactionSerial,
-    /// For each of the transaction's partitions, the latest truncation by an unclean election
-    /// before the partition was added.
+    /// For each of the transaction's partitions, the last tail that it had lost when it was added.
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
     /// For each of them, how many offsets in gaps had been given up by then, if any.
     pub earlier_gaps: BTreeMap<PartitionId, u64>,
-    pub markers: MarkerHistory,
-    pub knowledge: Knowledge,
+    /// The producer ids that losses have taken out of use, oldest first.
+    pub retired: Vec<Retired>,
     pub phase: Phase,
+    /// The date on which the unfinished transaction began, as clients are told it.
+    pub start_date: Timestamp,
     pub updated_at: Timestamp,
     /// The user to whose share of the memory budget the id is charged.
     pub owner: Option<Name>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retired {
+    id: ProducerId,
+    /// Its last transaction and the decision on it, if both are known.
+    last: Option<(TransactionSerial, Outcome)>,
+}
+
+hawser_format::schema! {
+    struct Retired { 0 id: ProducerId, 1 last: Option<(TransactionSerial, Outcome)> }
 }
 
 #[derive(Clone, Debug)]
@@ -114,8 +120,8 @@ impl State {
             serial: TransactionSerial::default(),
             earlier_truncations: BTreeMap::new(),
             earlier_gaps: BTreeMap::new(),
-            markers: MarkerHistory::default(),
-            knowledge: Knowledge::Whole,
+            retired: Vec::new(),
+            start_date: Timestamp::default(),
             phase: Phase::Idle { last: None },
             updated_at: context.now.latest,
             owner: context.user.clone(),
@@ -174,7 +180,10 @@ impl State {
             }
         };
         assert!(decided.is_none() || decided == self.marker(), "an outcome was decided twice");
-        assert!(self.producer.epoch < LAST_EPOCH, "no epoch is left for a marker to fence with");
+        assert!(
+            self.producer.epoch < ProducerEpoch::LAST,
+            "no epoch is left for a marker to fence with"
+        );
         verdict
     }
 
@@ -203,7 +212,6 @@ impl State {
                     self.bump_epoch(context, former);
                 }
                 self.timeout = timeout;
-                self.knowledge = Knowledge::Whole;
                 self.phase = Phase::Idle { last: None };
                 Ok(Verdict::Changed)
             }
@@ -229,7 +237,8 @@ impl State {
             }
             Phase::Idle { .. } => {
                 self.former = None;
-                self.serial = self.markers.begin(producer, self.serial);
+                self.serial = self.serial.next();
+                self.start_date = context.now.wall;
                 self.earlier_truncations = truncations(context.cluster, more).collect();
                 self.earlier_gaps = given_up(context.cluster, more).collect();
                 let partitions = more.iter().copied().collect();
@@ -265,10 +274,6 @@ impl State {
             return Ok(Verdict::Unchanged);
         }
         self.admit(producer)?;
-        // An application that was told to abort would repeat the work of a commit that was skipped.
-        if outcome == Outcome::Commit && self.knowledge == Knowledge::Partial {
-            return Err(ErrorCode::InvalidTxnState);
-        }
         if outcome == Outcome::Commit && self.may_have_lost_writes(context.cluster) {
             self.time_out(context);
             return Ok(Verdict::Aborting);
@@ -277,9 +282,7 @@ impl State {
             (Protocol::V1, Phase::Open { .. }) => self.close(outcome, producer),
             (Protocol::V1, _) if is_repeat => return Ok(Verdict::Unchanged),
             // The request that would have opened this epoch's first transaction may have been lost.
-            (Protocol::V1, Phase::Idle { last: None })
-                if outcome == Outcome::Abort && !self.markers.may_lack_transactions =>
-            {
+            (Protocol::V1, Phase::Idle { last: None }) if outcome == Outcome::Abort => {
                 return Ok(Verdict::Unchanged);
             }
             (Protocol::V2, Phase::Open { .. }) => {
@@ -297,88 +300,70 @@ impl State {
         Ok(Verdict::Changed)
     }
 
-    /// Whether an unclean election has truncated one of the open transaction's partitions since it
-    /// was added, or given up a gap there. After the first, the new leader has aborted what was left
-    /// of the transaction. A gap may have had one of its batches, and only its header could tell.
     fn may_have_lost_writes(&self, cluster: &Cluster) -> bool {
         let Phase::Open { partitions, .. } = &self.phase else { return false };
-        truncations(cluster, partitions)
-            .any(|(id, it)| self.earlier_truncations.get(&id) != Some(&it))
-            || given_up(cluster, partitions).any(|(id, it)| self.earlier_gaps.get(&id) != Some(&it))
+        partitions.iter().any(|id| self.has_lost_since_added(cluster, id))
     }
 
-    /// Gives a new producer id to a transactional id whose latest states were lost in an unclean
-    /// election. Partitions may know the old producer id by a higher epoch and serial number, and
-    /// would refuse it. They may also have an open transaction of that producer which the
-    /// coordinator no longer knows of, and which its next marker would decide.
-    pub fn start_afresh(&mut self, context: &mut Context) {
-        if matches!(self.phase, Phase::Open { .. }) {
-            self.close(Outcome::Abort, next_epoch(self.producer));
-        }
-        (self.producer, self.former) = (new_identity(context), None);
-        self.markers.may_lack_transactions = false;
-        self.knowledge = Knowledge::Whole;
+    /// Whether the partition has lost a tail, or given up a gap, since the transaction added it.
+    fn has_lost_since_added(&self, cluster: &Cluster, id: &PartitionId) -> bool {
+        truncations(cluster, [id]).any(|(id, it)| self.earlier_truncations.get(&id) != Some(&it))
+            || given_up(cluster, [id]).any(|(id, it)| self.earlier_gaps.get(&id) != Some(&it))
     }
 
-    /// The coordinator's log has skipped offsets since this state was recorded.
-    pub fn note_skip(&mut self) {
-        self.markers.note_skip();
-        if self.knowledge == Knowledge::Whole {
-            self.knowledge = Knowledge::Unchecked;
-        }
-    }
-
-    /// Whether what is open in the partition may be the producer's current transaction, although no
-    /// marker that is known here would end it.
-    pub fn has_lost(&self, partition: PartitionId, open: OpenTransaction) -> bool {
-        let is_added = self.unfinished().is_some_and(|it| it.1.contains(&partition));
-        let current = matches!(self.phase, Phase::Open { .. }).then_some(self.serial);
-        let mut known = self.markers.serials_before(partition, current);
-        known.extend(is_added.then_some(self.serial));
-        open.producer.id == self.producer.id
-            && open.producer.epoch >= self.producer.epoch
-            && !known.iter().any(|serial| serial.follows(open.last_marker))
-    }
-
-    pub fn sought(&self) -> Sought {
-        Sought { producer: self.producer, serial: self.serial }
-    }
-
-    /// Whether the partitions may yet show a commit that was lost here.
-    pub fn may_have_committed(&self, survey: &Survey, now: Instant) -> bool {
-        self.knowledge != Knowledge::Whole && survey.is_gathering(self.producer.id, now)
-    }
-
-    /// Decides a lost v2 commit again, unless it is known here. Returns whether it did.
-    ///
-    /// Unless the survey `is_complete`, a silent partition may have more of that transaction, or the
-    /// next one. A repeat of the commit is then not granted.
-    pub fn adopt(&mut self, context: &mut Context, found: FoundCommit, is_complete: bool) -> bool {
-        let FoundCommit { producer, serial, mut partitions } = found;
-        if self.marker().is_some() || producer.epoch < self.producer.epoch {
-            return false;
-        }
-        match self.unfinished() {
-            Some((_, known)) if (producer, serial) == (self.producer, self.serial) => {
-                partitions.extend(known);
+    /// The coordinator's log may have lost later states than this one. So an open transaction may have
+    /// been decided, and any partition may have a later one. A known decision is still delivered, but
+    /// not to a partition that may have lost its marker, where it could end that later transaction.
+    pub fn retire_after_own_loss(&mut self, context: &mut Context) {
+        self.phase = match &self.phase {
+            &Phase::Ending { since, marker, ref unmarked } => {
+                let whole =
+                    unmarked.iter().filter(|id| !self.has_lost_since_added(context.cluster, id));
+                Phase::Ending { since, marker, unmarked: whole.copied().collect() }
             }
-            _ if serial.is_after(self.serial) => {}
-            _ => return false,
-        }
-        (self.producer, self.serial) = (producer, serial);
-        self.phase = Phase::Open { since: context.now.latest, partitions };
-        self.close_and_bump_epoch(context, Outcome::Commit, is_complete.then_some(producer));
-        if !is_complete && self.producer.id == producer.id {
-            self.knowledge = Knowledge::Unchecked;
-        }
-        true
+            Phase::Open { .. } | Phase::Idle { .. } => Phase::Idle { last: None },
+        };
+        self.retire(context, None);
     }
 
-    /// Decides the open v1 transaction's lost commit again. What is known of it stays in doubt.
-    pub fn commit_again(&mut self) {
-        let knowledge = self.knowledge;
-        self.close(Outcome::Commit, self.producer);
-        self.knowledge = knowledge;
+    /// A partition may have lost the marker or some records of this transaction, and leaves it to an
+    /// operator. If the producer's current one is undecided it can never commit, and is aborted in its
+    /// other partitions. Returns whether anything has changed.
+    pub fn leave_to_operator(&mut self, context: &mut Context, open: OpenTransaction) -> bool {
+        let is_in_use = self.producer.id == open.producer;
+        if is_in_use {
+            if matches!(self.phase, Phase::Open { .. }) {
+                self.close(Outcome::Abort, next_epoch(self.producer));
+            }
+            // An idle id's abort may be that of an empty transaction, which has no serial number.
+            let outcome =
+                self.outcome().filter(|&it| it == Outcome::Commit || self.marker().is_some());
+            self.retire(context, outcome.map(|it| (self.serial, it)));
+        }
+        match &mut self.phase {
+            Phase::Ending { marker, unmarked, .. } if marker.producer.id == open.producer => {
+                unmarked.remove(&open.partition) || is_in_use
+            }
+            _ => is_in_use,
+        }
+    }
+
+    fn retire(&mut self, context: &mut Context, last: Option<(TransactionSerial, Outcome)>) {
+        self.retired.push(Retired { id: self.producer.id, last });
+        self.retired.drain(..self.retired.len().saturating_sub(MOST_RETIRED));
+        (self.producer, self.former) = (new_identity(context), None);
+    }
+
+    pub fn producer_ids(&self) -> impl Iterator<Item = ProducerId> {
+        let retired = self.retired.iter().map(|it| it.id);
+        retired.chain([self.producer.id]).chain(self.marker().map(|it| it.producer.id))
+    }
+
+    /// The decision on a retired producer id's open transaction. It is known only if that id had just
+    /// one transaction after the partition's last marker.
+    pub fn decision_on(&self, open: OpenTransaction) -> Option<Outcome> {
+        let (serial, outcome) = self.retired.iter().find(|it| it.id == open.producer)?.last?;
+        (serial == open.last_marker.next()).then_some(outcome)
     }
 
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
@@ -388,11 +373,10 @@ impl State {
     }
 
     /// Completes the transaction if every partition has its marker, and returns whether it did.
-    pub fn finish(&mut self, cluster: &Cluster) -> bool {
+    pub fn finish(&mut self) -> bool {
         let done = matches!(&self.phase, Phase::Ending { unmarked, .. } if unmarked.is_empty());
         if done {
             self.phase = Phase::Idle { last: self.outcome() };
-            self.markers.trim(cluster, self.producer.id, self.serial);
         }
         done
     }
@@ -400,7 +384,7 @@ impl State {
     fn admit(&self, producer: ProducerIdentity) -> Result<(), ErrorCode> {
         if producer == self.producer {
             Ok(())
-        } else if producer.id == self.producer.id || Some(producer) == self.former {
+        } else if self.producer_ids().any(|id| id == producer.id) || Some(producer) == self.former {
             Err(ErrorCode::ProducerFenced)
         } else {
             Err(ErrorCode::InvalidProducerIdMapping)
@@ -420,7 +404,6 @@ impl State {
             unreachable!("only an open transaction is closed")
         };
         let marker = Marker { producer, serial: self.serial, outcome };
-        self.knowledge = Knowledge::Whole;
         self.phase = Phase::Ending { since: *since, marker, unmarked: std::mem::take(partitions) };
     }
 
@@ -438,9 +421,8 @@ impl State {
 
     fn bump_epoch(&mut self, context: &mut Context, former: Option<ProducerIdentity>) {
         let next = next_epoch(self.producer);
-        self.producer = if next.epoch < LAST_EPOCH { next } else { new_identity(context) };
+        self.producer = if next.epoch < ProducerEpoch::LAST { next } else { new_identity(context) };
         self.former = former;
-        self.knowledge = Knowledge::Whole;
     }
 }
 
@@ -448,15 +430,15 @@ fn truncations<'a>(
     cluster: &Cluster,
     partitions: impl IntoIterator<Item = &'a PartitionId>,
 ) -> impl Iterator<Item = (PartitionId, Truncation)> {
-    partitions.into_iter().filter_map(|&id| Some((id, cluster.partition(id)?.truncation()?)))
+    partitions.into_iter().filter_map(|&id| Some((id, cluster.partition(id)?.last_lost_tail()?)))
 }
 
-/// How many offsets each partition has given up in gaps. Below level 3 no record could keep that.
+/// How many offsets each partition has given up in gaps.
 fn given_up<'a>(
     cluster: &Cluster,
     partitions: impl IntoIterator<Item = &'a PartitionId>,
 ) -> impl Iterator<Item = (PartitionId, u64)> {
-    partitions.into_iter().filter(|_| cluster.feature_level() >= GAPS_SINCE).filter_map(|&id| {
+    partitions.into_iter().filter_map(|&id| {
         let gaps = &cluster.partition(id)?.written_off.as_ref()?.gaps;
         let count = gaps.iter().map(|gap| gap.end.get() - gap.start.get()).sum();
         (count > 0).then_some((id, count))

@@ -7,17 +7,15 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Instant, PartitionId, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Delivery, OpenTransaction, Protocol, Sought, Trace};
+use hawser_protocol::peer::transaction::{Claim, Delivery, OpenTransaction, Protocol};
 
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
+use super::record;
 use super::state::{Call, Phase, State, Verdict};
-use super::survey::{ASK_INTERVAL, Knowledge, Survey};
-use super::{marker_history, record, retired};
 use crate::alarms::Alarms;
 use crate::memory_budget::{
-    Account, Charge, MemoryBudget, REMEMBERED_MARKER_BYTES, TRANSACTION_BYTES,
-    TRANSACTION_PARTITION_BYTES, of_listed,
+    Account, Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES, of_listed,
 };
 use crate::{Context, Entry, Name, Reply, Ticket};
 
@@ -35,9 +33,6 @@ pub struct Shared {
     /// Refuses only new ids, since an earlier release may have taken more than it has room for.
     pub listing_budget: MemoryBudget,
     pub window: MarkerWindow,
-    pub survey: Survey,
-    /// The ids that this event has made of former producer ids.
-    pub retired: Vec<(Name, Transaction)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,11 +52,10 @@ pub struct Transaction {
     /// and then left to the monotonic clock, so that uncertainty about the cluster time cannot keep
     /// extending it.
     timed_since: Option<Timestamp>,
-    /// Calls that came while markers were on their way or the survey was unanswered, each with its deadline.
+    /// Calls that came while markers were on their way, each with its deadline.
     waiting: Vec<(Instant, Caller, Call)>,
-    /// The replies to v1 aborts whose markers are on their way, each with its deadline. Were the abort
-    /// known only here, a skip could lose it, and the producer's next transaction would take over the
-    /// aborted records.
+    /// The replies to v1 aborts whose markers are on their way, each with its deadline. So every partition
+    /// knows of the abort before its producer goes on.
     held_aborts: Vec<(Instant, Ticket, Reply)>,
     /// See [`Delivery::offset_adds`]. It lacks a partition that was added under another coordinator.
     offset_adds: BTreeMap<PartitionId, u32>,
@@ -97,90 +91,30 @@ impl Transaction {
         self.late_calls = LateCalls::after_load(context.now.instant);
     }
 
-    pub fn note_skip(&mut self) {
-        self.state.note_skip();
-    }
-
-    pub fn note_open(
+    /// Answers a leader's question about an open transaction of one of this id's producer ids.
+    pub fn claim(
         &mut self,
         context: &mut Context,
         shared: &mut Shared,
-        partition: PartitionId,
         open: OpenTransaction,
-    ) {
-        if self.state.knowledge != Knowledge::Whole && self.state.has_lost(partition, open) {
-            let findings = shared.survey.inquire(self.state.sought(), context.now.instant);
-            findings.open.insert(partition, open.producer.epoch);
-            self.note_loss(context, shared);
-        }
-    }
-
-    /// A later epoch shows that the producer has been fenced, or that its transaction has ended.
-    pub fn note_trace(&mut self, context: &mut Context, shared: &mut Shared, trace: Trace) {
-        let (shown, known) = (trace.producer, self.state.producer);
-        if shown.id == known.id && shown.epoch > known.epoch {
-            self.note_loss(context, shared);
-        }
-    }
-
-    fn note_loss(&mut self, context: &mut Context, shared: &mut Shared) {
-        if self.state.knowledge == Knowledge::Unchecked {
-            self.state.knowledge = Knowledge::Partial;
-            self.save(context, shared);
-        }
-    }
-
-    /// Acts on the survey's findings, and tries the waiting calls again.
-    pub fn go_on(&mut self, context: &mut Context, shared: &mut Shared) {
-        self.adopt_lost_commit(context, shared);
-        if self.state.marker().is_none() {
-            for (_, caller, call) in std::mem::take(&mut self.waiting) {
-                self.call(context, shared, caller, call);
-            }
-        }
-    }
-
-    fn adopt_lost_commit(&mut self, context: &mut Context, shared: &mut Shared) {
-        let (id, survey) = (self.state.producer.id, &shared.survey);
-        if self.state.knowledge == Knowledge::Partial
-            && !survey.is_gathering(id, context.now.instant)
-            && let Some(found) = survey.findings(id).and_then(|it| it.last_commit())
-            && self.state.adopt(context, found, survey.is_complete(id))
+    ) -> Claim {
+        if open.spans_loss
+            && self.state.leave_to_operator(context, open)
+            && !self.finish_if_delivered(context, shared)
         {
-            self.offset_adds.clear();
             self.save(context, shared);
         }
-    }
-
-    /// Whether the call must wait for the survey, or, as the error, be made again by its client.
-    fn awaits_survey(
-        &mut self,
-        context: &mut Context,
-        shared: &mut Shared,
-        call: &Call,
-    ) -> Result<bool, ErrorCode> {
-        self.adopt_lost_commit(context, shared);
-        let (now, Sought { producer, serial }) = (context.now.instant, self.state.sought());
-        let commits = matches!(call, Call::End { producer: it, outcome: Outcome::Commit, .. } if *it == producer);
-        if commits && self.state.knowledge == Knowledge::Unchecked {
-            // Were it left to time out while a partition is silent, it would end in two ways.
-            if shared.survey.inquire(self.state.sought(), now).has_commit(producer, serial)
-                && !shared.survey.is_complete(producer.id)
-                && matches!(call, Call::End { protocol: Protocol::V1, .. })
-                && matches!(self.state.phase, Phase::Open { .. })
+        match &self.state.phase {
+            _ if self.state.producer.id == open.producer => Claim::Live,
+            Phase::Ending { marker, unmarked, .. }
+                if marker.producer.id == open.producer && unmarked.contains(&open.partition) =>
             {
-                self.state.commit_again();
-                self.save(context, shared);
+                Claim::Marking
             }
-            return match shared.survey.has_all_listed() {
-                true => Ok(!shared.survey.is_complete(producer.id)),
-                false => Err(ErrorCode::CoordinatorLoadInProgress),
-            };
-        }
-        let may_end = commits || matches!(call, Call::Init { .. });
-        match may_end && self.state.may_have_committed(&shared.survey, now) {
-            true => Err(ErrorCode::CoordinatorLoadInProgress),
-            false => Ok(false),
+            _ => Claim::Retired {
+                transactional_id: self.id.clone(),
+                outcome: self.state.decision_on(open),
+            },
         }
     }
 
@@ -193,9 +127,13 @@ impl Transaction {
                 if is_v1_abort && self.state.marker().is_some() =>
             {
                 shared.alarms.ring_by(&self.id, deadline);
-                return self.held_aborts.push((deadline, caller.ticket, self.grant(caller, &call)));
+                return self.held_aborts.push((
+                    deadline,
+                    caller.ticket,
+                    Reply::Granted(self.state.granted()),
+                ));
             }
-            Ok(Verdict::Changed | Verdict::Unchanged) => self.grant(caller, &call),
+            Ok(Verdict::Changed | Verdict::Unchanged) => Reply::Granted(self.state.granted()),
             Err(code) => Reply::Refused(code),
             // Waiting here spares the client a back-off between one transaction and the next.
             Ok(Verdict::Busy | Verdict::Aborting) => {
@@ -204,19 +142,6 @@ impl Transaction {
             }
         };
         context.out.replies.push((caller.ticket, reply));
-    }
-
-    fn grant(&self, caller: Caller, call: &Call) -> Reply {
-        let earlier = match (caller.source, call) {
-            (None, Call::Add { partitions, .. } | Call::Verify { partitions, .. }) => {
-                self.state.markers.before(partitions)
-            }
-            _ => Vec::new(),
-        };
-        match earlier.is_empty() {
-            true => Reply::Granted(self.state.granted()),
-            false => Reply::GrantedAfter(self.state.granted(), earlier),
-        }
     }
 
     fn decide(
@@ -236,9 +161,6 @@ impl Transaction {
         {
             return Ok(Verdict::Unchanged);
         }
-        if self.awaits_survey(context, shared, call)? {
-            return Ok(Verdict::Busy);
-        }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         let written =
             memory_size(&self.id) + self.state.partition_count() * TRANSACTION_PARTITION_BYTES;
@@ -249,14 +171,6 @@ impl Transaction {
             ((context.settings, context.now.instant), Charge { bytes, is_new: false });
         if !shared.memory_budget.admits(moment, (&self.id, self.state.owner.as_ref()), charge) {
             return Err(ErrorCode::PolicyViolation);
-        }
-        if matches!(self.state.phase, Phase::Idle { .. })
-            && let Some((id, state)) = retired::split_off(&mut self.state)
-        {
-            let mut retired = Self::new(id.clone(), state, LateCalls::default());
-            retired.save(context, shared);
-            shared.retired.push((id, retired));
-            self.save(context, shared);
         }
         let verdict = self.state.decide(context, call)?;
         if let (Some(_), Call::Add { partitions, .. }) = (source, call) {
@@ -286,11 +200,8 @@ impl Transaction {
         if let Phase::Ending { marker, unmarked, .. } = &mut self.state.phase
             && *marker == receipt.marker
         {
-            let marked = Vec::from_iter(receipt.partitions.iter().filter(|it| unmarked.remove(it)));
-            if context.cluster.feature_level() >= marker_history::SINCE {
-                marked.iter().for_each(|&&it| self.state.markers.note_committed(it, *marker));
-            }
-            shared.window.land(&mut self.flight, marked.len());
+            let marked = receipt.partitions.iter().filter(|it| unmarked.remove(it)).count();
+            shared.window.land(&mut self.flight, marked);
             if !self.finish_if_delivered(context, shared) && !self.flight.is_in_flight() {
                 self.schedule(context, shared);
             }
@@ -303,21 +214,23 @@ impl Transaction {
             unreachable!("a transaction that has ended leaves the queue")
         };
         let partitions = shared.window.take_off(&mut self.flight, unmarked);
-        let (transactional_id, earlier) = (self.id.clone(), self.state.markers.before(&partitions));
+        let (transactional_id, loss_ends) = (self.id.clone(), BTreeMap::new());
         let (marker, offset_adds) = (*marker, self.offset_adds.clone());
-        let delivery = Delivery { transactional_id, marker, partitions, earlier, offset_adds };
+        let delivery = Delivery { transactional_id, marker, partitions, loss_ends, offset_adds };
         context.out.deliveries.push(delivery);
         self.due_at = context.now.instant + REDELIVERY_INTERVAL;
         shared.alarms.ring_by(&self.id, self.due_at);
     }
 
     fn finish_if_delivered(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
-        let is_finished = self.state.finish(context.cluster);
+        let is_finished = self.state.finish();
         if is_finished {
             self.offset_adds.clear();
             self.save(context, shared);
             context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));
-            self.go_on(context, shared);
+            for (_, caller, call) in std::mem::take(&mut self.waiting) {
+                self.call(context, shared, caller, call);
+            }
         }
         is_finished
     }
@@ -334,8 +247,9 @@ impl Transaction {
         }
     }
 
-    pub fn start_afresh(&mut self, context: &mut Context, shared: &mut Shared) {
-        self.state.start_afresh(context);
+    pub fn resume_after_loss(&mut self, context: &mut Context, shared: &mut Shared) {
+        self.state.retire_after_own_loss(context);
+        self.state.finish();
         self.save(context, shared);
     }
 
@@ -352,9 +266,7 @@ impl Transaction {
         // The cluster time may have gone back.
         self.state.updated_at = self.state.updated_at.min(context.now.latest);
         let (id, state, now) = (&self.id, &self.state, context.now);
-        let bytes = memory_size(id)
-            + state.partition_count() * TRANSACTION_PARTITION_BYTES
-            + state.markers.partition_count() * REMEMBERED_MARKER_BYTES;
+        let bytes = memory_size(id) + state.partition_count() * TRANSACTION_PARTITION_BYTES;
         shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
         let listed = of_listed(id.len());
         shared.listing_budget.recharge(&mut self.listing_account, state.owner.as_ref(), listed);
@@ -403,14 +315,9 @@ impl Transaction {
         for deadline in deadlines.into_iter().flatten() {
             shared.alarms.ring_by(&self.id, deadline);
         }
-        self.adopt_lost_commit(context, shared);
-        let may_have_committed = self.state.may_have_committed(&shared.survey, now);
         match &mut self.state.phase {
             _ if self.flight.is_queued() => {}
             _ if self.due_at > now => shared.alarms.ring_by(&self.id, self.due_at),
-            Phase::Open { .. } if may_have_committed => {
-                shared.alarms.ring_by(&self.id, now + ASK_INTERVAL);
-            }
             Phase::Open { .. } => {
                 self.state.time_out(context);
                 self.save(context, shared);

@@ -209,8 +209,7 @@ fn a_transaction_can_move_an_offset_however_full_its_coordinator_is() {
 
 #[test]
 fn a_user_that_has_filled_a_coordinator_keeps_no_other_out_and_gains_nothing_from_a_failover() {
-    let (stage, scans) = small_coordinator();
-    let mut stage = stage.at_newest_level();
+    let (mut stage, scans) = small_coordinator();
     stage.user = Some("mallory".into());
     let groups = fill(&mut stage, scans);
     stage.fail_over();
@@ -228,7 +227,7 @@ fn a_user_that_has_filled_a_coordinator_keeps_no_other_out_and_gains_nothing_fro
 
 #[test]
 fn a_user_that_has_filled_a_coordinator_with_transactional_ids_keeps_no_other_out() {
-    let mut stage = Stage::<Transactions>::new().at_newest_level();
+    let mut stage = Stage::<Transactions>::new();
     stage.settings.memory_bytes = BUDGET_BYTES;
     let is_refused = |stage: &mut Stage<Transactions>, user: &str, number: usize| {
         stage.user = Some(user.into());

@@ -91,6 +91,17 @@ fn the_bytes_of_every_type_of_record_are_as_they_were() {
 }
 
 #[test]
+fn a_transactional_ids_record_with_a_marker_history_is_still_read() {
+    let extras = "04a700010182020002f60380048006a400828282010082a30082020101010200008282020082\
+                  a300820201010102000001f602f403f60701";
+    let byte = |at| u8::from_str_radix(&extras[at..at + 2], 16).unwrap();
+    let mut record = records(&life_of_a_transactional_id()).remove(3);
+    record.extras = Some((0..extras.len()).step_by(2).map(byte).collect());
+
+    assert_eq!(replay::<Transactions>(vec![record]), Ok(()));
+}
+
+#[test]
 fn a_committed_offset_has_the_bytes_of_kafkas_schema() {
     let commit = &records(&life_of_a_group())[0];
     // The type, the group, the topic and the partition.

@@ -9,7 +9,7 @@ use crate::stage::{DAY, SECOND, Stage, at};
 
 #[test]
 fn a_dead_classic_member_is_removed_although_no_coordinator_lasts_for_its_session() {
-    let mut stage = Stage::<Groups>::new().at_newest_level();
+    let mut stage = Stage::<Groups>::new();
     let [live, _dead] = stage.form([classic::Member::new(), classic::Member::new()]);
 
     for _ in 0..5 {
@@ -24,7 +24,7 @@ fn a_dead_classic_member_is_removed_although_no_coordinator_lasts_for_its_sessio
 
 #[test]
 fn a_dead_members_partitions_are_handed_on_although_no_coordinator_lasts_for_its_session() {
-    let mut stage = consumer::stage_with(2).at_newest_level();
+    let mut stage = consumer::stage_with(2);
     let (mut dead, mut live) = (consumer::Member::new("dead"), consumer::Member::new("live"));
     stage.call_in(&mut dead).unwrap();
 
@@ -40,7 +40,7 @@ fn a_dead_members_partitions_are_handed_on_although_no_coordinator_lasts_for_its
 
 #[test]
 fn a_member_that_is_heard_from_late_gets_a_whole_session_from_the_next_coordinator() {
-    let mut stage = Stage::<Groups>::new().at_newest_level();
+    let mut stage = Stage::<Groups>::new();
     let [member] = stage.form([classic::Member::new()]);
 
     for _ in 0..3 {
@@ -52,7 +52,7 @@ fn a_member_that_is_heard_from_late_gets_a_whole_session_from_the_next_coordinat
 
 #[test]
 fn a_group_that_has_expired_leaves_only_tombstones() {
-    let mut stage = Stage::<Groups>::new().at_newest_level();
+    let mut stage = Stage::<Groups>::new();
     let scans = at(stage.topic("scans", 1), 0);
     stage.user = Some("billing".into());
     stage.commit(CLIENT, NOBODY, scans, 1).unwrap();
@@ -60,7 +60,7 @@ fn a_group_that_has_expired_leaves_only_tombstones() {
     stage.fail_over();
     stage.pass(8 * DAY);
     let batches = stage.log.iter().flat_map(|entry| entry.to_batch(Default::default()).body);
-    hawser_golden::check_bytes("consumer-offsets.3", &Vec::from_iter(batches));
+    hawser_golden::check_bytes("consumer-offsets-silence", &Vec::from_iter(batches));
 
     stage.fail_over();
     let is_erased =

@@ -10,8 +10,7 @@ use hawser_coordinator::{
 };
 use hawser_model::metadata::{Cluster, Partition, Record};
 use hawser_model::{
-    ClusterNow, FeatureLevel, LeaderEpoch, MetadataLogId, Offset, PartitionId, ProducerId,
-    Timestamp, TopicId,
+    ClusterNow, LeaderEpoch, MetadataLogId, Offset, PartitionId, ProducerId, Timestamp, TopicId,
 };
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::transaction::Delivery;
@@ -42,11 +41,6 @@ impl<M: Machine> Stage<M> {
         let mut stage = Self::default();
         stage.cluster.apply(&Record::Genesis(METADATA_LOG_ID));
         stage
-    }
-
-    pub fn at_newest_level(mut self) -> Self {
-        self.cluster.apply(&Record::FeatureLevel(FeatureLevel::NEWEST));
-        self
     }
 
     /// Creates the topic, or grows it.

@@ -6,7 +6,7 @@ use hawser_model::metadata::Record;
 use hawser_model::{PartitionId, ProducerIdentity};
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::{self, *};
-use hawser_protocol::peer::transaction::{Delivery, Marker, Protocol};
+use hawser_protocol::peer::transaction::{Claim, Delivery, Marker, OpenTransaction, Protocol};
 
 use crate::stage::{DAY, SECOND, Stage, at};
 
@@ -35,7 +35,7 @@ impl Stage<Transactions> {
 
     fn answer(&self, ticket: Ticket) -> Option<Answer> {
         self.reply(ticket).map(|reply| match reply {
-            Reply::Granted(granted) | Reply::GrantedAfter(granted, _) => Ok(granted.producer),
+            Reply::Granted(granted) => Ok(granted.producer),
             Reply::Refused(code) => Err(*code),
             other => panic!("{other:?} answers no call"),
         })
@@ -51,7 +51,7 @@ impl Stage<Transactions> {
             transactional_id: TRUCK.into(),
             marker,
             partitions: partitions.to_vec(),
-            earlier: Vec::new(),
+            loss_ends: Default::default(),
             offset_adds: Default::default(),
         };
         self.act(|transactions, context| transactions.delivered(context, &receipt));
@@ -66,7 +66,7 @@ impl Stage<Transactions> {
     }
 
     fn state(&self) -> String {
-        let described = self.machine.describe(TRUCK, &self.cluster, self.now);
+        let described = self.machine.describe(TRUCK, &self.cluster);
         described.map_or("Dead".into(), |described| described.transaction_state.to_string())
     }
 }
@@ -221,35 +221,44 @@ fn a_producer_whose_epochs_run_out_gets_a_new_id() {
 }
 
 #[test]
-fn a_commit_can_be_sent_again_after_many_partitions_and_a_new_producer_id() {
-    let mut stage = Stage::<Transactions>::new().at_newest_level();
-    let (scans, first) = (stage.topic("scans", 41), stage.call(init(None)).unwrap());
-    let commit_in = |stage: &mut Stage<Transactions>, truck, index| {
-        stage.call(add(truck, &[at(scans, index)])).unwrap();
-        stage.call(end(truck, Commit, Protocol::V1)).unwrap();
-        stage.deliver();
+fn a_retired_producer_id_is_claimed_for_as_long_as_its_marker_is_on_its_way() {
+    let (mut stage, truck, both) = under_way();
+    let claim = |stage: &mut Stage<Transactions>, partition, spans_loss| {
+        let (producer, last_marker) = (truck.id, Default::default());
+        let open = [OpenTransaction { partition, producer, last_marker, spans_loss }];
+        let ticket = stage.ask(|it, context, ticket| it.claim(context, ticket, &open));
+        let Some(Reply::Claims(claims)) = stage.reply(ticket) else { panic!("no answer") };
+        claims[0].1.clone()
     };
-    let is_sent_again = |stage: &mut Stage<Transactions>| {
-        let asked = [(first.id, vec![at(scans, 0)])].into();
-        let ticket = stage.ask(|it, context, ticket| it.find_unfinished(context, ticket, &asked));
-        let Some(Reply::Unfinished(_, markers)) = stage.reply(ticket) else { panic!("no answer") };
-        let mut own = markers.iter().filter(|it| it.marker.producer.id == first.id);
-        own.any(|it| it.partition == at(scans, 0) && it.last_abort.get() == 0)
-    };
-    (0..40).for_each(|index| commit_in(&mut stage, first, index));
-    assert!(is_sent_again(&mut stage));
+    let retired = Claim::Retired { transactional_id: TRUCK.into(), outcome: Some(Commit) };
+    stage.call(end(truck, Commit, Protocol::V1)).unwrap();
+    assert_eq!(claim(&mut stage, both[1], false), Claim::Live);
 
-    let mut instances = std::iter::repeat_with(|| stage.call(init(None)).unwrap());
-    let renamed = instances.find(|it| it.id != first.id).unwrap();
-    commit_in(&mut stage, renamed, 40);
-
-    assert!(is_sent_again(&mut stage), "a leader that lost the commit would abort");
-    stage.pass(6 * DAY);
-    commit_in(&mut stage, renamed, 0);
+    assert_eq!(claim(&mut stage, both[0], true), retired);
     stage.fail_over();
-    assert!(is_sent_again(&mut stage), "a leader that lost both commits would abort the first");
-    stage.pass(DAY);
-    assert!(!is_sent_again(&mut stage), "a former producer id is kept for ever");
+
+    assert_eq!(claim(&mut stage, both[1], false), Claim::Marking);
+    assert_eq!(stage.deliveries.last().unwrap().partitions, [both[1]]);
+    stage.deliver();
+    assert_eq!(claim(&mut stage, both[0], true), retired);
+    assert_eq!(stage.call(add(truck, &both)), Err(ProducerFenced));
+    assert_ne!(stage.call(init(None)).unwrap().id, truck.id);
+}
+
+#[test]
+fn an_open_transactions_start_time_stays_although_the_date_and_the_cluster_time_drift_apart() {
+    let (mut stage, truck, _) = under_way();
+    let start = |stage: &Stage<Transactions>| {
+        stage.machine.describe(TRUCK, &stage.cluster).unwrap().transaction_start_time_ms
+    };
+    let (began, more) = (stage.now.wall.get(), stage.topic("more", 2));
+
+    for (index, drift_ms) in [(0, 1000), (1, -3000)] {
+        stage.now.wall = stage.now.wall.plus_millis(drift_ms);
+        stage.fail_over();
+        stage.call(add(truck, &[at(more, index)])).unwrap();
+        assert_eq!(start(&stage), began);
+    }
 }
 
 #[test]

@@ -1,4 +1,6 @@
-//! `hawser controller`: lists, adds and removes the voters of the controller quorum.
+//! `hawser controller`: lists, adds and removes the voters of the controller quorum, or recovers it.
+
+pub mod recover;
 
 use std::time::Duration;
 
@@ -41,10 +43,13 @@ enum Command {
         #[arg(long)]
         no_wait: bool,
     },
+    /// Let controllers that have lost decisions go on, without the nodes that `hawser status` names
+    Recover(recover::Arguments),
 }
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     let (id, operation, no_wait) = match command {
+        Command::Recover(arguments) => return recover::run(target, &arguments),
         Command::List => {
             let status = target.status()?;
             target.print(&status.controllers, |_| describe(&status));

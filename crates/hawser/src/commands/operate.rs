@@ -2,17 +2,21 @@
 
 mod progress;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{DiskId, NodeId};
-use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::peer::admin::{DiskStatus, MoveStatus, Operation, Place, Plan, Status};
 
-use crate::remote::{Brokers, Target};
+use crate::remote::Target;
 use crate::show;
+
+/// A removal is reported as unfinished once all that is left of it has been held up for this long.
+const LONGEST_HOLDUP: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,7 +26,7 @@ pub enum Command {
     Drain(Drain),
     /// Even out the replicas over brokers and disks
     Rebalance(OperationOptions),
-    /// Unregister a stopped broker. Replicas that are still on it are rebuilt elsewhere
+    /// Unregister a stopped broker, and wait until its replicas have been rebuilt elsewhere
     RemoveBroker {
         broker: u32,
         #[command(flatten)]
@@ -113,9 +117,7 @@ pub fn run(command: Command) -> Result<()> {
             |_| true,
             |status| !status.rebalancing && status.totals.moving == 0,
         ),
-        Command::RemoveBroker { broker, options } => {
-            options.begin(Operation::RemoveBroker(NodeId::new(broker)))
-        }
+        Command::RemoveBroker { broker, options } => remove_broker(NodeId::new(broker), &options),
         Command::RemoveDisk { broker, disk, options } => {
             let broker = NodeId::new(broker);
             let disks = choose_disks_to_remove(&disks_of(&options.target, broker)?, broker, &disk)?;
@@ -170,9 +172,6 @@ fn drain(arguments: &Drain) -> Result<()> {
     if arguments.undo {
         return options.begin(Operation::Undrain { broker, disk });
     }
-    if let Some(disk) = disk {
-        spare_controller_store(&options.target, Place { broker, disk })?;
-    }
     let is_drained =
         |place: Place| place.broker == broker && disk.is_none_or(|it| it == place.disk);
     let is_ours = |moving: &MoveStatus| moving.plan.leaving.iter().copied().any(is_drained);
@@ -184,31 +183,31 @@ fn drain(arguments: &Drain) -> Result<()> {
     })
 }
 
-/// Refuses to drain a disk that holds a working controller's store, which a drain does not move.
-/// The controller refuses too, but one of feature level 2 cannot.
-fn spare_controller_store(target: &Target, Place { broker, disk }: Place) -> Result<()> {
-    let status = target.status()?;
-    let disks = status.brokers.iter().filter(|it| it.id == broker).flat_map(|it| &it.disks);
-    let in_use = disks.into_iter().find(|it| it.id == disk && it.state.is_in_use());
-    let is_controller = status.controllers.iter().any(|it| it.id == broker);
-    let Some(path) = in_use.filter(|_| is_controller).map(|it| Path::new(&it.path)) else {
-        return Ok(());
-    };
-    let ask = || {
-        let port = Brokers::of(target)?.http_port(BrokerId(broker.get().try_into()?))?;
-        target.health(&port)
-    };
-    let health = ask().context("cannot find out whether the controller's store is on that disk")?;
-    match health.controller_folder.filter(|folder| folder.parent() == Some(path)) {
-        Some(folder) => bail!(
-            "{0} also holds the cluster's metadata, which a drain does not move. Stop node \
-             {broker}, move the folder {1} to the top of another of its disks, start the node, and \
-             drain again",
-            path.display(),
-            folder.display()
-        ),
-        None => Ok(()),
+fn remove_broker(broker: NodeId, options: &OperationOptions) -> Result<()> {
+    let under_way_at = Cell::new(Instant::now());
+    let is_ours = |it: &MoveStatus| it.plan.leaving.iter().any(|place| place.broker == broker);
+    options.carry_out(Operation::RemoveBroker(broker), is_ours, |status| {
+        let Some(left) = status.removals.iter().find(|it| it.broker == broker) else { return true };
+        if left.held_up < left.replicas {
+            under_way_at.set(Instant::now());
+        }
+        under_way_at.get().elapsed() > LONGEST_HOLDUP
+    })
+}
+
+fn confirm_removal(broker: NodeId, status: &Status) -> Result<()> {
+    if let Some(left) = status.removals.iter().find(|it| it.broker == broker) {
+        bail!(
+            "broker {broker} is unregistered, but {} of it cannot be rebuilt yet, so keep its disks. \
+             The removal goes on by itself, and `hawser status` says what it waits for",
+            show::count(left.replicas, "replica")
+        );
     }
+    ensure!(
+        status.brokers.iter().all(|it| it.id != broker),
+        "broker {broker} has registered again"
+    );
+    Ok(())
 }
 
 fn find_disk(target: &Target, broker: NodeId, path: &str) -> Result<DiskId> {
@@ -298,6 +297,7 @@ impl OperationOptions {
             Operation::Reassign { .. } | Operation::MoveToDisk { .. } => {
                 self.confirm_arrival(operation)
             }
+            Operation::RemoveBroker(broker) => confirm_removal(broker, &self.target.status()?),
             Operation::Rebalance => confirm_targets(&plan, &self.target.status()?),
             Operation::Drain { broker, .. } => {
                 let is_listed = self.target.status()?.brokers.iter().any(|it| it.id == broker);

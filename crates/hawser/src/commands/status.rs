@@ -7,6 +7,7 @@ use anyhow::Result;
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_protocol::peer::admin::{BrokerStatus, Status};
 
+use super::transaction;
 use crate::remote::Target;
 use crate::show::{self, table};
 
@@ -29,6 +30,9 @@ pub struct Arguments {
     /// Return only once the cluster is healthy, or after this long, such as 10m
     #[arg(long, value_name = "TIME", conflicts_with = "watch")]
     wait: Option<humantime::Duration>,
+    /// Ask at this HTTP address of a broker, if no Kafka port is open
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,14 +42,15 @@ enum Health {
     Unavailable = 3,
 }
 
-pub fn run(Arguments { target, disks, watch, wait }: &Arguments) -> Result<ExitCode> {
+pub fn run(Arguments { target, disks, watch, wait, http }: &Arguments) -> Result<ExitCode> {
+    let ask = || target.status_via(http.as_deref());
     if !watch {
-        let status = once_healthy(target, wait.map_or(Duration::ZERO, Duration::from))?;
+        let status = once_healthy(ask, wait.map_or(Duration::ZERO, Duration::from))?;
         target.print(&status, |status| describe(status, *disks));
         return Ok(ExitCode::from(health(&status) as u8));
     }
     loop {
-        match target.status() {
+        match ask() {
             Ok(status) => {
                 target.print(&status, |it| CLEAR_SCREEN.to_owned() + &describe(it, *disks))
             }
@@ -56,10 +61,10 @@ pub fn run(Arguments { target, disks, watch, wait }: &Arguments) -> Result<ExitC
 }
 
 /// Polls until the cluster is healthy or `timeout` has passed, and returns the last status.
-fn once_healthy(target: &Target, timeout: Duration) -> Result<Status> {
+fn once_healthy(ask: impl Fn() -> Result<Status>, timeout: Duration) -> Result<Status> {
     let (began, mut last_said) = (Instant::now(), String::new());
     loop {
-        let reason = match target.status() {
+        let reason = match ask() {
             outcome if began.elapsed() >= timeout => return outcome,
             Ok(status) if matches!(health(&status), Health::Healthy) => return Ok(status),
             Ok(status) => summary(&status).trim_end().replace('\n', ". "),
@@ -82,7 +87,9 @@ fn health(status: &Status) -> Health {
         Health::Unavailable
     } else if status.totals.under_replicated + status.totals.poorly_spread > 0
         || !status.missing_controllers.is_empty()
-        || status.skipped_offsets.iter().any(|skip| !skip.kept_on.is_empty())
+        || !status.full_controllers.is_empty()
+        || status.metadata_wait.is_some()
+        || !status.transactions.is_settled()
         || !status.brokers.iter().all(is_well)
     {
         Health::Degraded
@@ -100,8 +107,10 @@ fn describe(status: &Status, all_disks: bool) -> String {
         brokers(status),
         disks(status, all_disks),
         under_replicated(status),
+        transaction::table(&status.transactions.listed),
         moves(status),
         skipped_offsets(status),
+        set_aside(status),
     ];
     let sections = sections.into_iter().filter(|table| table.lines().count() > 1);
     std::iter::once(summary(status)).chain(sections).collect::<Vec<_>>().join("\n")
@@ -130,13 +139,40 @@ fn summary(status: &Status) -> String {
             text += &format!(", {count} {what}");
         }
     }
+    status.offline_causes.iter().for_each(|cause| text += &format!("\n{}", cause.text));
+    if status.offline_causes.iter().any(|cause| cause.resume.is_some()) {
+        text += "\nThose commands trust that no remaining disk was restored from an older image. \
+                 If one was, resume with --restored";
+    }
     text += &format!("\nController {} is active", status.active_controller);
     if !status.missing_controllers.is_empty() {
         text += &format!("; missing: {}", show::list(&status.missing_controllers));
     }
+    if !status.full_controllers.is_empty() {
+        text += &format!(
+            "\nThe disks of these controllers are full, so nothing can be added to the metadata: {}. \
+             Free space on their file systems",
+            show::list(&status.full_controllers)
+        );
+    }
+    if status.brokers.iter().flat_map(|it| &it.disks).any(|it| it.state == DiskState::Full) {
+        text += "\nA full disk takes no new records. Unless retention or a move frees it, delete topics \
+                 or records, free space on its file system, or add a disk";
+    }
+    if let Some(wait) = &status.metadata_wait {
+        text += &format!("\nMetadata: {}", wait.text);
+    }
+    text += &transaction::advice(status);
     if totals.poorly_spread > 0 && totals.moving == 0 {
         text += "\nRack spread returns once each rack has a live broker with free space. If \
                  controller.self_heal is off, run `hawser rebalance`";
+    }
+    for removal in &status.removals {
+        text += &format!(
+            "\nBroker {} is being removed, with {} left to rebuild. Keep its disks until then",
+            removal.broker,
+            show::count(removal.replicas, "replica")
+        );
     }
     if !status.other_topic_defaults.is_empty() {
         text += &format!(
@@ -218,19 +254,19 @@ fn moves(status: &Status) -> String {
 
 fn skipped_offsets(status: &Status) -> String {
     let rows = status.skipped_offsets.iter().map(|skip| {
+        [format!("{}-{}", skip.topic, skip.partition), skip.from.to_string(), skip.to.to_string()]
+    });
+    table(["SKIPPED OFFSETS", "FROM", "RESUMED AT"], rows)
+}
+
+fn set_aside(status: &Status) -> String {
+    let rows = status.set_aside.iter().map(|records| {
         [
-            format!("{}-{}", skip.topic, skip.partition),
-            skip.from.to_string(),
-            skip.to.to_string(),
-            match skip.kept_on.as_slice() {
-                [] => "its leader could not be shown to have every acknowledged record".to_owned(),
-                brokers => format!(
-                    "its leader LACKS acknowledged records, which are kept on broker {}; `hawser \
-                     disk dump` reads them, and `hawser elect-unclean` gives them up",
-                    show::list(brokers)
-                ),
-            },
+            format!("{}-{}", records.topic, records.partition),
+            format!("{} to {}", records.from, records.to - 1),
+            records.broker.to_string(),
+            records.files.clone(),
         ]
     });
-    table(["SKIPPED OFFSETS", "FROM", "RESUMED AT", "WHY"], rows)
+    table(["RECORDS SET ASIDE", "OFFSETS", "BROKER", "FILES"], rows)
 }

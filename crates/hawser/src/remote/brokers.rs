@@ -86,6 +86,9 @@ impl<'a> Brokers<'a> {
     }
 
     pub fn http_port(&mut self, id: BrokerId) -> Result<HttpPort> {
+        if !self.addresses.contains_key(&id) {
+            return self.target.http_port_of_unlisted(id);
+        }
         let port = HttpPort::of(self.connection(id)?)?;
         let reached = port.owner.broker;
         ensure!(reached == id, "the address of broker {} leads to broker {}", id.0, reached.0);

@@ -4,20 +4,24 @@ mod sasl;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::BytesMut;
 use hawser_protocol::kafka::client::{self, Call};
-use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
+use hawser_protocol::kafka::messages::{ApiKey, DescribeConfigsRequest};
+use hawser_protocol::peer::control::LEASE;
 use rustls::StreamOwned;
 
 use super::Login;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// These may wait for a dead broker's lease to run out.
+const CHANGES_OF_RIGHTS: [ApiKey; 3] =
+    [ApiKey::CreateAcls, ApiKey::DeleteAcls, ApiKey::AlterUserScramCredentials];
 const READ_BYTES: usize = 256 << 10;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 
@@ -100,13 +104,17 @@ impl Connection {
         self.socket.write_all(&buffer.split())?;
         self.socket.flush()?;
         let mut piece = vec![0; READ_BYTES];
+        let is_of_rights = CHANGES_OF_RIGHTS.iter().any(|&key| key as i16 == C::KEY);
+        let (began, patience) =
+            (Instant::now(), if is_of_rights { 2 * LEASE } else { Duration::ZERO });
         loop {
             if let Some(frame) = client::split_response(&mut buffer) {
                 return Ok(client::decode_response::<C>(frame, version)?.1);
             }
             let length = match self.socket.read(&mut piece) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    bail!("it was silent for {ANSWER_TIMEOUT:?}")
+                    ensure!(began.elapsed() < patience, "it was silent for {ANSWER_TIMEOUT:?}");
+                    continue;
                 }
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 read => read?,

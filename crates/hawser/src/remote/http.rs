@@ -73,12 +73,6 @@ impl Client {
         self.call(self.agent.get(self.url(path)), RequestBuilder::call)
     }
 
-    /// For the paths that take no login.
-    pub fn get_unsigned<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        let (_, text) = self.read(self.agent.get(self.url(path)).call())?;
-        serde_json::from_str(&text).with_context(|| format!("{} says: {text}", self.address))
-    }
-
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
     }

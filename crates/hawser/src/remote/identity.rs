@@ -14,28 +14,34 @@ pub const METADATA_VERSION: i16 = 12;
 pub struct Identity {
     pub cluster: String,
     pub broker: BrokerId,
-    /// This and `boot` are `None` at a broker of a release that does not tell them.
-    metadata_log: Option<String>,
-    pub boot: Option<String>,
+    /// Empty at a broker that waits for the controllers.
+    metadata_log: String,
+    pub boot: String,
 }
 
 impl Identity {
     pub fn of(connection: &mut Connection) -> Result<Self> {
-        let no_topics = MetadataRequest::default().with_topics(Some(Vec::new()));
+        let no_topics = MetadataRequest::default()
+            .with_topics(Some(Vec::new()))
+            .with_allow_auto_topic_creation(false);
         let metadata = connection.call(&no_topics, METADATA_VERSION)?;
         // A broker names itself as the controller.
         let broker = metadata.controller_id;
         let told = connection.setting(Resource::Broker, &broker.to_string(), "hawser.identity")?;
         let parts = told.as_deref().and_then(|told| told.split_once('/'));
-        let (metadata_log, boot) = parts.map(|(log, boot)| (log.into(), boot.into())).unzip();
+        let (metadata_log, boot) = parts.context("that broker is of an earlier release")?;
         let cluster = metadata.cluster_id.context("that broker names no cluster")?.to_string();
-        Ok(Self { cluster, broker, metadata_log, boot })
+        Ok(Self { cluster, broker, metadata_log: metadata_log.into(), boot: boot.into() })
+    }
+
+    pub fn has_joined(&self) -> bool {
+        !self.metadata_log.is_empty()
     }
 
     pub fn ensure_same_cluster(&self, other: &Self, address: &str) -> Result<()> {
-        let logs = self.metadata_log.as_ref().zip(other.metadata_log.as_ref());
         ensure!(
-            self.cluster == other.cluster && logs.is_none_or(|(ours, theirs)| ours == theirs),
+            self.cluster == other.cluster
+                && (self.metadata_log == other.metadata_log || !other.has_joined()),
             "the broker at {address} belongs to another cluster ({:?}) than the one that this \
              command began with ({:?}); check --bootstrap and the brokers' advertise.kafka",
             other.cluster,

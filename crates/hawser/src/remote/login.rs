@@ -40,9 +40,12 @@ impl Login {
     pub fn credentials(&self) -> Result<Option<(&str, Secret)>> {
         let Some(user) = &self.user else { return Ok(None) };
         let password = match &self.password_file {
-            Some(path) => Secret::from_file_contents(
-                std::fs::read(path).context("cannot read --password-file")?,
-            ),
+            Some(path) => {
+                let contents = std::fs::read(path).context("cannot read --password-file")?;
+                Secret::from_file_contents(&contents)
+                    .map_err(anyhow::Error::msg)
+                    .context("--password-file")?
+            }
             None => Secret::new(std::env::var(PASSWORD_VARIABLE).ok().with_context(|| {
                 format!("give {user}'s password in {PASSWORD_VARIABLE}, or with --password-file")
             })?),

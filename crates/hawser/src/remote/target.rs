@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::PartitionId;
-use hawser_node::api::{self, Health};
+use hawser_node::api::{self};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
@@ -56,7 +56,10 @@ impl Target {
     pub(super) fn connect(&self, address: &str) -> Result<Connection> {
         let mut connection = Connection::open(address, &self.login)?;
         let identity = Identity::of(&mut connection)?;
-        let first = self.first_to_answer.get_or_init(|| identity.clone().into());
+        let first = match identity.has_joined() {
+            true => self.first_to_answer.get_or_init(|| identity.clone().into()),
+            false => self.first_to_answer.get().map_or(&identity, Box::as_ref),
+        };
         first.ensure_same_cluster(&identity, address).map(|()| connection)
     }
 
@@ -117,6 +120,27 @@ impl Target {
         self.post(&self.with_any_broker(HttpPort::of)?, api::ADMIN, request)
     }
 
+    /// Like [`Self::ask`], or through the HTTP address of a broker whose Kafka port may be closed.
+    pub fn ask_via(&self, http: Option<&str>, request: &Request) -> Result<Reply> {
+        match http {
+            Some(address) => self.http(address)?.post(api::ADMIN, request),
+            None => self.ask(request),
+        }
+    }
+
+    /// A broker that waits for the controllers is in no metadata, but may be at a bootstrap address.
+    pub(super) fn http_port_of_unlisted(&self, id: BrokerId) -> Result<HttpPort> {
+        let ports = self.bootstrap.iter().map(|it| HttpPort::of(&mut self.connect(it)?));
+        ports.flatten().find(|port| port.owner.broker == id).with_context(|| {
+            format!("broker {} is down or has not registered; if it runs, give its address with --bootstrap", id.0)
+        })
+    }
+
+    /// Lets the next broker that answers say anew which cluster this is.
+    pub fn forget_cluster(&mut self) {
+        self.first_to_answer.take();
+    }
+
     /// Posts to that broker, or to nobody.
     pub fn post<T: DeserializeOwned>(
         &self,
@@ -124,32 +148,18 @@ impl Target {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T> {
-        let path = match &port.owner.boot {
-            Some(boot) => api::meant_for(path, boot),
-            // A broker of an earlier release can be known only by its cluster's name and its id.
-            None => self.health(port).map(|_| path.to_owned())?,
-        };
+        let path = api::meant_for(path, &port.owner.boot);
         self.http(&port.address)?.post(&path, body)
-    }
-
-    /// Fails if the node that answers has another id or cluster name than that broker.
-    pub fn health(&self, HttpPort { address, owner }: &HttpPort) -> Result<Health> {
-        let health: Health = self.http(address)?.get_unsigned(api::HEALTH)?;
-        let Health { cluster, node, .. } = &health;
-        ensure!(
-            *cluster == owner.cluster && i64::from(node.get()) == i64::from(owner.broker.0),
-            "{address} is node {node} of the cluster {cluster:?}, and not the broker that this \
-             command reached on Kafka's port"
-        );
-        Ok(health)
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
         let request = Request::Operate { operations: vec![operation], dry_run };
         let began = Instant::now();
         loop {
-            let Reply::Plans(mut plans) = self.ask(&request)? else {
-                bail!("the controller gave an unexpected answer");
+            let mut plans = match self.ask(&request)? {
+                Reply::Plans(plans) => plans,
+                Reply::Waiting(wait) => bail!("nothing was done: {}", wait.text),
+                _ => bail!("the controller gave an unexpected answer"),
             };
             let rejection = match plans.pop().context("the controller gave no plan")? {
                 Ok(plan) => return Ok(plan),
@@ -166,7 +176,12 @@ impl Target {
     }
 
     pub fn status(&self) -> Result<Status> {
-        match self.ask(&Request::Status)? {
+        self.status_via(None)
+    }
+
+    pub fn status_via(&self, http: Option<&str>) -> Result<Status> {
+        match self.ask_via(http, &Request::Status)? {
+            Reply::Waiting(wait) => bail!("{}", wait.text),
             Reply::Status(status) => Ok(*status),
             other => bail!("the controller gave an unexpected answer: {other:?}"),
         }

@@ -20,6 +20,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserWrongClock", &[("hawser_cluster_wrong_clocks{}", "1x60")]),
     ("HawserClocksLeapt", &[("hawser_cluster_clock_leap_seconds{}", "-600x60")]),
     ("HawserNodeNotReady", &[("hawser_ready{}", "0x60")]),
+    ("HawserTransactionsInDoubt", &[("hawser_cluster_transactions_in_doubt{}", "1x60")]),
     (
         "HawserPartitionsUnderReplicated",
         &[("hawser_cluster_partitions_under_replicated{}", "1x60")],

@@ -117,7 +117,11 @@ fn try_read(bootstrap: &str) -> Option<Vec<Bytes>> {
 
 /// Writes one record in a transaction, and never ends that. The cluster must have one broker.
 pub fn leave_a_transaction_open(bootstrap: &str, value: &str) -> Result<()> {
-    let (mut broker, id) = (Connection::to(bootstrap)?, StrBytes::from("billing"));
+    open_a_transaction(&mut Connection::to(bootstrap)?, "billing", value).map(drop)
+}
+
+pub fn open_a_transaction(broker: &mut Connection, id: &str, value: &str) -> Result<ProducerId> {
+    let id = StrBytes::from(id.to_owned());
     let find = FindCoordinatorRequest::default().with_key_type(1).with_key(id.clone());
     let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
     let init = init.with_transactional_id(Some(id.clone().into()));
@@ -135,6 +139,6 @@ pub fn leave_a_transaction_open(bootstrap: &str, value: &str) -> Result<()> {
     retry_for(PATIENCE, || {
         let code = broker.call(&request, 12)?.responses[0].partition_responses[0].error_code;
         ensure!(code == 0, "error {code}");
-        Ok(())
+        Ok(producer)
     })
 }

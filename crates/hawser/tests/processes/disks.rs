@@ -233,27 +233,28 @@ fn no_second_store_is_made_while_a_disk_is_not_mounted() -> Result<()> {
 }
 
 #[test]
-fn of_two_stores_the_later_is_used_and_the_other_is_kept() -> Result<()> {
+fn of_two_stores_neither_is_used_until_one_is_moved_away() -> Result<()> {
     let (mut cluster, [first, second]) = with_the_store_on_its_second_disk()?;
-    let (mut expected, backup) = (vec!["before"], cluster.dir().join("backup"));
-    let mut homes = [second.join("controller"), first.join("controller")];
-    for value in ["the later on the second disk", "the later on the first"] {
-        run(Command::new("cp").arg("-a").arg(&homes[0]).arg(&backup))?;
-        start_standalone(&mut cluster, &[&first, &second])?;
-        client::write(cluster.bootstrap(), value)?;
-        expected.push(value);
-        cluster.terminate(1)?;
-        fs::rename(&backup, &homes[1])?;
-        let older = fs::read(homes[1].join("metadata.log"))?;
+    let (backup, homes) =
+        (cluster.dir().join("backup"), [&second, &first].map(|it| it.join("controller")));
+    run(Command::new("cp").arg("-a").arg(&homes[0]).arg(&backup))?;
+    start_standalone(&mut cluster, &[&first, &second])?;
+    client::write(cluster.bootstrap(), "later")?;
+    cluster.terminate(1)?;
+    fs::rename(&backup, &homes[1])?;
+    let logs = || homes.each_ref().map(|it| fs::read(it.join("metadata.log")).unwrap());
+    let (before, settings) = (logs(), standalone_settings(&cluster, &[&first, &second]));
 
-        start_standalone(&mut cluster, &[&first, &second])?;
+    cluster.spawn_with(1, |command| _ = command.args(settings))?;
+    let has_failed = || cluster.node(1).get("/health").is_ok_and(|it| it.contains("failed"));
+    wait_until("the controller to fail", has_failed)?;
+    cluster.kill(1)?;
+    assert!(logs() == before);
 
-        client::expect(cluster.bootstrap(), &expected)?;
-        assert!(fs::read(homes[1].with_extension("superseded-1").join("metadata.log"))? == older);
-        cluster.terminate(1)?;
-        fs::rename(&homes[0], &homes[1])?;
-        homes.reverse();
-    }
+    // Even the wrong choice loses nothing, since the broker's disks have the metadata.
+    fs::rename(&homes[0], &backup)?;
+    start_standalone(&mut cluster, &[&first, &second])?;
+    client::expect(cluster.bootstrap(), &["before", "later"])?;
     cluster.finish()
 }
 
@@ -288,7 +289,7 @@ fn the_stores_of_two_clusters_are_left_to_the_operator_and_the_check_says_so() -
     check.args(&cluster.node(1).command[1..]).arg("--check");
     check.args(standalone_settings(&cluster, &[&new, &second]));
 
-    assert!(complaint_of(&mut check).contains("began separately"));
+    assert!(complaint_of(&mut check).contains("holds a controller's store"));
     cluster.finish()
 }
 

@@ -109,3 +109,31 @@ fn so_does_a_controller_whose_folder_could_not_be_made_on_it() -> Result<()> {
     client::write(cluster.bootstrap(), "parcel-17")?;
     cluster.finish()
 }
+
+#[test]
+fn the_status_asks_for_space_only_while_the_disks_are_full() -> Result<()> {
+    const ADVICE: &str = "A full disk takes no new records. Unless retention or a move frees it, \
+                          delete topics or records, free space on its file system, or add a disk";
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let folder = tempfile::tempdir()?;
+    let shared = folder.path().join("shared");
+    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![shared.clone()])) {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        mounted => mounted?,
+    };
+    let cluster = crate::one_broker().dir(shared.join("cluster")).start()?;
+    let status = || {
+        let output = command(&cluster, "status").output().unwrap();
+        (output.status.success(), String::from_utf8_lossy(&output.stdout).contains(ADVICE))
+    };
+    client::write(cluster.bootstrap(), "parcel-17")?;
+
+    volumes.suffer(&shared, Mishap::Fill)?;
+    wait_until("the status to ask for space", || status() == (false, true))?;
+
+    volumes.make_room(&shared)?;
+    wait_until("the status to be healthy", || status() == (true, false))?;
+    client::write(cluster.bootstrap(), "parcel-18")?;
+    cluster.finish()
+}

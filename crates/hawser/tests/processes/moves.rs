@@ -72,6 +72,21 @@ fn a_replica_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
 }
 
 #[test]
+fn the_removal_of_a_broker_succeeds_only_once_its_replicas_have_been_rebuilt() -> Result<()> {
+    let mut cluster = with_records()?;
+    cluster.kill(4)?;
+    wait_until("broker 4 to be removed", || say(&cluster, "remove-broker 4").is_ok())?;
+    assert!(say(&cluster, "status")?.starts_with("Healthy"));
+
+    cluster.kill(3)?;
+    wait_until("the removal to begin", || say(&cluster, "remove-broker 3 --no-wait").is_ok())?;
+    assert!(complaint_of(&mut command(&cluster, "remove-broker 3")).contains("keep its disks"));
+
+    cluster.spawn(3)?;
+    nothing_has_changed(cluster)
+}
+
+#[test]
 fn a_dead_disk_is_healed_from_then_replaced_and_filled_without_a_restart() -> Result<()> {
     let cluster = with_records()?;
     let node = cluster.node(1);
@@ -161,7 +176,7 @@ fn complaint_once_removed(cluster: &Cluster, words: &str, broker: u32) -> Result
             status().is_ok_and(|it| String::from_utf8_lossy(&it).contains("moving"))
         })?;
         cluster.kill(broker)?;
-        let remove = format!("remove-broker {broker}");
+        let remove = format!("remove-broker {broker} --no-wait");
         wait_until("the broker to be removed", || say(cluster, &remove).is_ok())?;
         Ok(mover.join().expect("the command must fail"))
     })

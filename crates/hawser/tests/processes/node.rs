@@ -220,7 +220,9 @@ fn an_emptied_controller_is_not_ready_until_it_has_caught_up() -> Result<()> {
     [1001, 1002, 1003].into_iter().try_for_each(|id| cluster.kill(id))?;
     cluster.wipe(1001)?;
     cluster.spawn(1001)?;
-    wait_until("it to wait", || cluster.node(1001).log_text().contains("start a controller"))?;
+    wait_until("it to wait", || {
+        cluster.node(1001).log_text().contains("start controllers 1002, 1003")
+    })?;
     assert!(!cluster.node(1001).is_ready());
 
     cluster.spawn(1002)?;

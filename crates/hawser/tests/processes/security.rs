@@ -1,8 +1,10 @@
 //! Clusters that ask who is calling.
 
 mod changes;
+mod commands;
 mod every_request;
 mod http;
+mod in_doubt;
 mod listings;
 mod producers;
 mod secrecy;

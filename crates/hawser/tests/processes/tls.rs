@@ -106,21 +106,25 @@ fn a_node_needs_our_certificate_for_its_own_host_to_register() -> Result<()> {
     let (ours, foreign) = (Authority::new()?, Authority::new()?);
     let shape = with_identity(one_broker(), &ours.issue("node")?);
     let shape = shape.set("tls.peer_ca", ours.root());
+    let mut cluster = shape.start()?;
+    // The stranger trusts its own authority too, or it would not even start.
+    let both = cluster.dir().join("both.pem");
+    fs::write(&both, [fs::read(ours.root())?, fs::read(foreign.root())?].concat())?;
     let strangers = [
-        (foreign.issue("stranger")?, "its TLS handshake failed"),
-        (ours.issue_for_host("neighbour", "elsewhere.example")?, "does not name 127.0.0.1"),
+        (foreign.issue("stranger")?, 1001, "its TLS handshake failed"),
+        (ours.issue_for_host("neighbour", "elsewhere.example")?, 1, "nodes cannot link with it"),
     ];
-    for (stranger, reason) in strangers {
-        let mut cluster = shape.clone().start()?;
+    for (stranger, refuser, reason) in strangers {
         cluster.kill(1)?;
         cluster.spawn_with(1, |command| {
             command.args(["certificate", "key"].map(|key| format!("--set=tls.{key}={stranger}")));
+            command.arg(format!("--set=tls.peer_ca={}", both.display()));
         })?;
-        wait_until(reason, || cluster.node(1001).log_text().contains(reason))?;
+        wait_until(reason, || cluster.node(refuser).log_text().contains(reason))?;
         assert!(!cluster.node(1).is_ready());
-        cluster.finish()?;
     }
-    Ok(())
+    cluster.wait_for_exit(1)?;
+    cluster.finish()
 }
 
 #[test]

@@ -34,6 +34,7 @@ fn the_console_shows_a_cluster_lose_a_broker_and_then_its_controller() -> Result
         cluster_with_a_lagging_group(Cluster::builder().brokers(4).controllers(1), &[4, 1, 2])?;
     browser.open(&format!("http://{}/", cluster.node(1001).http))?;
     browser.expect(".verdict", &["Healthy"])?;
+    browser.expect(".controllers .good", &["1001"])?;
     browser.expect_count(".broker.good .disk.good", 8)?;
     browser.expect_count(".chart:first-child path.line[d]", 1)?;
 

@@ -13,7 +13,7 @@ pub struct Broker {
     pub broker_epoch: BrokerEpoch,
     /// Identifies the process that was given this broker epoch.
     pub boot: Nonce,
-    /// See [`Self::producer_range`]. `None` if the process registered below feature level 3.
+    /// See [`Self::producer_range`]. `None` if the process was given none.
     pub chosen_range: Option<ProducerRange>,
     pub state: BrokerState,
     pub rack: Option<String>,
@@ -65,7 +65,7 @@ pub enum DiskState {
     /// A read, write or fsync failed, or the disk could not be opened. The broker may open it again
     /// later, in a new disk session.
     Failed,
-    /// Another disk has taken this disk's place, or an operator has removed it.
+    /// An empty disk has taken this disk's place. This one may be intact all the same, and only not mounted.
     Replaced,
 }
 

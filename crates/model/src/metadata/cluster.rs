@@ -6,6 +6,7 @@ mod producer_ranges;
 mod snapshot;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -36,7 +37,9 @@ pub struct Cluster {
     controllers: Vec<Controller>,
     /// In the order of their ids. Nearly every decision looks brokers up, so they are hashed too.
     brokers: IndexMap<NodeId, Broker, FxBuildHasher>,
-    topics: BTreeMap<TopicId, Topic>,
+    newcomers: Vec<NodeId>,
+    /// Shared, so that neither a clone nor the encoding of a snapshot copies every partition.
+    topics: BTreeMap<TopicId, Arc<Topic>>,
     topic_ids: BTreeMap<String, TopicId>,
     topic_defaults: Option<BTreeMap<String, String>>,
     reused_names: ReusedNames,
@@ -74,23 +77,28 @@ impl Cluster {
         self.config_bytes -= self.config_bytes_replaced_by(record);
         match record {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
-            Record::FeatureLevel(level) => self.set_feature_level(*level),
+            Record::FeatureLevel(level) => self.feature_level = *level,
             Record::Secret(secret) => self.secret = Some(*secret),
             Record::TopicDefaults(configs) => self.topic_defaults = Some(configs.clone()),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 broker.chosen_range.inspect(|&range| self.use_producer_range(range));
                 self.last_broker_epoch = self.last_broker_epoch.max(broker.broker_epoch);
-                self.brokers.insert_sorted(broker.id, Broker::clone(broker));
+                let (_, known) = self.brokers.insert_sorted(broker.id, Broker::clone(broker));
+                if known.is_none() && !self.topics.is_empty() {
+                    self.newcomers.push(broker.id);
+                }
             }
             Record::RemoveBroker(id) => {
                 self.brokers.shift_remove(id);
+                self.newcomers.retain(|it| it != id);
             }
+            Record::NewcomersCounted => self.newcomers.clear(),
             Record::Topic { id, name, settings } => self.put_topic(*id, name, settings),
             Record::RemoveTopic(id) => {
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
-                self.reused_names.deleted(topic.name);
+                self.reused_names.deleted(topic.name.clone());
                 self.catalog_version += 1;
             }
             Record::Access(change) => self.access.apply(change),
@@ -98,7 +106,11 @@ impl Cluster {
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
             Record::LogStart(id, start) => {
-                let topic = self.topics.get_mut(&id.topic).expect("only a known log is trimmed");
+                let topic = self
+                    .topics
+                    .get_mut(&id.topic)
+                    .map(Arc::make_mut)
+                    .expect("only a known log is trimmed");
                 topic.partitions[id.index as usize].start = *start;
             }
         }
@@ -115,10 +127,12 @@ impl Cluster {
     fn is_part_of_failover(&self, record: &Record) -> bool {
         match record {
             Record::Broker(broker) => self.brokers.contains_key(&broker.id),
-            Record::Partition(id, new) => {
-                self.partition(*id).is_some_and(|old| new.trusts_no_more_than(old))
-            }
-            Record::LogStart(..) => true,
+            Record::Partition(id, new) => self.partition(*id).is_some_and(|old| {
+                new.trusts_no_more_than(old)
+                    && new.skips.iter().all(|it| old.skips.contains(it))
+                    && new.replicas.iter().all(|it| old.replica(it.id).is_some())
+            }),
+            Record::LogStart(..) | Record::NewcomersCounted => true,
             _ => false,
         }
     }
@@ -126,20 +140,27 @@ impl Cluster {
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
-        let (recreation, was_compacted, partitions) = match self.topics.remove(&id) {
-            Some(old) => (old.recreation, old.ever_compacted, old.partitions),
-            None => (self.reused_names.created(name), false, Vec::new()),
-        };
+        let (recreation, was_compacted, partitions) =
+            match self.topics.remove(&id).map(Arc::unwrap_or_clone) {
+                Some(old) => (old.recreation, old.ever_compacted, old.partitions),
+                None => (self.reused_names.created(name), false, Vec::new()),
+            };
         let ever_compacted = was_compacted || settings.cleanup.compact;
         let (name, settings) = (name.to_owned(), settings.clone());
-        self.topics
-            .insert(id, Topic { id, name, recreation, settings, ever_compacted, partitions });
+        self.topics.insert(
+            id,
+            Topic { id, name, recreation, settings, ever_compacted, partitions }.into(),
+        );
     }
 
     fn put_partition(&mut self, id: PartitionId, partition: Partition) {
         let replicas = partition.replicas.iter().map(|replica| replica.id);
         self.last_replica = replicas.fold(self.last_replica, ReplicaId::max);
-        let topic = self.topics.get_mut(&id.topic).expect("a topic precedes its partitions");
+        let topic = self
+            .topics
+            .get_mut(&id.topic)
+            .map(Arc::make_mut)
+            .expect("a topic precedes its partitions");
         if id.index as usize == topic.partitions.len() {
             topic.partitions.push(partition);
             self.catalog_version += 1;
@@ -157,12 +178,12 @@ impl Cluster {
         self.feature_level
     }
 
-    /// `None` before [`ClusterSecret::SINCE`].
+    /// `None` until a controller has drawn it.
     pub fn secret(&self) -> Option<&ClusterSecret> {
         self.secret.as_ref()
     }
 
-    /// The configs that a topic takes unless it has its own. `None` below feature level 3.
+    /// The configs that a topic takes unless it has its own. `None` until they are recorded.
     pub fn topic_defaults(&self) -> Option<&BTreeMap<String, String>> {
         self.topic_defaults.as_ref()
     }
@@ -187,6 +208,12 @@ impl Cluster {
 
     pub fn brokers(&self) -> impl ExactSizeIterator<Item = &Broker> {
         self.brokers.values()
+    }
+
+    /// The brokers whose first registration too few of the others have stored, in the order in which
+    /// they joined. Those that join before there is a topic found the cluster, and are none.
+    pub fn newcomers(&self) -> &[NodeId] {
+        &self.newcomers
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {
@@ -215,7 +242,7 @@ impl Cluster {
     }
 
     pub fn topic(&self, id: TopicId) -> Option<&Topic> {
-        self.topics.get(&id)
+        self.topics.get(&id).map(Arc::as_ref)
     }
 
     pub fn topic_named(&self, name: &str) -> Option<&Topic> {
@@ -233,7 +260,7 @@ impl Cluster {
     }
 
     pub fn topics(&self) -> impl ExactSizeIterator<Item = &Topic> {
-        self.topics.values()
+        self.topics.values().map(Arc::as_ref)
     }
 
     /// Rises when a partition is created or deleted, and at no other change.
@@ -272,6 +299,17 @@ impl Cluster {
 
     pub fn next_topic(&self) -> TopicId {
         self.last_topic.next()
+    }
+
+    /// Whether a topic of this name, which none has now, may have existed.
+    pub fn may_have_deleted(&self, name: &str) -> bool {
+        self.reused_names.may_have_deleted(name)
+    }
+
+    /// How many changes of users or ACLs, and deletions of topics, there have been.
+    pub fn revocations(&self) -> u64 {
+        let deletions = u64::from(self.last_topic.get()).saturating_sub(self.topics().len() as u64);
+        self.access().version().get() + deletions
     }
 
     pub fn next_replica(&self) -> ReplicaId {

@@ -1,15 +1,14 @@
 //! What the controller remembers of failed and damaged disks, for an election among doubtful
-//! replicas, and the offsets that it skips when such an election proves nothing.
+//! replicas, and of the elections that an operator has forced.
 //!
 //! # Invariant
 //!
 //! A commit waits for every holder. So while a holder's disk stays failed, nothing is committed
 //! beyond what that holder had, and a replica that has as much has every committed record.
 
-use crate::{FeatureLevel, LeaderEpoch, LogPosition, Offset, ReplicaId};
+use std::ops::Range;
 
-/// Below this feature level the metadata has neither [`Evidence`] nor an [`OffsetSkip`].
-pub const EVIDENCE_LEVEL: FeatureLevel = FeatureLevel::new(3);
+use crate::{DiskId, LeaderEpoch, LogPosition, NodeId, Offset, ReplicaId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Evidence {
@@ -17,16 +16,23 @@ pub struct Evidence {
     pub commit_bounds: Vec<CommitBound>,
     /// The doubtful holders whose journal was found damaged at its end.
     pub damaged_ends: Vec<ReplicaId>,
-    /// The new replicas of the move under way that are holders, or have been.
-    pub joined: Vec<ReplicaId>,
     /// The doubtful holders whose log a corrupt uncommitted batch has cut short.
     pub severed: Vec<SeveredLog>,
-    /// Whether the restarted controllers have heard no leader, and a holder's disk was gone before they
-    /// had heard it. That holder may have used offsets under metadata which they have lost.
-    pub has_lost_rival: bool,
+    /// In ascending order, until the log start offset has passed them.
+    pub forced: Vec<ForcedElection>,
+    /// Until the log start offset has passed them, and the forced elections.
+    pub set_aside: Vec<SetAside>,
+    /// The controllers have lost decisions, and no leader has been elected since. So a holder may have
+    /// been released, and lack committed records.
+    pub may_list_former_holders: bool,
 }
 
 impl Evidence {
+    /// Whether these records are still to be listed, in a log that starts at `start`.
+    pub fn keeps(&self, records: &SetAside, start: Offset) -> bool {
+        records.offsets.end > start || self.forced.iter().any(|it| it.resumed_at >= start)
+    }
+
     /// How far a holder's log had come before a corrupt batch cut it short.
     pub fn severed_reach(&self, holder: ReplicaId) -> Option<LogPosition> {
         self.severed.iter().filter(|it| it.replica_id == holder).map(|it| it.reach).max()
@@ -50,8 +56,31 @@ pub struct CommitBound {
     pub last: LogPosition,
 }
 
-/// Offsets that no new record is given, because records that the elected replica lacks may have
-/// had them. The leader fills them with batches that hold no records.
+/// An election that went on, at an operator's word, without proof that the elected replica had every
+/// committed record. A replica that it passed over copies any further records aside before it drops them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ForcedElection {
+    /// The leader epoch that the election began.
+    pub epoch: LeaderEpoch,
+    /// The epoch and the end of the elected replica's last batch.
+    pub last_batch: LogPosition,
+    /// The elected replica's high watermark.
+    pub committed: Offset,
+    /// The offset of the next record.
+    pub resumed_at: Offset,
+}
+
+/// Records that are no part of the partition's log, and that a replica has copied to files on its disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SetAside {
+    pub replica_id: ReplicaId,
+    pub broker: NodeId,
+    pub disk: DiskId,
+    pub offsets: Range<Offset>,
+}
+
+/// Offsets that no new record is given, because an operator has accepted the loss of records that may
+/// have had them. The leader fills them with batches that hold no records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OffsetSkip {
     /// The leader epoch that the election began.
@@ -60,8 +89,6 @@ pub struct OffsetSkip {
     pub from: LogPosition,
     /// The offset of the next record.
     pub to: Offset,
-    /// Whether an operator has given up the records that the elected replica lacks.
-    pub is_written_off: bool,
 }
 
 impl OffsetSkip {
@@ -75,12 +102,6 @@ impl OffsetSkip {
     /// Where a log resumes if the last offset that is known to have been used is before `end`.
     pub fn target(end: Offset) -> Offset {
         Offset::new((end.get().div_ceil(Self::BATCH_OFFSETS) + Self::BATCHES) * Self::BATCH_OFFSETS)
-    }
-
-    /// Half as far as [`Self::target`]. If two branches of the metadata each skip from one offset, and only
-    /// one of them this far, they do not resume at the same offset.
-    pub fn near_target(end: Offset) -> Offset {
-        Offset::new(Self::target(end).get() - Self::BATCHES / 2 * Self::BATCH_OFFSETS)
     }
 
     /// The number of offsets in the batch that a log which ends at `end` needs next, if any. Each ends
@@ -99,15 +120,8 @@ impl OffsetSkip {
         self.from.end < offset && offset < self.to && !may_begin_batch
     }
 
-    /// Whether a log at this position has begun the skip, and so has no records at its offsets. The epoch
-    /// alone cannot tell if the log is of another branch of the metadata.
+    /// Whether a log at this position has begun the skip, and so has no records at its offsets.
     pub fn is_in_log_at(self, position: LogPosition) -> bool {
         self.epoch <= position.epoch && !self.lies_amid(position.end)
-    }
-
-    /// Whether a replica that knows of this commit has records that the elected replica lacked. The
-    /// offset alone must tell if the replica has lost its leader epochs.
-    pub fn passes_over(self, committed: LogPosition) -> bool {
-        (committed > self.from && committed.epoch < self.epoch) || self.lies_amid(committed.end)
     }
 }

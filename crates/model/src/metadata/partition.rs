@@ -41,7 +41,7 @@ pub struct Partition {
     pub written_off: Option<Box<WriteOff>>,
     pub moving: Option<Box<Move>>,
     pub evidence: Evidence,
-    /// The offsets that elections have skipped, in ascending order. A leader whose log ends before
+    /// The offsets that were skipped after a loss, in ascending order. A leader whose log ends before
     /// the last of these fills it before it appends anything else.
     pub skips: Vec<OffsetSkip>,
     /// The stamps that former leaders may have made too early.
@@ -70,20 +70,27 @@ pub struct WriteOff {
     /// The transactions that have lost a batch in the gaps. Their other records stay in the
     /// log, but `read_committed` consumers are not shown them.
     pub hidden: Vec<TornTransaction>,
+    /// The committed transactions that may have. Those consumers wait at each, until an operator has
+    /// said whether it is to be hidden.
+    pub in_doubt: Vec<TornTransaction>,
+    /// Those whose marker may be lost, with the producer state. The rebuilt state has each as aborted at
+    /// the end of its offsets, but readers and compaction wait for an operator's decision.
+    pub unmarked: Vec<TornTransaction>,
+    /// The unmarked transactions that an operator has committed.
+    pub committed: Vec<TornTransaction>,
 }
 
-/// A transaction that has a batch in a gap.
+/// A transaction that has, or may have, a batch in a gap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TornTransaction {
     pub producer: ProducerId,
-    /// These cover its batches that have survived, and overlap the gap.
+    /// These cover its batches that have survived.
     pub offsets: Range<Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Truncation {
-    /// The offset at which the elected replica resumes. Transaction markers that it lacks will
-    /// never be sent again, so the leader aborts the transactions that are open at this offset.
+    /// The offset at which the elected replica resumes.
     pub at: Offset,
     /// The leaderless epoch that the election ended. It distinguishes one truncation from another.
     pub epoch: LeaderEpoch,
@@ -164,7 +171,26 @@ impl Partition {
     /// The offsets just before which unclean elections have left records missing.
     pub fn losses(&self) -> impl Iterator<Item = Offset> {
         let gaps = self.written_off.iter().flat_map(|it| &it.gaps);
-        gaps.map(|gap| gap.end).chain(self.truncation().map(|it| it.at))
+        let skips = self.skips.iter().map(|skip| skip.to);
+        gaps.map(|gap| gap.end).chain(skips).chain(self.truncation().map(|it| it.at))
+    }
+
+    /// The greatest of [`Self::losses`]. A transaction that is open since before it is in doubt.
+    pub fn loss_end(&self) -> Option<Offset> {
+        let gap = self.written_off.as_ref().and_then(|it| it.gaps.last());
+        gap.map(|gap| gap.end).max(self.last_lost_tail().map(|it| it.at))
+    }
+
+    /// The latest election that may have lost the log's last batches. Every skip may have.
+    pub fn last_lost_tail(&self) -> Option<Truncation> {
+        let skip = self.skips.last().map(|skip| Truncation { at: skip.to, epoch: skip.epoch });
+        skip.into_iter().chain(self.truncation()).max_by_key(|it| it.at)
+    }
+
+    /// The ended transactions that wait for an operator, and that retention has not deleted.
+    pub fn transactions_in_doubt(&self) -> impl Iterator<Item = &TornTransaction> {
+        let all = self.written_off.iter().flat_map(|it| it.in_doubt.iter().chain(&it.unmarked));
+        all.filter(|it| it.offsets.end > self.start.offset)
     }
 
     /// Whether an unclean election has given up the record at this offset.
@@ -181,22 +207,6 @@ impl Partition {
 
     pub fn truncation(&self) -> Option<Truncation> {
         self.written_off.as_ref()?.truncation
-    }
-
-    /// The log end at which a leader aborts the transactions that the last truncation left open. If a
-    /// later election has skipped on from a log that went no further, it is the end of that skip.
-    pub fn aborts_due_at(&self) -> Option<Offset> {
-        let follow = |at: Offset, skip: &OffsetSkip| match skip.from.end <= at {
-            true => at.max(skip.to),
-            false => at,
-        };
-        Some(self.skips.iter().fold(self.truncation()?.at, follow))
-    }
-
-    /// Whether a replica that knows of this commit holds acknowledged records that an election has
-    /// passed over, and that no operator has given up.
-    pub fn has_skipped_commit(&self, committed: LogPosition) -> bool {
-        self.retained_skips().any(|skip| !skip.is_written_off && skip.passes_over(committed))
     }
 
     /// The skips that the log start offset has not passed.

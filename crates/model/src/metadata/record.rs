@@ -23,7 +23,7 @@ pub struct Witness {
     pub metadata_log_id: MetadataLogId,
     pub position: Position,
     /// The last *structural* change at or before `position`: one that was more than a failover. Any
-    /// later change only moved leaders, lowered the states of replicas, began moves, advanced log
+    /// later change only moved leaders, lowered the states of replicas, advanced log
     /// start offsets, or updated brokers that were already registered, and their disks.
     pub last_structural: Position,
 }
@@ -45,6 +45,8 @@ pub enum Record {
     Controllers(Vec<Controller>),
     Broker(Box<Broker>),
     RemoveBroker(NodeId),
+    /// Half of the earlier brokers have stored the registrations of all the newcomers.
+    NewcomersCounted,
     /// Creates a topic without partitions, or replaces its settings.
     Topic {
         id: TopicId,

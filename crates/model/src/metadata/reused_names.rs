@@ -35,7 +35,7 @@ pub struct ReusedNames {
 hawser_format::schema! {
     struct ReusedNames {
         0 deleted: VecDeque<String>, 1 has_forgotten: bool, 2 last: Recreation,
-        3 bases: BTreeMap<ProducerRange, Recreation> [since 3],
+        3 bases: BTreeMap<ProducerRange, Recreation> [optional],
     }
 }
 
@@ -53,6 +53,10 @@ impl ReusedNames {
     pub fn may_predate(&self, id: ProducerId, topic: Recreation) -> bool {
         id.origin()
             .is_none_or(|(range, count)| self.base(range).saturating_add(count) < topic.get())
+    }
+
+    pub(super) fn may_have_deleted(&self, name: &str) -> bool {
+        self.has_forgotten || self.deleted.iter().any(|it| it == name)
     }
 
     fn base(&self, range: ProducerRange) -> u32 {

@@ -8,16 +8,13 @@
 use std::fmt;
 use std::hash::Hasher;
 
-use hawser_format::{FeatureLevel, Octets};
+use hawser_format::Octets;
 use siphasher::sip128::{Hasher128, SipHasher};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ClusterSecret([u8; 16]);
 
 impl ClusterSecret {
-    /// The first feature level at which a cluster has a secret.
-    pub const SINCE: FeatureLevel = FeatureLevel::new(3);
-
     pub const fn new(random: [u8; 16]) -> Self {
         Self(random)
     }

@@ -6,9 +6,10 @@
 //! marked here as needless, with the reason.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::{Cleanup, TimestampKind, TopicSettings};
+use super::{Cleanup, Codec, TimestampKind, TopicSettings};
 
 const NEVER_MS: &str = "9223372036854775807";
 const ALWAYS_SYNCED: &str = "every write is fsynced before it is acknowledged";
@@ -16,7 +17,9 @@ const OWN_LAYOUT: &str = "Hawser manages its segment files and their indexes its
 const PACED: &str = "moves pace themselves, and never hold back live replication";
 const ONE_FORMAT: &str = "only the current record format is stored and served";
 const NO_TIERS: &str = "there is no tiered storage";
-const ANY_TIME: &str = "records are accepted whatever their timestamps";
+const CODECS: [&str; 5] = ["uncompressed", "gzip", "snappy", "lz4", "zstd"];
+/// The largest array that Java can allocate, which stands for no limit.
+const ANY_RECORD_BYTES: i64 = 2_147_483_639;
 
 pub struct TopicSetting {
     pub name: &'static str,
@@ -38,24 +41,55 @@ pub enum SettingValue {
 /// In order of name.
 pub const TOPIC_SETTINGS: &[TopicSetting] = &[
     honoured("cleanup.policy", |s| show_cleanup(s.cleanup), |s, v| put(&mut s.cleanup, cleanup(v))),
-    fixed("compression.type", "producer", "batches are stored as their producer compressed them"),
+    honoured(
+        "compression.gzip.level",
+        |s| show_limit(s.intake.gzip_level),
+        |s, v| {
+            let level = within(v, -1..=9).filter(|it| *it != 0).ok_or("from 1 to 9, or -1");
+            put(&mut s.intake.gzip_level, level.map(|it| it.try_into().ok()))
+        },
+    ),
+    needless("compression.lz4.level", "9", "LZ4 is written at its fast level"),
+    honoured(
+        "compression.type",
+        |s| s.intake.compression.map_or("producer", |it| CODECS[it as usize]).to_owned(),
+        |s, v| put(&mut s.intake.compression, codec(v)),
+    ),
+    honoured(
+        "compression.zstd.level",
+        |s| s.intake.zstd_level.unwrap_or(3).to_string(),
+        |s, v| {
+            let level = within(v, -131_072..=22).ok_or("from -131072 to 22");
+            put(&mut s.intake.zstd_level, level.map(|it| (it != 3).then_some(it)))
+        },
+    ),
     honoured(
         "delete.retention.ms",
         |s| s.compaction.tombstone_age.as_millis().to_string(),
         |s, v| put(&mut s.compaction.tombstone_age, millis(v)),
     ),
+    needless("errors.deadletterqueue.group.enable", "false", "there are no share groups"),
     needless("file.delete.delay.ms", "60000", OWN_LAYOUT),
     needless("flush.messages", "1", ALWAYS_SYNCED),
     needless("flush.ms", "0", ALWAYS_SYNCED),
     needless("follower.replication.throttled.replicas", "", PACED),
     needless("index.interval.bytes", "4096", OWN_LAYOUT),
     needless("leader.replication.throttled.replicas", "", PACED),
-    fixed("local.retention.bytes", "-2", NO_TIERS),
-    fixed("local.retention.ms", "-2", NO_TIERS),
+    needless("local.retention.bytes", "-2", NO_TIERS),
+    needless("local.retention.ms", "-2", NO_TIERS),
     honoured(
         "max.compaction.lag.ms",
         |s| s.compaction.max_age.as_millis().to_string(),
         |s, v| put(&mut s.compaction.max_age, positive::<i64>(v).and(millis(v))),
+    ),
+    honoured(
+        "max.decompressed.message.bytes",
+        |s| s.intake.most_record_bytes.map_or(ANY_RECORD_BYTES, i64::from).to_string(),
+        |s, v| {
+            let bytes = within(v, 1..=ANY_RECORD_BYTES).ok_or("from 1 to 2147483639");
+            let bytes = bytes.map(|it| (it < ANY_RECORD_BYTES).then_some(it as u32));
+            put(&mut s.intake.most_record_bytes, bytes)
+        },
     ),
     honoured(
         "max.message.bytes",
@@ -64,8 +98,16 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
     ),
     needless("message.downconversion.enable", "false", ONE_FORMAT),
     needless("message.format.version", "3.0-IV1", ONE_FORMAT),
-    fixed("message.timestamp.after.max.ms", NEVER_MS, ANY_TIME),
-    fixed("message.timestamp.before.max.ms", NEVER_MS, ANY_TIME),
+    honoured(
+        "message.timestamp.after.max.ms",
+        |s| show_distance(s.intake.most_after),
+        |s, v| put(&mut s.intake.most_after, distance(v)),
+    ),
+    honoured(
+        "message.timestamp.before.max.ms",
+        |s| show_distance(s.intake.most_before),
+        |s, v| put(&mut s.intake.most_before, distance(v)),
+    ),
     honoured(
         "message.timestamp.type",
         |s| format!("{:?}", s.timestamps),
@@ -87,6 +129,10 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
         |s, v| put(&mut s.min_isr, positive(v).map_err(|_| "a number from 1 to 255")),
     ),
     needless("preallocate", "false", OWN_LAYOUT),
+    needless("remote.copy.lag.bytes", "-1", NO_TIERS),
+    needless("remote.copy.lag.ms", "-1", NO_TIERS),
+    needless("remote.log.copy.disable", "false", NO_TIERS),
+    needless("remote.log.delete.on.disable", "false", NO_TIERS),
     fixed("remote.storage.enable", "false", NO_TIERS),
     honoured(
         "retention.bytes",
@@ -203,15 +249,35 @@ const fn fixed(name: &'static str, value: &'static str, because: &'static str) -
 }
 
 fn same_type(default: &str, given: &str) -> Parsed<()> {
-    let is_count = |text: &str| text.parse::<i64>().is_ok_and(|number| number >= 0);
     let is_boolean = |text: &str| text.to_ascii_lowercase().parse::<bool>().is_ok();
-    if is_count(default) && !is_count(given) {
-        return Err("a whole number that is not negative");
+    if let Ok(default) = default.parse::<i64>()
+        && within(given, default.min(0)..=i64::MAX).is_none()
+    {
+        return Err("a whole number that is not negative, or its default");
     }
     if is_boolean(default) && !is_boolean(given) {
         return Err("true or false");
     }
     Ok(())
+}
+
+fn within(text: &str, range: RangeInclusive<i64>) -> Option<i64> {
+    text.parse().ok().filter(|number| range.contains(number))
+}
+
+fn codec(text: &str) -> Parsed<Option<Codec>> {
+    match CODECS.iter().position(|name| *name == text) {
+        None if text != "producer" => Err("producer, uncompressed, gzip, snappy, lz4 or zstd"),
+        found => Ok(found.map(|place| Codec::ALL[place])),
+    }
+}
+
+fn distance(text: &str) -> Parsed<Option<Duration>> {
+    millis(text).map(|time| (text != NEVER_MS).then_some(time))
+}
+
+fn show_distance(most: Option<Duration>) -> String {
+    most.map_or(NEVER_MS.to_owned(), |most| most.as_millis().to_string())
 }
 
 fn put<T>(field: &mut T, value: Parsed<T>) -> Parsed<()> {
@@ -322,8 +388,8 @@ mod tests {
 
     #[test]
     fn what_cannot_be_honoured_is_refused_with_the_reason() {
-        let refusal = with("compression.type", "gzip").unwrap_err();
-        assert!(refusal.contains("as their producer compressed them"), "{refusal}");
+        let refusal = with("remote.storage.enable", "true").unwrap_err();
+        assert!(refusal.contains("no tiered storage"), "{refusal}");
         assert!(with("retention.hours", "1").unwrap_err().contains("unknown"));
     }
 }

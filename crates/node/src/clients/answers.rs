@@ -63,6 +63,10 @@ impl Outbox {
         self.clients.limiter.set(quotas);
     }
 
+    pub fn set_intakes(&self, topics: hawser_broker::Intakes) {
+        *self.clients.decoder.intakes.write() = Arc::new(topics);
+    }
+
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
         let due = self.clients.gate.end_step(took);

@@ -163,12 +163,13 @@ impl Connection<'_> {
                 if frame.key() == Some(ApiKey::Produce) {
                     let screen =
                         screen.unwrap_or_else(|| user_screen.current(authenticator.as_deref()));
-                    let decoded =
+                    let mut decoded =
                         decoder.decode(frame.bytes.clone(), screen, &mut account, metrics).await?;
-                    let RequestBody::Produce(write) = &decoded.request.body else {
+                    let RequestBody::Produce(write) = &mut decoded.request.body else {
                         unreachable!("by its key")
                     };
-                    let pass = frames.admit_write(frame, write.partitions.len()).await;
+                    decoder.take_in(write, &mut account).await;
+                    let pass = frames.admit_write(frame, write).await;
                     (decoded, Some(pass))
                 } else {
                     let pass = frames.admit(&frame, self.pipeline.is_empty()).await?;

@@ -12,17 +12,18 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hawser_broker::Intakes;
 use hawser_broker::admission::{Account, Turns};
 use hawser_protocol::batch::Allowance;
 use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::screen::Screen;
 use crate::metrics::Metrics;
-use crate::threads;
+use crate::{clock, threads};
 
 /// Frames larger than this are decoded in the thread pool.
 const CHEAP_FRAME_BYTES: usize = 256 << 10;
@@ -46,6 +47,9 @@ type Queue = Mutex<Turns<Box<dyn FnOnce() + Send>>>;
 pub struct Decoder {
     ordinary: Pool,
     enormous: Pool,
+    pub intakes: RwLock<Arc<Intakes>>,
+    /// Apart, so that a topic with a slow codec holds up no write to an ordinary one.
+    for_intakes: Pool,
 }
 
 struct Pool {
@@ -65,7 +69,29 @@ struct Waiting<'a>(&'a Queue, u64);
 impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
         let ordinary = Pool::new("decode", MAX_THREADS)?;
-        Ok(Self { ordinary, enormous: Pool::new("decompress", MAX_THREADS_FOR_ENORMOUS)? })
+        let enormous = Pool::new("decompress", MAX_THREADS_FOR_ENORMOUS)?;
+        let for_intakes = Pool::new("compress", MAX_THREADS)?;
+        Ok(Self { ordinary, enormous, intakes: RwLock::default(), for_intakes })
+    }
+
+    /// Gives each batch its topic's codec, and compares its records with the topic's limits.
+    pub async fn take_in(&self, write: &mut produce::Request, account: &mut Account) {
+        let is_concerned =
+            |it: &Intakes| write.partitions.iter().any(|to| it.contains_key(&to.topic));
+        let Some(intakes) = Some(&*self.intakes.read()).filter(|it| is_concerned(it)).cloned()
+        else {
+            return;
+        };
+        let (bytes, mut partitions) = (write.batch_bytes(), std::mem::take(&mut write.partitions));
+        let work = move || {
+            for produce::PartitionData { topic, batch, .. } in &mut partitions {
+                if let (Some(intake), Ok(batch)) = (intakes.get(topic), batch) {
+                    batch.take_in(intake, clock::now().wall);
+                }
+            }
+            partitions
+        };
+        write.partitions = Box::pin(self.for_intakes.in_turn(bytes, account, work)).await;
     }
 
     /// `account` is the connection's, and counts only its turns in the pool.

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use hawser_broker::admission::{Account, Demand};
 use hawser_protocol::kafka::messages::ApiKey;
+use hawser_protocol::kafka::produce;
 use hawser_protocol::kafka::{self, Malformed, WRITE_HEADING_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -191,9 +192,11 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     }
 
     /// Waits until a Produce is admitted. Its frame is charged until then.
-    pub async fn admit_write(&mut self, frame: Frame, batches: usize) -> Pass {
+    pub async fn admit_write(&mut self, frame: Frame, write: &produce::Request) -> Pass {
+        let batches = write.partitions.len();
         let Frame { bytes, _advance, claim } = frame;
-        let demand = Demand::write(bytes.len()).of_batches(batches);
+        // Its batches may have grown, in their topic's codec.
+        let demand = Demand::write(bytes.len().max(write.batch_bytes())).of_batches(batches);
         drop(bytes);
         if let Some(claim) = claim {
             return Box::pin(claim.arrived(batches, &mut self.account)).await;

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use hawser_access::sasl::Mechanism;
 use hawser_model::metadata::Address;
 
+use super::super_users::SuperUsers;
 use super::{Checked, Config, Role, require};
 
 #[derive(Clone, Debug)]
@@ -29,7 +30,7 @@ pub struct Security {
     /// none by default, since a default password would be known to all. Set it together with
     /// `sasl`. The gain has no figure. See journal/security.md.
     pub admin_password_file: Option<PathBuf>,
-    pub super_users: BTreeSet<String>,
+    pub super_users: SuperUsers,
     /// If set, both ends of a link must prove that they know what is in this file.
     ///
     /// That keeps strangers from joining as nodes, and needs no certificates. It is off by default
@@ -51,7 +52,7 @@ impl Default for Security {
             sasl: BTreeSet::new(),
             admin_user: "admin".to_owned(),
             admin_password_file: None,
-            super_users: BTreeSet::new(),
+            super_users: SuperUsers::default(),
             node_secret_file: None,
             allow_unauthenticated: false,
             http_hosts: BTreeSet::new(),
@@ -80,7 +81,8 @@ impl Config {
 }
 
 pub fn check(config: &Config) -> Checked {
-    let Security { sasl, admin_password_file, super_users, .. } = &config.security;
+    let Security { sasl, admin_password_file, super_users: SuperUsers(super_users), .. } =
+        &config.security;
     let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
     let advice = "no password is asked for; set security.sasl too";
     require(!has_admin || !sasl.is_empty(), "security.admin_password_file", advice)?;

@@ -109,7 +109,10 @@ impl FromStr for Override {
     fn from_str(text: &str) -> Result<Self, String> {
         let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
         let value = value.trim();
-        let value = value.parse().unwrap_or_else(|_| value.into());
+        // A name such as `1.10` or `1_2` must not turn into the number that it looks like.
+        let is_as_written =
+            |it: &toml::Value| value.starts_with(['"', '\'', '[', '{']) || it.to_string() == value;
+        let value = value.parse().ok().filter(is_as_written).unwrap_or_else(|| value.into());
         Ok(Self { key: key.trim().to_owned(), value })
     }
 }

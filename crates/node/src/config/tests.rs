@@ -45,6 +45,33 @@ fn a_file_is_read_with_its_units_and_overridden_without_quotes() {
 }
 
 #[test]
+fn a_name_that_looks_like_a_number_stays_as_it_was_written() {
+    for rack in ["1.10", "1_2", "0x10", "1e3", "+1", "007"] {
+        assert_eq!(with(&[&format!("rack={rack}")]).unwrap().rack.as_deref(), Some(rack));
+    }
+    assert_eq!(with(&["broker.tail_bytes=2_000_000"]).unwrap().broker.tail_bytes, 2_000_000);
+}
+
+#[test]
+fn a_file_with_a_byte_order_mark_and_crlf_reads_as_a_clean_one() {
+    let saved: Source = format!("\u{feff}{}", BROKER.replace('\n', "\r\n")).parse().unwrap();
+    assert_eq!(saved.to_string(), BROKER.parse::<Source>().unwrap().to_string());
+}
+
+#[test]
+fn values_of_kafkas_that_would_mean_something_else_here_are_refused() {
+    for (key, value, advice) in [
+        ("listen.kafka", "PLAINTEXT://localhost:9092", "a host and a port"),
+        ("advertise.kafka", "a:9092,b:9093", "a host and a port"),
+        ("clients.idle_timeout", "600000", "with its unit"),
+        ("security.sasl", "PLAIN,GSSAPI", "SCRAM-SHA-256"),
+        ("security.super_users", "User:ann,User:bob", "semicolons"),
+    ] {
+        check_refusal(&[&format!("{key}={value}")], key, advice);
+    }
+}
+
+#[test]
 fn a_source_reads_back_what_it_prints() {
     let printed = BROKER.parse::<Source>().unwrap().to_string();
     assert_eq!(printed.parse::<Source>().unwrap().to_string(), printed);

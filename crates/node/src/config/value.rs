@@ -120,6 +120,7 @@ words! {
 }
 
 fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
+    let word = word.replace('_', "");
     let digits = word.find(|c: char| !c.is_ascii_digit()).unwrap_or(word.len());
     let (number, unit) = word.split_at(digits);
     let (_, scale) = SIZE_UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()))?;

@@ -83,6 +83,10 @@ fn authorize(
     visitor: &Visitor,
     request: &Parts,
 ) -> Result<Rights, Refusal> {
+    if authenticator.doubts(user) {
+        let why = "this node is out of touch with the cluster, so it serves only the admin";
+        return Err((StatusCode::SERVICE_UNAVAILABLE, why.to_owned()));
+    }
     let revoked = || (StatusCode::UNAUTHORIZED, "that password is no longer valid".to_owned());
     let rights = authenticator.rights(user, visitor.address).ok_or_else(revoked)?;
     // The rights that an admin request needs depend on its body, so the broker checks them.

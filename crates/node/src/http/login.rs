@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Basic authentication sends the password itself, so a browser is asked for it only where it
+//! Basic authentication sends the password itself, so it is asked for and taken only where it
 //! cannot be overheard, or where the configuration allows that by offering PLAIN without TLS.
 
 use std::sync::Arc;
@@ -16,11 +16,10 @@ use hawser_model::metadata::ScramHash;
 
 use super::listener::Visitor;
 use super::{Refusal, forbid};
-use crate::api;
 use crate::authenticator::Authenticator;
 
 const BASIC_CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
-const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a browser's password could be overheard; \
+const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a password could be overheard; \
     reach it on its own loopback address, as through `ssh -L`, or set tls.certificate";
 
 /// The login of one request.
@@ -48,10 +47,9 @@ impl Login<'_> {
                 None => Err(self.begin_scram(hash, &message).await),
             };
         }
-        // Prometheus does not speak SCRAM, so Basic authentication is always accepted for metrics.
-        // It sends its password without a challenge, so no browser is prompted to send one.
-        let takes_basic = self.may_ask_for_basic() || request.uri.path() == api::METRICS;
-        let Some((name, password)) = given.and_then(parse_basic).filter(|_| takes_basic) else {
+        let Some((name, password)) =
+            given.and_then(parse_basic).filter(|_| self.may_ask_for_basic())
+        else {
             let advice = "give a user name and a password";
             return Err(self.ask(if self.may_ask_for_basic() { advice } else { NOT_IN_THE_CLEAR }));
         };
@@ -130,9 +128,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn without_tls_no_browser_on_another_machine_is_asked_for_a_password() {
+    async fn without_tls_no_password_is_asked_for_or_taken_from_another_machine() {
         assert_eq!(visit([10, 0, 0, 1], "/").await, (StatusCode::UNAUTHORIZED, false));
-        assert_eq!(visit([10, 0, 0, 1], "/metrics").await, (StatusCode::OK, false));
+        assert_eq!(visit([10, 0, 0, 1], "/metrics").await, (StatusCode::UNAUTHORIZED, false));
+        assert_eq!(visit([127, 0, 0, 1], "/metrics").await, (StatusCode::OK, false));
         assert_eq!(visit([127, 0, 0, 1], "/").await, (StatusCode::OK, false));
     }
 }

@@ -159,8 +159,8 @@ impl Reading {
             }),
             (
                 "disk_free_bytes",
-                "Free space on the disk, in bytes. Below storage.reserve_bytes the disk counts as \
-                 full, and its partitions' leaders move elsewhere.",
+                "Free space on the disk beside its reserve, in bytes. Below a quarter of a journal \
+                 file the disk counts as full, and its partitions' leaders move elsewhere.",
                 |disk| Some(disk.report?.free_bytes as f64),
             ),
             (

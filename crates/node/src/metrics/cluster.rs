@@ -89,6 +89,12 @@ fn encode_totals(status: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
              are stalled. If a majority is lost, no leader can be elected.",
             missing,
         ),
+        (
+            "cluster_transactions_in_doubt",
+            "Transactions that a loss has left for an operator to decide, once for each of their \
+             partitions. read_committed consumers wait at each.",
+            status.transactions.in_doubt,
+        ),
         ("cluster_topics", "Topics in the cluster, including the internal ones.", totals.topics),
         (
             "cluster_partitions",

@@ -59,6 +59,7 @@ impl Node<'_> {
             metrics,
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
+        let awaits_operator = Arc::new(Notify::new());
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay: Relay::new(events.clone()),
@@ -67,7 +68,8 @@ impl Node<'_> {
             pace: Pace::new(threads.crowd.rest_of(batching_interval)),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
-            ready: self.admit_when_ready(clients, port),
+            ready: self.admit_when_ready(clients, port, Arc::clone(&awaits_operator)),
+            awaits_operator,
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,
@@ -103,21 +105,37 @@ impl Node<'_> {
         Ok(disks)
     }
 
-    /// Opens the Kafka port once the returned `Notify` is signalled. Until then, and once the
-    /// broker is stopping, connections are refused, so that clients try another broker at once.
-    fn admit_when_ready(&self, clients: Arc<Clients>, port: Port) -> Arc<Notify> {
+    /// Opens the Kafka port once `early` or the returned `Notify` is signalled. Until then, and once
+    /// the broker is stopping, connections are refused, so that clients try another broker at once.
+    fn admit_when_ready(
+        &self,
+        clients: Arc<Clients>,
+        port: Port,
+        early: Arc<Notify>,
+    ) -> Arc<Notify> {
         let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
         let ready = Arc::new(Notify::new());
         let told = Arc::clone(&ready);
         tokio::spawn(async move {
-            told.notified().await;
+            let is_early = tokio::select! {
+                () = told.notified() => false,
+                () = early.notified() => true,
+            };
             match port.open() {
                 Ok(listener) => {
-                    tracing::info!(%address, "serving clients");
-                    lifecycle.advance(Role::Broker, Phase::Running);
+                    let serving = async {
+                        if is_early {
+                            told.notified().await;
+                        }
+                        tracing::info!(%address, "serving clients");
+                        lifecycle.advance(Role::Broker, Phase::Running);
+                        std::future::pending::<()>().await
+                    };
                     let spare_files = move || open_files::for_kafka_clients(disks);
                     tokio::select! {
+                        biased;
+                        () = serving => {}
                         () = clients.accept(listener, spare_files) => {}
                         _ = lifecycle.until(|state| state.broker >= Some(Phase::Stopping)) => {}
                     }

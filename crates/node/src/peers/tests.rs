@@ -42,10 +42,20 @@ impl Node {
     }
 
     async fn with(tls: Option<Arc<Tls>>, secret: Option<&str>, cluster: &str, id: NodeId) -> Self {
+        Self::at("127.0.0.1", tls, secret, cluster, id).await
+    }
+
+    async fn at(
+        host: &str,
+        tls: Option<Arc<Tls>>,
+        secret: Option<&str>,
+        cluster: &str,
+        id: NodeId,
+    ) -> Self {
         let secret = secret.map(|text| NodeSecret::new(&hawser_access::Secret::new(text)).unwrap());
         let (listener, address) = listen().await;
         let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
-        config.listen.peer = address;
+        config.listen.peer = Address { host: host.to_owned(), ..address };
         let (events, here) = (Mailbox::new(), Handle::current());
         let roles = Roles {
             broker: Some(Mailbox::new()),
@@ -107,6 +117,22 @@ async fn linked_to_a_socket() -> (Node, TcpListener, TcpStream) {
     greeting::agree_on_level(&mut stream).await.unwrap();
     stream.readable().await.unwrap();
     (a, listener, stream)
+}
+
+#[tokio::test]
+async fn a_node_whose_certificate_does_not_name_its_host_is_not_heard() {
+    let tls = Arc::new(tls::tests::tls());
+    let mut b = Node::at("localhost", Some(Arc::clone(&tls)), None, "depot", B).await;
+    for host in ["127.0.0.1", "localhost"] {
+        let a = Node::at(host, Some(Arc::clone(&tls)), None, "depot", A).await;
+        a.peers.locate(B, &b.peers.address);
+        a.say(B, host);
+        if host == "localhost" {
+            assert_eq!(b.hear().await, (A, host.into()));
+        } else {
+            b.expect_nothing().await;
+        }
+    }
 }
 
 #[tokio::test]

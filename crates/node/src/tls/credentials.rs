@@ -9,15 +9,19 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
-use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::callers::NodeVerifier;
+use super::pem_files;
 use crate::config::TlsFiles;
 
 pub struct Credentials {
+    /// This node's own.
+    pub certificate: CertificateDer<'static>,
     pub clients: TlsAcceptor,
     /// For the HTTP port. It does not require a client certificate, since some paths are open to
     /// all.
@@ -70,26 +74,22 @@ impl Pems {
                  tls.client_ca; give nodes their own, or set security.node_secret_file too"
             );
         }
-        let clients = self.acceptor(client_ca.clone(), !alternatives.passwords)?;
+        let clients =
+            self.acceptor(client_verifier(client_ca.clone(), !alternatives.passwords)?)?;
         let peers = peer_ca.map(|roots| {
-            anyhow::Ok((self.acceptor(Some(Arc::clone(&roots)), true)?, self.connector(roots)?))
+            let algorithms = crypto_provider().signature_verification_algorithms;
+            let verifier = NodeVerifier { roots: Arc::clone(&roots), algorithms };
+            anyhow::Ok((self.acceptor(Arc::new(verifier))?, self.connector(roots)?))
         });
         Ok(Credentials {
+            certificate: self.identity()?.0.swap_remove(0),
             clients,
-            visitors: self.acceptor(client_ca, false)?,
+            visitors: self.acceptor(client_verifier(client_ca, false)?)?,
             peers: peers.transpose()?,
         })
     }
 
-    /// With `roots`, the other end is asked for a certificate, which one of them must have signed.
-    fn acceptor(&self, roots: Option<Arc<RootCertStore>>, insists: bool) -> Result<TlsAcceptor> {
-        let verifier = match roots
-            .map(|it| WebPkiClientVerifier::builder_with_provider(it, crypto_provider()))
-        {
-            Some(verifier) if insists => verifier.build()?,
-            Some(verifier) => verifier.allow_unauthenticated().build()?,
-            None => WebPkiClientVerifier::no_client_auth(),
-        };
+    fn acceptor(&self, verifier: Arc<dyn ClientCertVerifier>) -> Result<TlsAcceptor> {
         let (chain, key) = self.identity()?;
         let config = ServerConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
@@ -110,12 +110,21 @@ impl Pems {
     }
 
     fn identity(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-        // The parser's own error might quote the key.
-        let key = PrivateKeyDer::from_pem_slice(&self.key).ok();
-        let key =
-            key.context("setting `tls.key`: give a PEM file with an unencrypted private key")?;
+        let key = pem_files::private_key(&self.key).context("setting `tls.key`")?;
         Ok((certificates("tls.certificate", &self.certificate)?, key))
     }
+}
+
+/// With `roots`, the other end is asked for a certificate, which one of them must have signed.
+fn client_verifier(
+    roots: Option<Arc<RootCertStore>>,
+    insists: bool,
+) -> Result<Arc<dyn ClientCertVerifier>> {
+    Ok(match roots.map(|it| WebPkiClientVerifier::builder_with_provider(it, crypto_provider())) {
+        Some(verifier) if insists => verifier.build()?,
+        Some(verifier) => verifier.allow_unauthenticated().build()?,
+        None => WebPkiClientVerifier::no_client_auth(),
+    })
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
@@ -124,10 +133,7 @@ pub fn crypto_provider() -> Arc<CryptoProvider> {
 }
 
 fn certificates(setting: &str, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
-    let found: Vec<_> =
-        CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().unwrap_or_default();
-    ensure!(!found.is_empty(), "setting `{setting}`: give a PEM file of certificates");
-    Ok(found)
+    pem_files::certificates(pem).with_context(|| format!("setting `{setting}`"))
 }
 
 fn roots(setting: &str, pem: &[u8]) -> Result<Arc<RootCertStore>> {

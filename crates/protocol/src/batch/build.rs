@@ -105,7 +105,13 @@ impl Builder {
         let body = fields.encode_body(&self.compression.compress(&self.records));
         let summary = summarize(&self.records[..], &fields, Origin::Log)
             .expect("its records are well formed");
-        Submitted { contents, keyless: summary.keyless, fingerprints: summary.fingerprints, body }
+        Submitted {
+            contents,
+            keyless: summary.keyless,
+            objection: None,
+            fingerprints: summary.fingerprints,
+            body,
+        }
     }
 }
 

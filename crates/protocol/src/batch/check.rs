@@ -38,7 +38,7 @@ impl Submitted {
         } else {
             corrected.encode_body(records)
         };
-        Ok(Self { contents, keyless, fingerprints, body })
+        Ok(Self { contents, keyless, objection: None, fingerprints, body })
     }
 
     pub fn compression(&self) -> Compression {

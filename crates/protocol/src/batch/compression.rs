@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use std::io::{self, BufReader, Read, Write};
 
 use flate2::bufread::{GzDecoder, MultiGzDecoder};
+use hawser_model::Intake;
 use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
 use zstd::zstd_safe::{self, DCtx, ResetDirective};
 
@@ -43,14 +44,21 @@ impl Compression {
     pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
 
     pub(super) fn compress(self, plain: &[u8]) -> Cow<'_, [u8]> {
-        self.try_compress(plain).expect("compressing into memory cannot fail")
+        self.compress_for(&Intake::default(), plain)
     }
 
-    fn try_compress(self, plain: &[u8]) -> io::Result<Cow<'_, [u8]>> {
+    /// At the level that `intake` has for this codec.
+    pub(super) fn compress_for<'a>(self, intake: &Intake, plain: &'a [u8]) -> Cow<'a, [u8]> {
+        self.try_compress(intake, plain).expect("compressing into memory cannot fail")
+    }
+
+    fn try_compress<'a>(self, intake: &Intake, plain: &'a [u8]) -> io::Result<Cow<'a, [u8]>> {
         Ok(Cow::Owned(match self {
             Self::None => return Ok(Cow::Borrowed(plain)),
             Self::Gzip => {
-                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+                let level = intake.gzip_level.map(|it| flate2::Compression::new(it.into()));
+                let mut encoder =
+                    flate2::write::GzEncoder::new(Vec::new(), level.unwrap_or_default());
                 encoder.write_all(plain)?;
                 encoder.finish()?
             }
@@ -61,7 +69,10 @@ impl Compression {
                 encoder.write_all(plain)?;
                 encoder.finish()?
             }
-            Self::Zstd => zstd::bulk::compress(plain, zstd::DEFAULT_COMPRESSION_LEVEL)?,
+            Self::Zstd => zstd::bulk::compress(
+                plain,
+                intake.zstd_level.map_or(zstd::DEFAULT_COMPRESSION_LEVEL, |it| it as i32),
+            )?,
         }))
     }
 

@@ -63,6 +63,10 @@ impl Records {
         Ok(Self { base, fields, plain })
     }
 
+    pub(super) fn plain(&self) -> &[u8] {
+        &self.plain
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
         let mut rest = &self.plain[..];
         std::iter::from_fn(move || {

@@ -61,6 +61,12 @@ pub struct Refusal {
     pub records: Option<Box<Keyless>>,
 }
 
+impl Request {
+    pub fn batch_bytes(&self) -> usize {
+        self.partitions.iter().flat_map(|it| &it.batch).map(Submitted::size).sum()
+    }
+}
+
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
         Self { code, message: None, leader: None, records: None }

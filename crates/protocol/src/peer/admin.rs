@@ -1,19 +1,29 @@
 //! What a broker asks of the controller on a client's or an operator's behalf.
 
+mod in_doubt;
+mod metadata_wait;
 mod operation;
 mod status;
 
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::{AccessChange, LogStart, Quota, Throttle};
-use hawser_model::{NodeId, PartitionId, Retention, TopicId, TopicSettings};
+use hawser_model::{NodeId, PartitionId, ProducerId, Retention, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::kafka::ErrorCode;
 
-pub use operation::{Operation, Place, Plan, PlannedMove};
+pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
+pub use metadata_wait::{MetadataWait, Recovery};
+pub use operation::{Operation, Place, Plan, PlannedMove, Resume};
 pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
-pub use status::{ClockStatus, FeatureStatus, SkippedOffsets, WrongClock};
+pub use status::{
+    ClockStatus, FeatureStatus, OfflineCause, Removal, SetAsideRecords, SkippedOffsets, WrongClock,
+};
+
+/// How many partitions one request can always create, as in Kafka. They appear in one step of each
+/// broker, which this keeps short.
+pub const MOST_NEW_PARTITIONS: u32 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -46,6 +56,10 @@ pub enum Request {
         dry_run: bool,
     },
     Status,
+    /// Passed on to every controller, and answered by the broker at once.
+    Recover(Box<Recovery>),
+    /// Answered by the broker: all of this producer's, in the partitions that it leads.
+    TransactionsInDoubt(ProducerId),
 }
 
 /// The answer to a [`Request`]. Lists are in the order of the request.
@@ -58,6 +72,9 @@ pub enum Reply {
     Status(Box<Status>),
     /// Made by the broker and not the controller: the client is not authorized.
     Forbidden(Rejection),
+    /// Made by the broker: no controller serves it, and they say why.
+    Waiting(Box<MetadataWait>),
+    TransactionsInDoubt(Vec<TransactionInDoubt>),
 }
 
 /// A leader's proposal to delete the committed records before an offset.
@@ -156,6 +173,8 @@ hawser_format::schema! {
         8 SetQuotas(list: Vec<Vec<Quota>>),
         9 Operate { 0 operations: Vec<Operation>, 1 dry_run: bool },
         10 Status,
+        20 Recover(consent: Box<Recovery>),
+        21 TransactionsInDoubt(producer: ProducerId),
     }
     enum Reply {
         0 Done,
@@ -164,6 +183,8 @@ hawser_format::schema! {
         3 Plans(list: Vec<Result<Plan, Rejection>>),
         4 Status(status: Box<Status>),
         5 Forbidden(rejection: Rejection),
+        20 Waiting(wait: Box<MetadataWait>),
+        21 TransactionsInDoubt(list: Vec<TransactionInDoubt>),
     }
     struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
     enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords }

@@ -45,13 +45,6 @@ pub struct Chunk {
     pub batches: Vec<Batch>,
 }
 
-impl RangeRequest {
-    /// Whether a source has sent this request back. Below feature level 3 it leaves the epoch out.
-    pub fn is_echoed_by(&self, echo: &Self) -> bool {
-        *self == Self { epoch: self.epoch, ..echo.clone() }
-    }
-}
-
 impl Chunk {
     pub fn size(&self) -> usize {
         self.batches.iter().map(Batch::size).sum()
@@ -61,7 +54,7 @@ impl Chunk {
 hawser_format::schema! {
     struct RangeRequest {
         0 source: ReplicaId, 1 target: ReplicaId, 2 range: Range<Offset>, 3 max_bytes: u32,
-        4 epoch: Option<LeaderEpoch> [since 3, ignorable],
+        4 epoch: Option<LeaderEpoch> [optional],
     }
     struct RangeReply { 0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance }
     struct Provenance { 0 marks: CompactionMarks, 1 is_complete: bool }

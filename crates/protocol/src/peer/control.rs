@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    AccessVersion, Address, Change, Cluster, Controller, DiskState, Position, SeveredLog,
+    Address, Change, Cluster, Controller, DiskState, Position, SetAside, SeveredLog,
     TornTransaction, Witness,
 };
 use hawser_model::{
@@ -17,6 +17,7 @@ use hawser_model::{
     Timestamp,
 };
 
+use super::admin::DoubtReport;
 pub use super::ask_id::AskId;
 use super::{admin, transaction};
 
@@ -35,6 +36,8 @@ pub enum FromBroker {
     },
     /// The latest metadata in the broker's memory or on its disks, in answer to [`FromController::RequestMetadata`].
     Metadata(Arc<Cluster>),
+    /// An operator's `hawser controller recover`, for every controller.
+    Recover(Box<admin::Recovery>),
     /// A message for a broker that the sender cannot reach. `witness` is as in [`Self::Ask`].
     Relay {
         to: NodeId,
@@ -66,7 +69,7 @@ pub enum FromController {
         /// `None` in a greeting, and from a controller that may have been deposed while it was paused.
         time: Option<TimeReply>,
         metadata_log_id: Option<MetadataLogId>,
-        /// The process whose report this answers. A build of feature level 2 names it only in `time`.
+        /// The process whose report this answers.
         asker: Option<Nonce>,
     },
     /// Asks the broker to register again, naming `latest` as the process that it replaces.
@@ -88,6 +91,8 @@ pub enum FromController {
     },
     /// The controllers have lost metadata that this broker still has, and ask it to send all of it.
     RequestMetadata,
+    /// Why no controller is active, or why the active one refuses this broker.
+    Waiting(Box<admin::MetadataWait>),
     /// What a broker has sent in a [`FromBroker::Relay`].
     Relayed {
         from: NodeId,
@@ -98,7 +103,7 @@ pub enum FromController {
 
 impl FromController {
     /// The cluster that the sender speaks for. `None` if the message is true of any, or is addressed
-    /// to one process by its nonce, or comes from a build of feature level 2.
+    /// to one process by its nonce.
     pub fn metadata_log_id(&self) -> Option<MetadataLogId> {
         match self {
             Self::Alive { metadata_log_id, .. }
@@ -134,17 +139,19 @@ pub struct Registration {
     pub standbys: Vec<NodeId>,
     /// The disks that it has opened so far.
     pub disks: Vec<DiskId>,
+    /// How many of its paths could not be opened.
+    pub unreadable_disks: u32,
 }
 
-/// How long a broker that hears no controller relies on its users and ACLs, unless most brokers hear
+/// How long a broker that hears no controller goes on serving clients, unless most brokers hear
 /// none either. It is several times what it takes to open links to them all and hear from them.
-pub const ACCESS_LEASE: Duration = Duration::from_secs(10);
+pub const LEASE: Duration = Duration::from_secs(10);
 
-/// The version of a broker's users and ACLs, and the position of its metadata. Controllers that were
-/// restored give out the same versions again, so only both together name one state of the users.
+/// A broker's [`Cluster::revocations`], and the position of its metadata. Controllers that were
+/// restored count to the same numbers again, so only both together name one state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AccessClaim {
-    pub version: AccessVersion,
+    pub revocations: u64,
     pub position: Position,
 }
 
@@ -180,11 +187,7 @@ impl ClockReading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeReply {
     pub asked: ClockReading,
-    /// This and `latest` bound both the cluster time and the date. They are all that a build of
-    /// feature level 2 sends or reads. `None` unless the wall clocks of most nodes agree.
-    pub earliest: Option<Timestamp>,
-    pub latest: Timestamp,
-    pub uptime: Option<Uptime>,
+    pub uptime: Uptime,
 }
 
 /// The cluster time, and the date apart from it.
@@ -204,8 +207,8 @@ pub struct Uptime {
 /// been committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WitnessReport {
-    /// The broker's disks are still being opened, or none that has seen any metadata can be read.
-    NotYet,
+    /// The broker's disks are still being opened. This is the furthest position on those that are open.
+    Opening(Option<Witness>),
     /// The furthest metadata position in the broker's memory or, until it has registered, on its
     /// disks.
     Seen(Option<Witness>),
@@ -219,6 +222,8 @@ pub struct Heartbeat {
     /// The metadata position that the broker has applied. It also shows a new controller whether
     /// this heartbeat was sent after it took over.
     pub applied: Position,
+    /// The metadata position that its disks have fsynced.
+    pub stored: Position,
     /// How long ago the broker last received [`FromController::Alive`]. A broker that can send but
     /// not receive is fenced.
     pub unanswered_for: Duration,
@@ -250,17 +255,15 @@ pub struct Heartbeat {
     /// The replicas whose statistics have changed, about once a second. A new controller is sent
     /// all of them.
     pub replicas: Vec<ReplicaReport>,
-    /// The partitions that have dropped a replica which this broker keeps, because it has committed
-    /// records that their leaders lack.
-    pub passed_over: Vec<PartitionId>,
+    /// What replicas have copied aside, until the metadata lists it.
+    pub set_aside: Vec<(PartitionId, SetAside)>,
+    pub transactions: DoubtReport,
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
     /// The path of the disk on which this node's controller keeps its store, if it has one.
     pub controller_disk: Option<String>,
-    /// An attached disk has fsynced a write under metadata that had all broker epochs before this.
-    pub stored_before: BrokerEpoch,
 }
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
@@ -369,8 +372,6 @@ pub struct Candidate {
     pub severed: Option<SeveredTail>,
     /// The last batch of each epoch, from that of the last committed batch on.
     pub epoch_ends: Vec<LogPosition>,
-    /// The replica has led or followed since its disk was opened.
-    pub has_had_leader: bool,
     pub torn: Torn,
 }
 
@@ -393,21 +394,19 @@ pub struct Torn {
     pub is_unknown: bool,
     /// All that have a batch in one of the reported gaps.
     pub transactions: Vec<TornTransaction>,
-    /// The others that have a batch in a gap and may commit without it: they are open, or lost headers
-    /// leave doubt. They are only named to the operator. Up to [`MOST_REPORTED_GAPS`].
+    /// The committed ones that can be proved neither torn nor whole.
     pub suspected: Vec<TornTransaction>,
 }
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum ProducerStateCondition {
     #[default]
     Intact,
     /// The saved state was corrupt, and the replica is reading its log to rebuild it.
     Rebuilding,
-    /// The rebuilt state counts this many transactions as aborted because their markers may have
-    /// been in a gap.
-    Rebuilt { hidden_transactions: u64 },
+    /// The outcome of these transactions is unknown, because their markers may have been in a gap.
+    Rebuilt { unmarked: Vec<TornTransaction> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -417,12 +416,23 @@ pub struct ReplicaReport {
     pub bytes: u64,
     pub bytes_per_second: u64,
     pub backfill: Option<BackfillReport>,
+    pub stale_sources: Vec<StaleSource>,
     /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`]. A follower passes over
     /// those that were given up already, to make room for later ones.
     pub gaps: Vec<Range<Offset>>,
     /// The replica has committed records that its leader lacks, and has stopped following.
     pub in_conflict: bool,
+    /// It has followed no leader since an operator forced an election.
+    pub is_passed_over: bool,
     pub torn: Torn,
+}
+
+/// A replica whose records before this offset cannot fill another's gaps. That one has purged
+/// tombstones there, so they could bring deleted keys back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StaleSource {
+    pub replica_id: ReplicaId,
+    pub before: Offset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -441,83 +451,84 @@ hawser_format::schema! {
         1 Heartbeat(heartbeat: Box<Heartbeat>),
         2 Ask {
             0 id: AskId, 1 request: admin::Request,
-            5 witness: Option<Box<Witness>> [since 3, ignorable],
+            5 witness: Option<Box<Witness>> [optional],
         },
         3 Metadata(cluster: Arc<Cluster>),
+        4 Recover(consent: Box<admin::Recovery>),
         20 Relay {
             0 to: NodeId, 1 message: Box<transaction::Message>, 2 witness: Option<Box<Witness>>,
-        } [since 3],
+        },
     }
     enum FromController {
         0 Standby,
         1 Referral(list: Vec<Controller>),
         2 Alive {
             0 committed: Position, 1 time: Option<TimeReply>,
-            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
-            6 asker: Option<Nonce> [since 3, ignorable],
+            5 metadata_log_id: Option<MetadataLogId> [optional],
+            6 asker: Option<Nonce> [optional],
         },
         3 Challenge { 0 boot: Nonce, 1 latest: Nonce },
         4 Refused { 0 boot: Nonce, 1 reason: String },
         5 Snapshot(cluster: Arc<Cluster>),
         6 Changes {
             0 after: u64, 1 changes: Vec<Arc<Change>>,
-            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+            5 metadata_log_id: Option<MetadataLogId> [optional],
         },
         7 Answer {
             0 id: AskId, 1 position: Position, 2 reply: admin::Reply,
-            5 metadata_log_id: Option<MetadataLogId> [since 3, ignorable],
+            5 metadata_log_id: Option<MetadataLogId> [optional],
         },
         8 RequestMetadata,
+        9 Waiting(wait: Box<admin::MetadataWait>),
         20 Relayed {
             0 from: NodeId, 1 message: Box<transaction::Message>,
             2 metadata_log_id: Option<MetadataLogId>,
-        } [since 3],
+        },
     }
     struct Registration {
         0 boot: Nonce, 1 replaces: Option<Nonce>, 2 rack: Option<String>, 3 kafka: Address,
         4 peer: Address, 5 witness_report: WitnessReport, 6 clock: ClockReading,
-        7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [since 3, ignorable],
-        18 unanswered_for: Duration [since 3, ignorable],
-        19 standbys: Vec<NodeId> [since 3, ignorable],
-        20 disks: Vec<DiskId> [since 3, ignorable],
+        7 feature_levels: FeatureLevels, 8 metadata_copy: Option<Witness> [optional],
+        18 unanswered_for: Duration [optional],
+        19 standbys: Vec<NodeId> [optional],
+        20 disks: Vec<DiskId> [optional],
+        21 unreadable_disks: u32,
     }
-    fixed AccessClaim { version: AccessVersion, position: Position }
+    fixed AccessClaim { revocations: u64, position: Position }
     struct AccessReport { 0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
     struct ClockReading {
         0 wall: Timestamp, 1 boot: Nonce, 2 taken_at: Instant,
-        3 suspension: Interruption [since 3, ignorable],
-        4 confirmed: Option<Timestamp> [since 3, ignorable],
+        3 suspension: Interruption [optional],
+        4 confirmed: Option<Timestamp> [optional],
     }
-    struct TimeReply {
-        0 asked: ClockReading, 1 earliest: Option<Timestamp>, 2 latest: Timestamp,
-        3 uptime: Option<Uptime> [since 3, ignorable],
-    }
+    struct TimeReply { 0 asked: ClockReading, 3 uptime: Uptime }
     struct Uptime {
         0 current: Timestamp, 1 earliest: Timestamp, 2 least_stamp: Timestamp,
         3 adjustments: AgeAdjustments, 4 wall: Option<(Timestamp, Timestamp)>,
     }
-    enum WitnessReport { 0 NotYet, 1 Seen(value: Option<Witness>) }
+    enum WitnessReport { 1 Seen(value: Option<Witness>), 2 Opening(value: Option<Witness>) }
     struct Heartbeat {
         0 broker_epoch: BrokerEpoch, 1 serial: u64, 2 applied: Position, 3 unanswered_for: Duration,
         4 witness_report: WitnessReport, 5 clock: ClockReading, 6 stopping: bool,
         7 opened_disks: Vec<OpenedDisk>, 8 disks: Vec<DiskReport>, 9 unreadable: Vec<String>,
         10 final_commits: Vec<FinalCommit>, 11 proposals: Vec<Proposal>,
         12 candidates: Vec<Candidate>, 13 replicas: Vec<ReplicaReport>,
-        14 metadata_copy: Option<Witness> [since 3, ignorable],
-        17 passed_over: Vec<PartitionId> [since 3, ignorable],
-        20 unreachable: Vec<NodeId> [since 3, ignorable],
-        29 standbys: Vec<NodeId> [since 3, ignorable],
-        30 controller_disk: Option<String> [since 3, ignorable],
-        35 rights_age: Duration [since 3, ignorable],
-        37 opening: Vec<String> [since 3, ignorable],
-        43 stored_before: BrokerEpoch [since 3, ignorable],
+        14 metadata_copy: Option<Witness> [optional],
+        15 stored: Position,
+        20 unreachable: Vec<NodeId> [optional],
+        29 standbys: Vec<NodeId> [optional],
+        30 controller_disk: Option<String> [optional],
+        35 rights_age: Duration [optional],
+        37 opening: Vec<String> [optional],
+        44 set_aside: Vec<(PartitionId, SetAside)> [optional],
+        50 transactions: DoubtReport [optional],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,
         4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
-        7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [since 3, ignorable],
-        9 witness: Option<Witness> [since 3, ignorable],
-        15 severed: Vec<SeveredLog> [since 3, ignorable],
+        7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [optional],
+        9 witness: Option<Witness> [optional],
+        15 severed: Vec<SeveredLog> [optional],
     }
     struct DiskReport {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
@@ -525,36 +536,37 @@ hawser_format::schema! {
     }
     struct FinalCommit {
         0 replica_id: ReplicaId, 1 committed: LogPosition,
-        2 bound: Option<LogPosition> [since 3, ignorable],
+        2 bound: Option<LogPosition> [optional],
     }
     struct Proposal {
         0 partition: PartitionId, 1 version: PartitionEpoch, 2 join: Vec<Joiner>,
-        3 keep: Vec<ReplicaId>, 4 keeps_holders: bool [since 3, ignorable],
-        5 ends_move: bool [since 3, ignorable],
+        3 keep: Vec<ReplicaId>, 4 keeps_holders: bool [optional],
+        5 ends_move: bool [optional],
     }
     struct Joiner { 0 replica_id: ReplicaId, 1 broker_epoch: BrokerEpoch, 2 disk_session: Nonce }
     struct Candidate {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 epoch: LeaderEpoch,
         3 position: LogPosition, 4 committed: LogPosition, 5 complete: bool,
         6 gaps: Vec<Range<Offset>>, 7 producer_state_condition: ProducerStateCondition,
-        8 reaches_commit_bound: bool [since 3, ignorable], 9 is_fsynced: bool [since 3, ignorable],
-        20 last_batch: Option<LogPosition> [since 3, ignorable],
-        21 commit_bound: Option<LogPosition> [since 3, ignorable],
-        22 severed: Option<SeveredTail> [since 3, ignorable],
-        23 epoch_ends: Vec<LogPosition> [since 3, ignorable],
-        24 has_had_leader: bool [since 3, ignorable],
-        38 torn: Torn [since 3, ignorable],
+        8 reaches_commit_bound: bool [optional], 9 is_fsynced: bool [optional],
+        20 last_batch: Option<LogPosition> [optional],
+        21 commit_bound: Option<LogPosition> [optional],
+        22 severed: Option<SeveredTail> [optional],
+        23 epoch_ends: Vec<LogPosition> [optional],
+        38 torn: Torn [optional],
     }
     struct Torn {
         0 is_unknown: bool, 1 transactions: Vec<TornTransaction>, 2 suspected: Vec<TornTransaction>,
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
-    enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 0 hidden_transactions: u64 } }
+    enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 1 unmarked: Vec<TornTransaction> } }
     struct ReplicaReport {
         0 partition: PartitionId, 1 replica_id: ReplicaId, 2 bytes: u64, 3 bytes_per_second: u64,
         4 backfill: Option<BackfillReport>, 5 gaps: Vec<Range<Offset>>, 6 in_conflict: bool,
-        38 torn: Torn [since 3, ignorable],
+        38 torn: Torn [optional], 44 is_passed_over: bool [optional],
+        70 stale_sources: Vec<StaleSource> [optional],
     }
+    struct StaleSource { 0 replica_id: ReplicaId, 1 before: Offset }
     struct BackfillReport {
         0 done_bytes: u64, 1 remaining_bytes: u64, 2 bytes_per_second: u64, 3 lacks_source: bool,
     }

@@ -215,12 +215,12 @@ hawser_format::schema! {
     struct Follow {
         0 partition: PartitionId, 1 epoch: LeaderEpoch, 2 disk_session: Nonce, 3 committed: Offset,
         4 end: Offset, 5 epochs: Vec<(LeaderEpoch, Offset)>, 6 needs_snapshot: bool,
-        7 has_free_space: bool, 8 has_missing_page: bool [since 3, ignorable],
+        7 has_free_space: bool, 8 has_missing_page: bool [optional],
     }
     fixed Progress { durable: Offset, adopted: bool, complete: bool, clean: Offset }
 
     enum Feed {
-        0 Items { 0 envelope: Envelope, 1 items: Vec<Item>, 2 access: AccessClaim [since 3, ignorable] },
+        0 Items { 0 envelope: Envelope, 1 items: Vec<Item>, 2 access: AccessClaim [optional] },
         1 Reset(session: Session),
     }
     fixed Item { replica_id: ReplicaId, attempt: Attempt, step: Step }
@@ -233,12 +233,12 @@ hawser_format::schema! {
         5 Append { 0 batches: Vec<Batch>, 1 committed: Offset, 2 start: Offset },
         6 Compact(targets: CompactionTargets),
         7 RequestProgress,
-        8 Page { 0 number: u32, 1 body: Bytes } [since 3],
+        8 Page { 0 number: u32, 1 body: Bytes },
     }
     struct CompactionTargets { 0 goal: Offset, 1 horizon: Offset }
     enum ProducerSnapshot { 0 Whole(encoded: Bytes), 1 Since(offset: Offset, encoded: Bytes) }
 
     struct BacklogReport {
-        1 group_commit_time: Duration, 2 step_time: Option<Duration> [since 3, ignorable],
+        1 group_commit_time: Duration, 2 step_time: Option<Duration> [optional],
     }
 }

@@ -78,7 +78,7 @@ fn the_format_of_messages_between_nodes_has_not_changed() {
     // A batch's body travels after the head of its frame, as the file `connection` shows.
     hawser_golden::check::<Message>("message");
 
-    let levels = FeatureLevels { oldest: FeatureLevel::new(2), newest: FeatureLevel::new(3) };
+    let levels = FeatureLevels { oldest: FeatureLevel::new(4), newest: FeatureLevel::new(5) };
     let mut sent = BytesMut::from(&Greeting(levels).encode()[..]);
     hello().encode(FeatureLevel::OLDEST, &mut sent);
     let reply = range_reply(vec![placed(scans(Compression::None))]);

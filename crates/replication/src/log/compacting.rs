@@ -9,14 +9,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_model::{ClusterNow, CompactionMarks, FeatureLevel, Instant, Offset, ProducerId};
+use hawser_model::{ClusterNow, CompactionMarks, Instant, Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Stamp};
 use hawser_protocol::peer::backfill::{Chunk, Provenance};
 use hawser_storage::{Change, Compacted};
 
 use super::Log;
 use crate::compaction::{CompactionStep, Fit, TombstoneRetention};
-use crate::producer_state::FORGETS_SINCE;
 
 impl Log {
     pub fn marks(&self) -> CompactionMarks {
@@ -51,7 +50,7 @@ impl Log {
         retention: TombstoneRetention,
         now: ClusterNow,
     ) -> CompactionStep {
-        if self.producer_state_is_lost() {
+        if self.producer_state_is_lost() || self.has_unmarked_transaction() {
             return CompactionStep::Nothing;
         }
         let (earlier, stable) = (self.marks(), self.bounds().last_stable);
@@ -67,8 +66,9 @@ impl Log {
             self.note_commit();
             self.save_beyond(order.dirty.end);
             let aborted = self.producer_state.transactions.aborted_within(order.dirty.clone());
-            order.aborted = aborted.iter().map(|it| (it.producer, it.first..it.marker)).collect();
-            order.written_off = self.written_off.clone();
+            let aborted = aborted.iter().filter(|it| !self.is_overruled(it.producer, it.marker));
+            order.aborted = aborted.map(|it| (it.producer, it.first..it.marker)).collect();
+            order.written_off = self.given_up().to_vec();
         }
         if self.marks() != earlier {
             self.note_marks();
@@ -84,7 +84,7 @@ impl Log {
     }
 
     /// `level` is the cluster's.
-    pub fn compacted(&mut self, done: Option<Compacted>, now: Instant, level: FeatureLevel) {
+    pub fn compacted(&mut self, done: Option<Compacted>, now: Instant) {
         let earlier = self.marks();
         self.compaction.finish(done, now);
         self.forget_before(self.marks().clean);
@@ -93,10 +93,7 @@ impl Log {
         }
         // No record that was aborted before `purged` is left here, and none will be admitted.
         let purged = self.marks().purged;
-        if level >= FORGETS_SINCE
-            && self.is_complete()
-            && self.producer_state.transactions.forget_before(purged)
-        {
+        if self.is_complete() && self.producer_state.transactions.forget_before(purged) {
             self.save_in_full();
         }
     }
@@ -153,6 +150,23 @@ impl Log {
         true
     }
 
+    /// The offset before which this replica takes no chunk from that source, if there is one.
+    pub fn purged_beyond(&self, source: &Provenance) -> Option<Offset> {
+        let purged = self.marks().purged.max(self.aborted_listed_from());
+        (source.marks.clean < purged).then_some(purged)
+    }
+
+    pub fn holds_any_before(&self, offset: Offset) -> bool {
+        let first = self.gaps().first().filter(|gap| gap.start <= self.start);
+        first.map_or(self.start, |gap| gap.end) < offset
+    }
+
+    /// Whether the disk may be offered a batch of a chunk that was refused, in case it is the very one
+    /// that it has found corrupt. Not if the log has discarded those offsets as stale.
+    pub fn may_mend(&self, batch: &Batch) -> bool {
+        batch.header.base >= self.forgotten
+    }
+
     /// Returns an empty chunk for a gap whose loss an operator has accepted. The caller must send
     /// it to the disk after the changes that this call queues. Readers then skip the range, as they
     /// skip records that compaction has removed.
@@ -194,6 +208,7 @@ impl Log {
             }
             let Some(Stamp { id, .. }) = header.contents.producer else { return false };
             if let Some(marker) = self.producer_state.transactions.abort_marker_of(id, header.base)
+                && !self.is_overruled(id, marker)
                 && awaited_markers.insert((marker, id))
             {
                 aborted.push((id, header.base));

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial};
+use hawser_model::{
+    Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind, TransactionSerial,
+};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;
 use super::archiving::Archived;
-use crate::producer_state::{Producer, ProducerState, Verdict};
+use crate::producer_state::{Finding, Producer, ProducerState, Verdict};
 use crate::uncommitted::Uncommitted;
 
 /// How many of the newest batches are searched for a duplicate that is not among its producer's
@@ -25,28 +27,37 @@ fn begins_later_epoch(stamp: Stamp) -> bool {
 }
 
 impl Log {
-    /// Checks a batch's producer epoch and sequence against the whole log, committed or not.
-    pub fn judge(&self, batch: &Submitted) -> Verdict {
-        let Some(stamp) = batch.contents.producer else { return Verdict::Next };
+    /// Checks a batch's producer epoch and sequence against the whole log, committed or not. The
+    /// producer `may_have_lost_state` if it may have written records of which this log has no trace.
+    pub fn judge(&self, batch: &Submitted, may_have_lost_state: bool) -> Finding {
+        let Some(stamp) = batch.contents.producer else { return Finding::Judged(Verdict::Next) };
         let live = self.producer(stamp.id);
         let verdict = match self.state_with_sequence(stamp.id) {
             Archived::State(producer) => producer.judge(stamp),
-            Archived::Unread(page) => Verdict::Unread(page),
+            Archived::Unread(page) => return Finding::Unread(page),
             // The refusal makes the client take a new epoch.
-            Archived::Lost if begins_later_epoch(stamp) => Verdict::MayBeginEpoch,
+            Archived::Lost if begins_later_epoch(stamp) => return Finding::MayBeginEpoch,
             Archived::Lost => Verdict::Forgotten,
             Archived::Absent => self.producer_state.expired.judge(stamp),
         };
         let is_plain = batch.contents.kind == Kind::Plain;
         let verdict = match verdict {
-            Verdict::UnknownProducer => self.producer_state.expired.judge_unknown(stamp.id),
+            Verdict::Unverifiable | Verdict::Forgotten if may_have_lost_state => {
+                Verdict::Unverifiable
+            }
+            Verdict::Unverifiable => self.producer_state.expired.judge_unknown(stamp.id),
             // No retry crosses a marker, and a producer expires only after its transaction's marker.
             Verdict::SequenceUsed if !is_plain && live.is_none() => Verdict::OutOfOrder,
-            Verdict::OutOfOrder if is_plain && self.has_passed(stamp) => self.judge_earlier(stamp),
+            Verdict::OutOfOrder if is_plain && self.has_passed(stamp) => {
+                match self.judge_earlier(stamp) {
+                    Ok(verdict) => verdict,
+                    Err(page) => return Finding::Unread(page),
+                }
+            }
             verdict => verdict,
         };
         let original = (verdict == Verdict::SequenceUsed).then(|| self.find(stamp, batch));
-        original.flatten().map_or(verdict, Verdict::Duplicate)
+        original.flatten().map_or(Finding::Judged(verdict), Finding::Duplicate)
     }
 
     /// A producer's state in the table, and then its archived ones, newest first.
@@ -74,10 +85,10 @@ impl Log {
     /// A batch that was given up and appended again leaves the sequence where it was. If that batch
     /// has brought its producer back from the archive, only the archived state has that sequence.
     fn before_return_of_given_up(&self, state: Producer) -> Archived {
-        if self.written_off.is_empty() || !state.has_few_batches() {
+        if self.given_up().is_empty() || !state.has_few_batches() {
             return Archived::State(state);
         }
-        let is_given_up = |base| self.written_off.iter().any(|gap| gap.contains(&base));
+        let is_given_up = |base| self.given_up().iter().any(|gap| gap.contains(&base));
         let earlier =
             self.archived(state.id).find(|it| !matches!(it, Archived::State(it) if *it == state));
         match earlier {
@@ -90,15 +101,17 @@ impl Log {
     }
 
     /// Checks a sequence from before the producer's latest state began, which may have been when it
-    /// came back from the archive.
-    fn judge_earlier(&self, stamp: Stamp) -> Verdict {
+    /// came back from the archive. Fails with the page that must be read first.
+    fn judge_earlier(&self, stamp: Stamp) -> Result<Verdict, u32> {
         let judge = |archived| match archived {
-            Archived::Unread(page) => Some(Verdict::Unread(page)),
-            Archived::State(it) if it.epoch < stamp.epoch => Some(Verdict::OutOfOrder),
-            Archived::State(it) => Some(it.judge(stamp)).filter(|it| *it == Verdict::SequenceUsed),
+            Archived::Unread(page) => Some(Err(page)),
+            Archived::State(it) if it.epoch < stamp.epoch => Some(Ok(Verdict::OutOfOrder)),
+            Archived::State(it) => {
+                Some(it.judge(stamp)).filter(|it| *it == Verdict::SequenceUsed).map(Ok)
+            }
             Archived::Lost | Archived::Absent => None,
         };
-        self.archived(stamp.id).find_map(judge).unwrap_or(Verdict::OutOfOrder)
+        self.archived(stamp.id).find_map(judge).unwrap_or(Ok(Verdict::OutOfOrder))
     }
 
     /// The offset at which this batch is already in the log, if that can be found in memory.
@@ -115,12 +128,38 @@ impl Log {
             .filter(|&base| self.has_passed(last) && base + u64::from(span) <= self.end())
     }
 
+    pub fn set_timestamp_kind(&mut self, kind: TimestampKind) {
+        self.producer_state.has_create_times = kind != TimestampKind::LogAppendTime;
+    }
+
+    /// The log append time of the batch at `base`, if it is among its producer's last five.
+    pub fn append_time(&self, id: ProducerId, base: Offset) -> Option<Timestamp> {
+        let live = [self.producer(id), self.producer_state.producers.get(id)];
+        let mut states = live.into_iter().flatten().copied().chain(self.archived_states(id));
+        states.find_map(|it| it.append_time(base))
+    }
+
     /// Whether the stamp is of its producer's epoch, and before the sequence that is expected.
     pub fn has_passed(&self, stamp: Stamp) -> bool {
         self.last_state(stamp.id).is_some_and(|last| match self.before_return_of_given_up(last) {
             Archived::State(it) => it.has_passed(stamp),
             _ => last.has_passed(stamp),
         })
+    }
+
+    /// Whether the log shows that these records were not sent in a transaction that has ended. All of
+    /// a committed transaction is in the log, so its sequences are used up.
+    pub fn rules_out_earlier_transaction(&self, stamp: Stamp) -> bool {
+        let expired = &self.producer_state.expired;
+        let mut states =
+            (self.states(stamp.id).chain(expired.recall(stamp.id).map(Archived::State)))
+                .take_while(|it| !matches!(it, Archived::State(it) if it.epoch < stamp.epoch));
+        let is_retry = self.in_transaction(stamp.id)
+            && self.producer(stamp.id).is_some_and(|it| it.judge(stamp) == Verdict::SequenceUsed);
+        stamp.sequence.is_some()
+            && (is_retry || !self.has_passed(stamp))
+            && expired.judge_unknown(stamp.id) == Verdict::OutOfOrder
+            && states.all(|it| matches!(it, Archived::State(it) if !it.may_have_aborted()))
     }
 
     /// Whether this producer has written here, or probably has if it is in an unread page.
@@ -132,16 +171,6 @@ impl Log {
     pub fn last_state(&self, id: ProducerId) -> Option<Producer> {
         let earlier = || self.archived_states(id).next().or(self.producer_state.expired.recall(id));
         self.producer(id).copied().or_else(earlier)
-    }
-
-    /// The same, or the page of the archive that must be read to know it.
-    pub fn newest_state(&self, id: ProducerId) -> Result<Option<Producer>, u32> {
-        let found = self.states(id).find_map(|state| match state {
-            Archived::State(producer) => Some(Ok(producer)),
-            Archived::Unread(page) => Some(Err(page)),
-            Archived::Lost | Archived::Absent => None,
-        });
-        found.or_else(|| self.producer_state.expired.recall(id).map(Ok)).transpose()
     }
 
     /// The producer's archived states, newest first, as far as they have been read.
@@ -163,7 +192,12 @@ impl Log {
 
     /// Whether the producer has a transaction open, counting uncommitted batches.
     pub fn in_transaction(&self, id: ProducerId) -> bool {
-        self.folded().in_transaction(&self.producer_state, id)
+        self.open_since(id).is_some()
+    }
+
+    /// The first offset of the producer's open transaction, counting uncommitted batches.
+    pub fn open_since(&self, id: ProducerId) -> Option<Offset> {
+        self.folded().open_since(&self.producer_state, id)
     }
 
     /// The producers that have a transaction open, going by the whole log.

@@ -1,8 +1,8 @@
 //! Saves a log's producer state often enough that recovery has few batches to replay.
 
 use bytes::Bytes;
-use hawser_model::{ClusterNow, FeatureLevel, Offset};
-use hawser_storage::{Change, PAGES_SINCE, SavedState};
+use hawser_model::{ClusterNow, Offset};
+use hawser_storage::{Change, SavedState};
 
 use super::{LastSave, Limits, Log};
 use crate::producer_state::{Producer, ProducerState};
@@ -53,24 +53,23 @@ impl Log {
         }
     }
 
-    /// Takes expired producers out of memory, if a sweep is due. `level` is the cluster's. Returns
+    /// Takes expired producers out of memory, if a sweep is due. Returns
     /// the CPU cost, in the unit of [`Self::save`].
-    pub fn expire_producers(&mut self, now: ClusterNow, level: FeatureLevel) -> usize {
-        let Limits { producer_expiry: expiry, expired_producers, page_producers, .. } = self.limits;
+    pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
+        let Limits { producer_expiry: expiry, page_producers, .. } = self.limits;
         self.producer_state.producers.date(now);
         if self.producer_state_is_lost() || !self.producer_state.is_sweep_due(expiry, now) {
             return 0;
         }
         let cost = self.producer_state.search_cost();
-        let (page, committed) = ((level >= PAGES_SINCE).then_some(page_producers), self.committed);
-        let pages =
-            self.archiving(|it| it.sweep(expiry, (page, expired_producers), now, committed));
+        let (page, committed) = (page_producers, self.committed);
+        let pages = self.archiving(|it| it.sweep(expiry, page, now, committed));
         cost + self.save_with_pages(pages)
     }
 
-    /// How many producers could be archived, at the cluster's `level`.
-    pub fn archivable_producers(&self, level: FeatureLevel) -> usize {
-        if self.producer_state_is_lost() || level < PAGES_SINCE {
+    /// How many producers could be archived.
+    pub fn archivable_producers(&self) -> usize {
+        if self.producer_state_is_lost() {
             return 0;
         }
         let ProducerState { producers, transactions, .. } = &self.producer_state;
@@ -78,8 +77,8 @@ impl Log {
     }
 
     /// Whether the table has more producers than one step should go through.
-    pub fn has_too_many_producers(&self, level: FeatureLevel) -> bool {
-        self.archivable_producers(level) > self.limits.table_producers
+    pub fn has_too_many_producers(&self) -> bool {
+        self.archivable_producers() > self.limits.table_producers
     }
 
     /// Moves the longest silent half of the producers to disk. Some must be archivable.

@@ -11,12 +11,12 @@
 
 use std::ops::Range;
 
-use hawser_model::{FeatureLevel, Offset};
+use hawser_model::Offset;
 use hawser_protocol::peer::control::ProducerStateCondition;
 use hawser_storage::Headers;
 
 use super::Log;
-use crate::producer_state::{FORGETS_SINCE, Rebuild};
+use crate::producer_state::Rebuild;
 
 impl Log {
     pub fn unscanned(&self) -> Range<Offset> {
@@ -24,10 +24,8 @@ impl Log {
     }
 
     /// Applies the batch headers that the disk read from the start of [`Self::unscanned`] on.
-    /// `level` is the cluster's.
-    pub fn take_scan(&mut self, found: &Headers, level: FeatureLevel) {
+    pub fn take_scan(&mut self, found: &Headers) {
         if let Some(rebuild) = &mut self.rebuild {
-            rebuild.level = level;
             rebuild.apply(self.scanned..found.end, &found.headers, self.gaps.ranges());
         }
         self.scanned = found.end;
@@ -52,9 +50,7 @@ impl Log {
         match &self.rebuild {
             None => ProducerStateCondition::Intact,
             Some(_) if !self.unscanned().is_empty() => ProducerStateCondition::Rebuilding,
-            Some(it) => {
-                ProducerStateCondition::Rebuilt { hidden_transactions: it.hidden_transactions() }
-            }
+            Some(it) => ProducerStateCondition::Rebuilt { unmarked: it.unmarked_transactions() },
         }
     }
 
@@ -63,13 +59,10 @@ impl Log {
     pub(crate) fn use_rebuilt_producer_state(&mut self) {
         let Some(rebuild) = self.rebuild.take() else { return };
         assert!(self.unscanned().is_empty(), "a leader waits for the rebuild");
-        let level = rebuild.level;
         self.producer_state = rebuild.finish(self.start..self.committed);
         // The scan saw no aborted record that compaction had removed, but a follower may have one.
-        if level >= FORGETS_SINCE {
-            let clean = self.compaction.marks.clean;
-            self.producer_state.transactions.set_listed_from(clean);
-        }
+        let clean = self.compaction.marks.clean;
+        self.producer_state.transactions.set_listed_from(clean);
         self.refold_uncommitted();
         self.save();
     }

@@ -10,7 +10,7 @@
 //! has those offsets again, since the leader may have a gap there.
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, LogPosition, Offset};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, OffsetSet};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::control::SeveredTail;
 use hawser_storage::SeveredBatch;
@@ -23,19 +23,17 @@ impl Log {
         let last = self.severed.last()?.header;
         let position =
             LogPosition { epoch: last.epoch.max(self.position().epoch), end: last.end() };
-        let mut gaps = Vec::from_iter(self.corrupt_severed().map(|it| it.base..it.end()));
-        gaps.dedup_by(|next, kept| {
-            let touches = next.start == kept.end;
-            if touches {
-                kept.end = next.end;
-            }
-            touches
-        });
+        let gaps =
+            OffsetSet::from_iter(self.corrupt_severed().map(|it| it.base..it.end())).into_ranges();
         Some(SeveredTail { position, gaps })
     }
 
     pub fn corrupt_severed(&self) -> impl Iterator<Item = BatchHeader> {
         self.severed.iter().filter(|it| it.body.is_none()).map(|it| it.header)
+    }
+
+    pub fn intact_severed(&self) -> impl Iterator<Item = Batch> {
+        self.severed.iter().filter_map(intact)
     }
 
     /// Takes another replica's batch, if it is a corrupt severed one. With the last of those, all

@@ -1,51 +1,58 @@
-//! Searches a log's headers for the transactions that would be *torn* if its gaps were given up. An
-//! unclean election names them to the operator, and hides them from `read_committed` consumers.
+//! Searches a log's headers for the committed transactions that would lose a batch if its gaps were
+//! given up, so that an unclean election can name them.
 //!
 //! # Invariant
 //!
-//! A transaction is found only if the header of one of its batches is in a gap, and the log has its
-//! commit marker. So no transaction is hidden that is whole, and no record that is written later.
-//! A sequence that skips proves nothing, since a client may skip that of a batch that was refused.
-//! That gap is one that the replica reports, since the controller cannot tell whether a later one will be
-//! filled. A result is given only for the gaps that the log has now.
+//! A transaction is *torn* if the header of one of its batches is in a gap. It is whole if its sequence
+//! numbers, or the offsets around its batches, leave no room for a lost one. Any other is in doubt, and
+//! is left to the operator. A result is given only for the gaps that the log has now.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::metadata::TornTransaction;
-use hawser_model::{Offset, ProducerId, Sequence};
+use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_protocol::peer::control::MOST_REPORTED_GAPS;
 use hawser_storage::Headers;
 
 use super::Log;
-use crate::gaps::Gaps;
 
 #[derive(Debug, Default)]
 pub(super) struct TornSearch {
     /// The log's, when the search began.
-    gaps: Gaps,
+    gaps: OffsetSet,
     /// Spans those of them for which a report has no room.
     unreported: Range<Offset>,
     next: Offset,
     has_reached_end: bool,
     /// The end of the latest offsets so far that have no header.
     unknown_end: Offset,
+    /// The same for those in `gaps`. The others were given up before.
+    new_unknown_end: Offset,
+    /// The latest batch or marker of each transactional producer.
+    last: BTreeMap<ProducerId, Last>,
     open: BTreeMap<ProducerId, Open>,
     torn: Vec<TornTransaction>,
-    /// Those that have a batch in a gap and a marker, but are in doubt.
     in_doubt: Vec<TornTransaction>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
+struct Last {
+    end: Offset,
+    /// The epoch of its latest batch of records, and the sequence that follows that.
+    due: Option<(ProducerEpoch, Sequence)>,
+}
+
+#[derive(Debug, Default)]
 struct Open {
     offsets: Range<Offset>,
-    /// The sequence that follows its latest batch.
-    due: Option<Sequence>,
     has_batch_in_gap: bool,
-    /// It may be whole all the same: it has sent a batch again, or a marker may be lost among its
-    /// batches, which would then be those of several transactions.
-    is_in_doubt: bool,
+    /// A batch whose header is lost may be one of its own.
+    may_lack_batch: bool,
+    /// It has sent a batch again, or a marker may be lost among its batches, which would then be those
+    /// of several transactions. So a batch in a gap does not prove that all of it is torn.
+    is_irregular: bool,
 }
 
 impl Log {
@@ -90,17 +97,35 @@ impl Log {
         (search.has_reached_end && search.gaps == gaps).then(|| search.torn.clone())
     }
 
-    /// The transactions that the search has seen a batch of in a gap, but cannot tell to be torn.
-    pub fn suspected_transactions(&self) -> impl Iterator<Item = TornTransaction> {
-        self.torn_search.iter().flat_map(|search| {
-            let open = search.open.iter().filter(|(_, it)| it.has_batch_in_gap);
-            let open = open
-                .map(|(&producer, it)| TornTransaction { producer, offsets: it.offsets.clone() });
-            open.chain(search.in_doubt.iter().cloned())
-        })
+    /// The committed transactions that the search can prove neither torn nor whole. The producer state
+    /// knows the outcome of one whose marker is lost.
+    pub fn suspected_transactions(&self) -> Vec<TornTransaction> {
+        let Some(search) = &self.torn_search else { return Vec::new() };
+        let outcome = |producer, offset| {
+            let is_known = offset < self.committed && !self.producer_state_is_lost();
+            self.producer_state.transactions.outcome_at(producer, offset).filter(|_| is_known)
+        };
+        let unmarked = search.open.iter().filter(|&(&producer, it)| {
+            (it.has_batch_in_gap || it.may_lack_batch || search.new_unknown_end > it.offsets.end)
+                && outcome(producer, it.offsets.start) == Some(Outcome::Commit)
+        });
+        let unmarked = unmarked
+            .map(|(&producer, it)| TornTransaction { producer, offsets: it.offsets.clone() });
+        let is_aborted = |TornTransaction { producer, offsets }: &TornTransaction| {
+            let marker = self.producer_state.transactions.abort_marker_of(*producer, offsets.start);
+            marker >= Some(offsets.end)
+        };
+        unmarked.chain(search.in_doubt.iter().filter(|it| !is_aborted(it)).cloned()).collect()
     }
 
-    fn gaps_with_severed(&self) -> Gaps {
+    /// Whether the producer's open transaction lies across a gap that is about to be given up. It must
+    /// not commit now, or it would be neither in the search's result nor open at the loss.
+    pub fn may_tear_open(&self, producer: ProducerId) -> bool {
+        let last_gap = self.gaps.ranges().last().filter(|_| self.torn_search.is_some());
+        last_gap.is_some_and(|gap| self.open_since(producer).is_some_and(|first| first < gap.end))
+    }
+
+    fn gaps_with_severed(&self) -> OffsetSet {
         let mut gaps = self.gaps.clone();
         self.corrupt_severed().for_each(|it| gaps.add(it.base..it.end()));
         gaps
@@ -109,7 +134,7 @@ impl Log {
 
 impl TornSearch {
     /// `committed` are those of the `gaps` that are not in a severed tail.
-    fn new(gaps: Gaps, committed: &[Range<Offset>]) -> Self {
+    fn new(gaps: OffsetSet, committed: &[Range<Offset>]) -> Self {
         let ends = committed.get(MOST_REPORTED_GAPS).zip(committed.last());
         let unreported = ends.map(|(first, last)| first.start..last.end).unwrap_or_default();
         Self { gaps, unreported, ..Self::default() }
@@ -118,6 +143,11 @@ impl TornSearch {
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
         if end > self.next {
+            let gaps = self.gaps.ranges();
+            let last_gap = gaps[..gaps.partition_point(|gap| gap.start < end)].last();
+            if last_gap.is_some_and(|gap| gap.end > self.next) {
+                self.new_unknown_end = end;
+            }
             (self.next, self.unknown_end) = (end, end);
         }
     }
@@ -130,34 +160,45 @@ impl TornSearch {
         self.next = header.end();
         match (header.contents.producer, header.contents.kind) {
             (Some(stamp), Kind::Transactional) => self.apply_batch(header, stamp),
-            (Some(stamp), Kind::Marker { outcome, .. }) => self.apply_marker(stamp.id, outcome),
+            (Some(stamp), Kind::Marker { outcome, .. }) => {
+                self.apply_marker(header.end(), stamp.id, outcome)
+            }
             _ => {}
         }
     }
 
-    fn apply_batch(&mut self, header: &BatchHeader, Stamp { id, sequence, .. }: Stamp) {
-        let open = self.open.entry(id).or_insert(Open {
-            offsets: header.base..header.base,
-            due: sequence,
-            has_batch_in_gap: false,
-            is_in_doubt: false,
-        });
+    fn apply_batch(&mut self, header: &BatchHeader, Stamp { id, epoch, sequence }: Stamp) {
+        let due = sequence.map(|it| (epoch, it.plus(header.contents.span)));
+        let last = self.last.insert(id, Last { end: header.end(), due }).unwrap_or_default();
+        let was_due = last.due.filter(|it| it.0 == epoch).map_or(Sequence::ZERO, |it| it.1);
+        let is_in_turn = sequence == Some(was_due);
+        let begin = || Open { offsets: header.base..header.base, ..Open::default() };
+        let open = self.open.entry(id).or_insert_with(begin);
         open.has_batch_in_gap |=
             self.gaps.contains(header.base) && !self.unreported.contains(&header.base);
-        open.is_in_doubt |= sequence != open.due || self.unknown_end > open.offsets.end;
+        // A new epoch's sequence says nothing of the end of the transaction before, whose marker is lost.
+        let follows_lost_marker =
+            !open.offsets.is_empty() && last.due.is_some_and(|it| it.0 != epoch);
+        open.may_lack_batch |=
+            (!is_in_turn || follows_lost_marker) && self.new_unknown_end > last.end;
+        open.is_irregular |=
+            !open.offsets.is_empty() && (!is_in_turn || self.unknown_end > last.end);
         open.offsets.end = header.end();
-        open.due = sequence.map(|it| it.plus(header.contents.span));
     }
 
-    fn apply_marker(&mut self, producer: ProducerId, outcome: Outcome) {
-        let Some(open) = self.open.remove(&producer).filter(|it| it.has_batch_in_gap) else {
-            return;
-        };
+    fn apply_marker(&mut self, end: Offset, producer: ProducerId, outcome: Outcome) {
+        self.last.entry(producer).or_default().end = end;
+        let Some(open) = self.open.remove(&producer) else { return };
+        // A marker has no sequence number, so any batch or marker may be lost just before it.
+        let may_lack_end = self.new_unknown_end > open.offsets.end;
         let found = TornTransaction { producer, offsets: open.offsets };
-        if open.is_in_doubt {
-            self.in_doubt.push(found);
-        } else if outcome == Outcome::Commit {
+        let may_have_committed = outcome == Outcome::Commit || open.is_irregular || may_lack_end;
+        if open.has_batch_in_gap && !open.is_irregular && outcome == Outcome::Commit {
             self.torn.push(found);
+        } else if may_have_committed
+            && (open.has_batch_in_gap || open.may_lack_batch || may_lack_end)
+        {
+            self.in_doubt.push(found);
         }
     }
 }
@@ -178,7 +219,7 @@ mod tests {
     /// The log has this many gaps, at the even offsets from 0 on.
     fn is_found_among(count: u64, batches: &[(u64, u32)]) -> bool {
         let (id, epoch, time) = (ProducerId::new(7), ProducerEpoch::new(0), Timestamp::new(0));
-        let mut gaps = Gaps::default();
+        let mut gaps = OffsetSet::default();
         (0..count).for_each(|it| gaps.add(Offset::new(2 * it)..Offset::new(2 * it + 1)));
         let mut search = TornSearch::new(gaps.clone(), gaps.ranges());
         for &(offset, sequence) in batches {
@@ -186,7 +227,7 @@ mod tests {
             let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
             search.apply(&batch.place(Offset::new(offset), LeaderEpoch::new(0), time).header);
         }
-        search.apply_marker(id, Outcome::Commit);
+        search.apply_marker(search.next + 1, id, Outcome::Commit);
         !search.torn.is_empty()
     }
 

@@ -13,8 +13,8 @@
 mod index;
 
 use bytes::Bytes;
+use hawser_format::FeatureLevel;
 use hawser_model::ProducerId;
-use hawser_storage::PAGES_SINCE;
 
 pub use self::index::Index;
 use super::Producer;
@@ -45,7 +45,7 @@ impl Archive {
     /// Adds a page, and returns its number and its body.
     pub fn add(&mut self, producers: Vec<Producer>) -> (u32, Bytes) {
         self.hashes.push(hashes_of(&producers));
-        (self.pages() - 1, hawser_format::encode(&producers, PAGES_SINCE))
+        (self.pages() - 1, hawser_format::encode(&producers, FeatureLevel::OLDEST))
     }
 
     /// Moves the oldest hashes from memory to new index pages of about `page_entries`, and returns
@@ -91,7 +91,7 @@ impl Archive {
 
     /// What a replica keeps in place of a page that no replica could give it.
     pub fn given_up_page() -> Bytes {
-        hawser_format::encode(&Vec::<Producer>::new(), PAGES_SINCE)
+        hawser_format::encode(&Vec::<Producer>::new(), FeatureLevel::OLDEST)
     }
 
     /// `None` unless `body` is that page of producers.

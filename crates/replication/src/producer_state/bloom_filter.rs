@@ -19,16 +19,6 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct BloomFilter(Vec<u8>);
 
 impl BloomFilter {
-    pub fn of(ids: impl Iterator<Item = ProducerId>) -> Self {
-        let mut filter = Self(vec![0; BYTES]);
-        ids.for_each(|id| filter.insert(id));
-        filter
-    }
-
-    pub fn insert(&mut self, id: ProducerId) {
-        probes(id).into_iter().for_each(|bit| self.0[bit / 8] |= 1 << (bit % 8));
-    }
-
     pub fn may_contain(&self, id: ProducerId) -> bool {
         probes(id).into_iter().all(|bit| self.0[bit / 8] & 1 << (bit % 8) != 0)
     }

@@ -16,9 +16,6 @@ use super::bloom_filter::BloomFilter;
 use super::producer::FinalState;
 use super::{Producer, Verdict};
 
-/// Keeps the list under a megabyte. Short-lived producers would otherwise pile up for ever.
-const MOST_LISTED: usize = 16_384;
-
 #[derive(Clone, Debug)]
 pub enum Expired {
     Listed(BTreeMap<ProducerId, FinalState>),
@@ -35,19 +32,6 @@ impl Default for Expired {
 }
 
 impl Expired {
-    pub fn add(&mut self, producer: &Producer) {
-        match self {
-            Self::Listed(final_states) => {
-                final_states.insert(producer.id, producer.final_state());
-                if final_states.len() > MOST_LISTED {
-                    *self = Self::Filtered(BloomFilter::of(final_states.keys().copied()));
-                }
-            }
-            Self::Filtered(filter) => filter.insert(producer.id),
-            Self::Unknown => {}
-        }
-    }
-
     /// Drops what is listed of a producer, since the archive has a later state.
     pub fn supersede(&mut self, id: ProducerId) {
         if let Self::Listed(final_states) = self {
@@ -80,7 +64,7 @@ impl Expired {
     pub fn judge_unknown(&self, id: ProducerId) -> Verdict {
         match self {
             Self::Filtered(filter) if filter.may_contain(id) => Verdict::Forgotten,
-            Self::Listed(_) | Self::Filtered(_) => Verdict::UnknownProducer,
+            Self::Listed(_) | Self::Filtered(_) => Verdict::OutOfOrder,
             Self::Unknown => Verdict::Unverifiable,
         }
     }
@@ -91,30 +75,5 @@ hawser_format::schema! {
         0 Listed(map: BTreeMap<ProducerId, FinalState>),
         1 Filtered(filter: BloomFilter),
         2 Unknown,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hawser_model::{ProducerEpoch, Sequence};
-
-    use super::*;
-
-    fn stamp(id: usize, sequence: u32) -> Stamp {
-        let (id, epoch) = (ProducerId::new(id as u64), ProducerEpoch::new(0));
-        Stamp { id, epoch, sequence: Some(Sequence::new(sequence)) }
-    }
-
-    #[test]
-    fn long_after_the_list_has_overflowed_most_newcomers_are_still_told_from_the_expired() {
-        const EXPIRED: usize = 200_000;
-        let mut expired = Expired::default();
-        (0..EXPIRED).for_each(|id| expired.add(&Producer::new(stamp(id, 0))));
-
-        let is_in_doubt =
-            |id: &usize| expired.judge_unknown(stamp(*id, 9).id) == Verdict::Forgotten;
-        assert_eq!((0..EXPIRED).filter(is_in_doubt).count(), EXPIRED);
-        let mistaken = (EXPIRED..2 * EXPIRED).filter(is_in_doubt).count();
-        assert!(mistaken < EXPIRED / 50, "{mistaken} newcomers were taken for expired producers");
     }
 }

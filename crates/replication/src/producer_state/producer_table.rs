@@ -127,13 +127,14 @@ impl ProducerTable {
         &mut self,
         batch: &BatchHeader,
         expired: &Expired,
+        keeps_times: bool,
     ) -> Option<(Offset, Fingerprint)> {
         let stamp = batch.contents.producer?;
         let place =
             self.place_of(stamp.id).unwrap_or_else(|| self.push(expired.first_state(stamp)));
         self.note_change(place);
         self.note_stamp(batch.appended_at);
-        self.entries[place].apply(stamp, batch)
+        self.entries[place].apply(stamp, batch, keeps_times)
     }
 
     /// Overwrites a producer with the state that the leader sent.

@@ -6,12 +6,14 @@
 //! them may have been the marker of a transaction that was open there, and the producer's next
 //! marker would then belong to a later transaction. So what the producer wrote before such a gap is
 //! *hidden*, that is, treated as aborted, unless the gap is shown to have held no marker of that
-//! producer.
+//! producer. That decides nothing: the election lists each such transaction as in doubt, and an operator
+//! may commit it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hawser_model::{CompactionMarks, FeatureLevel, LeaderEpoch, Offset, ProducerId};
+use hawser_model::metadata::TornTransaction;
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
 
 use super::{Producer, ProducerState};
@@ -24,10 +26,8 @@ pub struct Rebuild {
     gaps: Vec<Range<Offset>>,
     /// Where the latest batch of each open transaction ends.
     open_until: BTreeMap<ProducerId, Offset>,
-    /// How many of the transactions that have ended so far are hidden.
-    hidden: u64,
-    /// The cluster's, when the latest headers were read.
-    pub level: FeatureLevel,
+    /// The hidden ones of the transactions that have ended so far.
+    hidden: Vec<TornTransaction>,
     /// Whether the log has gained batches since this rebuild began.
     pub is_outdated: bool,
 }
@@ -40,8 +40,7 @@ impl Rebuild {
             marks,
             gaps,
             open_until,
-            hidden: 0,
-            level: FeatureLevel::OLDEST,
+            hidden: Vec::new(),
             is_outdated: false,
         }
     }
@@ -62,9 +61,10 @@ impl Rebuild {
         self.pass_over(next..range.end, missing);
     }
 
-    pub fn hidden_transactions(&self) -> u64 {
-        let undecided = self.open_until.keys().filter(|&&id| self.gap_within(id).is_some());
-        self.hidden + undecided.count() as u64
+    /// Each ends where its marker may have been.
+    pub fn unmarked_transactions(&self) -> Vec<TornTransaction> {
+        let open = self.open_until.keys().filter_map(|&id| Some(self.before_gap(id)?.0));
+        self.hidden.iter().cloned().chain(open).collect()
     }
 
     /// `log` is the range of committed offsets, all of which has been applied.
@@ -132,16 +132,17 @@ impl Rebuild {
     /// Hides what the producer's open transaction wrote before a gap. What it wrote after the gap
     /// is still decided by its next marker.
     fn hide_before_gap(&mut self, id: ProducerId) {
-        let Some(gap) = self.gap_within(id) else { return };
+        let Some((unmarked, gap)) = self.before_gap(id) else { return };
         let goes_on_from = (self.open_until[&id] > gap.end).then_some(gap.end);
         self.producer_state.transactions.hide_before(id, gap.start, goes_on_from);
-        self.hidden += 1;
+        self.hidden.push(unmarked);
     }
 
-    /// The last gap since the producer's open transaction began.
-    fn gap_within(&self, id: ProducerId) -> Option<Range<Offset>> {
-        let first = self.producer_state.transactions.open_since(id)?;
-        self.gaps.last().filter(|gap| gap.start > first).cloned()
+    /// The producer's open transaction up to the last gap since it began, and that gap.
+    fn before_gap(&self, producer: ProducerId) -> Option<(TornTransaction, Range<Offset>)> {
+        let first = self.producer_state.transactions.open_since(producer)?;
+        let gap = self.gaps.last().filter(|gap| gap.start > first)?;
+        Some((TornTransaction { producer, offsets: first..gap.start }, gap.clone()))
     }
 }
 

@@ -77,12 +77,12 @@ fn empty_chunk(from: u64) -> Chunk {
 }
 
 /// C has a transaction's record, but not its abort marker. It jumps after A has purged both.
-fn jump_past_a_purge(level: FeatureLevel) -> Trio {
+fn jump_past_a_purge() -> Trio {
     let mut trio = abort_without_c();
     let log = &mut trio.replicas[A].log;
     assert!(log.admit(&empty_chunk(0), &purged_to(3)));
     log.filled(at(0)..at(3));
-    log.compacted(None, Instant::default(), level);
+    log.compacted(None, Instant::default());
     trio.let_c_jump();
     trio.sync(&[C]);
     trio
@@ -104,7 +104,7 @@ fn has_discarded(trio: &mut Trio) -> bool {
 
 #[test]
 fn a_replica_that_jumps_past_a_forgotten_abort_withholds_its_records_until_they_can_be_replaced() {
-    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let mut trio = jump_past_a_purge();
     assert_eq!(trio.log(C).gaps(), [at(0)..at(3)], "the aborted record would be served");
 
     let log = &mut trio.replicas[C].log;
@@ -121,7 +121,7 @@ fn a_replica_that_jumps_past_a_forgotten_abort_withholds_its_records_until_they_
 
 #[test]
 fn records_that_may_belong_to_a_forgotten_abort_are_still_withheld_after_a_restart() {
-    let trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let trio = jump_past_a_purge();
     let saved = vec![trio.log(C).producer_state().snapshot()];
     let found = RecoveredReplica {
         state: Some(RecoveredState { saved, replay: Vec::new() }),
@@ -134,22 +134,15 @@ fn records_that_may_belong_to_a_forgotten_abort_are_still_withheld_after_a_resta
 
 #[test]
 fn records_that_may_belong_to_a_forgotten_abort_can_be_written_off() {
-    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let mut trio = jump_past_a_purge();
     let chunk = trio.replicas[C].log.write_off(&[at(0)..at(3)]);
     assert_eq!(chunk.map(|it| it.range), Some(at(0)..at(3)));
     assert!(has_discarded(&mut trio));
 }
 
 #[test]
-fn no_abort_is_forgotten_at_a_feature_level_that_could_not_say_so() {
-    let trio = jump_past_a_purge(FeatureLevel::OLDEST);
-    assert_eq!(trio.log(C).gaps(), [at(1)..at(3)]);
-    assert!(trio.log(C).producer_state().transactions.last_aborted().is_some());
-}
-
-#[test]
 fn a_chunk_that_was_admitted_before_a_jump_does_not_bring_a_forgotten_abort_back() {
-    let mut trio = jump_past_a_purge(FeatureLevel::NEWEST);
+    let mut trio = jump_past_a_purge();
     // The disk was still storing a copy of the aborted record when the jump came.
     trio.replicas[C].log.filled(at(0)..at(1));
     assert_eq!(trio.log(C).gaps(), [at(0)..at(3)], "the aborted record would be served");
@@ -166,7 +159,7 @@ fn a_state_that_is_rebuilt_from_a_compacted_log_does_not_bring_an_abort_back_at_
     };
     let mut log = Log::recover(found, LIMITS).unwrap();
     let headers = vec![scan(0).place(at(2), trio.partition.epoch, trio.wall).header];
-    log.take_scan(&Headers { headers, end: at(3) }, FeatureLevel::NEWEST);
+    log.take_scan(&Headers { headers, end: at(3) });
     trio.replicas[A] = LocalReplica::new(replica_id(A), SCANS, log);
     trio.partition.replicas[B].state = ReplicaState::Behind;
     trio.elect(A);

@@ -46,7 +46,7 @@ fn led_by_c(mut trio: Trio) -> Trio {
 #[test]
 fn a_follower_that_jumps_still_knows_the_batches_that_only_its_leader_had_archived() {
     let trio = led_by_c(after_a_jump(vec![scan(0)], scan(1)));
-    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)));
+    assert_eq!(trio.judge(&scan(0)), Finding::Duplicate(at(0)));
 }
 
 #[test]
@@ -90,5 +90,5 @@ fn a_follower_that_jumps_twice_still_knows_the_archived_batches() {
 
     let trio = led_by_c(trio);
     let verdicts = [0, 1, 2].map(|sequence| trio.judge(&scan(sequence)));
-    assert_eq!(verdicts, [0, 3, 4].map(at).map(Verdict::Duplicate));
+    assert_eq!(verdicts, [0, 3, 4].map(at).map(Finding::Duplicate));
 }

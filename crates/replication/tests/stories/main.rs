@@ -7,7 +7,6 @@ mod rereading;
 
 use std::time::Duration;
 
-use hawser_model::FeatureLevel;
 use hawser_model::metadata::{LogStart, Partition, Replica, ReplicaState};
 use hawser_model::{
     BrokerEpoch, ClusterNow, DiskId, Instant, LeaderEpoch, NodeId, Nonce, Offset, PartitionEpoch,
@@ -15,7 +14,7 @@ use hawser_model::{
     TransactionSerial,
 };
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
-use hawser_replication::{Limits, LocalReplica, Log, Pending, Verdict};
+use hawser_replication::{Finding, Limits, LocalReplica, Log, Pending, Verdict};
 use hawser_storage::{Change, RecoveredReplica, RecoveredState, SavedState, Ticket};
 use proptest::prelude::*;
 
@@ -27,7 +26,6 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const LIMITS: Limits = Limits {
     replay_bytes: 1000,
     producer_expiry: DAY,
-    expired_producers: 0,
     page_producers: 1,
     table_producers: usize::MAX,
     piece_entries: 1000,
@@ -128,12 +126,31 @@ impl Trio {
         &self.replicas[who].log
     }
 
-    fn judge(&self, batch: &Submitted) -> Verdict {
-        self.log(self.leader).judge(batch)
+    fn judge(&self, batch: &Submitted) -> Finding {
+        self.log(self.leader).judge(batch, false)
+    }
+
+    /// Reads the pages of the archive that the verdict needs.
+    fn judge_from_disk(&mut self, who: usize, batch: &Submitted) -> Finding {
+        while let Finding::Unread(number) = self.log(who).judge(batch, false) {
+            let page = self.page(who, number);
+            self.replicas[who].log.want_archived(number, batch.contents.producer.unwrap().id);
+            self.replicas[who].log.take_page(number, &page);
+        }
+        self.log(who).judge(batch, false)
+    }
+
+    fn page(&mut self, who: usize, wanted: u32) -> bytes::Bytes {
+        self.replicas[who].log.take_changes(Ticket(1), &mut self.written[who]);
+        let page = self.written[who].iter().rev().find_map(|change| match change {
+            Change::SavePage { number, page, .. } if *number == wanted => Some(page.clone()),
+            _ => None,
+        });
+        page.unwrap()
     }
 
     fn append(&mut self, batch: Submitted) {
-        assert_eq!(self.judge(&batch), Verdict::Next);
+        assert_eq!(self.judge_from_disk(self.leader, &batch), Finding::Judged(Verdict::Next));
         let (leader, log) = self.replicas[self.leader].as_leader().unwrap();
         leader.append(log, batch, self.wall);
     }
@@ -152,10 +169,7 @@ impl Trio {
         for &who in some {
             self.feed(who);
             let log = &mut self.replicas[who].log;
-            log.expire_producers(
-                ClusterNow::exactly(Instant::default(), self.wall),
-                FeatureLevel::OLDEST,
-            );
+            log.expire_producers(ClusterNow::exactly(Instant::default(), self.wall));
             if log.is_save_due() {
                 log.save();
             }
@@ -199,8 +213,13 @@ impl Trio {
 
     fn send_c_a_piece(&mut self) -> usize {
         let (leader, log) = self.replicas[A].as_leader().unwrap();
+        let page = leader.awaited_page(log).map(|number| (number, self.page(A, number)));
+        let (leader, log) = self.replicas[A].as_leader().unwrap();
+        if let Some((number, page)) = page {
+            leader.take_page(log, number, &page);
+        }
         assert_eq!(leader.pending_for(log, replica_id(C)).unwrap().1, Pending::Jump);
-        let (step, size) = leader.feed(log, replica_id(C), 1 << 20).unwrap();
+        let Some((step, size)) = leader.feed(log, replica_id(C), 1 << 20) else { return 0 };
         let (follower, log) = self.replicas[C].as_follower().unwrap();
         follower.take(log, step);
         size
@@ -280,11 +299,11 @@ fn a_successor_knows_each_of_the_last_five_batches() {
     trio.elect(B);
 
     for sequence in 1..6 {
-        assert_eq!(trio.judge(&scan(sequence)), Verdict::Duplicate(at(sequence.into())));
+        assert_eq!(trio.judge(&scan(sequence)), Finding::Duplicate(at(sequence.into())));
     }
-    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)));
-    assert_eq!(trio.judge(&scan(6)), Verdict::Next);
-    assert_eq!(trio.judge(&scan(7)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge(&scan(0)), Finding::Duplicate(at(0)));
+    assert_eq!(trio.judge(&scan(6)), Finding::Judged(Verdict::Next));
+    assert_eq!(trio.judge(&scan(7)), Finding::Judged(Verdict::OutOfOrder));
 }
 
 #[test]
@@ -299,7 +318,7 @@ fn a_truncated_batch_is_forgotten_and_can_be_sent_again() {
     assert_eq!((trio.log(A).end(), trio.log(A).on_disk().end), (at(1), at(1)));
 
     trio.elect(A);
-    assert_eq!(trio.judge(&scan(1)), Verdict::Next);
+    assert_eq!(trio.judge(&scan(1)), Finding::Judged(Verdict::Next));
 }
 
 #[test]
@@ -359,8 +378,8 @@ fn a_replica_behind_the_tail_jumps_and_learns_of_producers_whose_batches_are_gon
     trio.sync(&[C]);
     assert_eq!(trio.log(C).end(), at(5));
     assert_eq!(trio.log(C).gaps(), std::slice::from_ref(&(at(2)..at(5))));
-    assert_eq!(trio.log(C).judge(&batch(9, 2, 0)), Verdict::Fenced);
-    assert_eq!(trio.log(C).judge(&batch(9, 3, 0)), Verdict::Duplicate(at(0)));
+    assert_eq!(trio.log(C).judge(&batch(9, 2, 0), false), Finding::Judged(Verdict::Fenced));
+    assert_eq!(trio.log(C).judge(&batch(9, 3, 0), false), Finding::Duplicate(at(0)));
 }
 
 #[test]
@@ -370,8 +389,8 @@ fn a_replica_that_jumps_is_sent_only_the_producers_that_wrote_while_it_was_away(
     trio.leave_c_behind([scan(1)]);
 
     assert!(trio.let_c_jump() < 100);
-    assert_eq!(trio.log(C).judge(&scan(1)), Verdict::Duplicate(at(1000)));
-    assert_eq!(trio.log(C).judge(&batch(8, 0, 0)), Verdict::Duplicate(at(8)));
+    assert_eq!(trio.log(C).judge(&scan(1), false), Finding::Duplicate(at(1000)));
+    assert_eq!(trio.log(C).judge(&batch(8, 0, 0), false), Finding::Duplicate(at(8)));
 }
 
 #[test]
@@ -386,27 +405,27 @@ fn a_replica_that_jumps_keeps_nothing_stale_of_a_producer_that_went_on_and_was_f
     }
 
     trio.let_c_jump();
-    assert_eq!(trio.log(C).judge(&scan(2)), Verdict::Next);
+    assert_eq!(trio.judge_from_disk(C, &scan(2)), Finding::Judged(Verdict::Next));
 }
 
 #[test]
 fn an_unknown_producer_must_start_at_zero_unless_it_may_have_been_forgotten() {
     let mut trio = Trio::led_by_a();
-    assert_eq!(trio.judge(&scan(1)), Verdict::UnknownProducer);
+    assert_eq!(trio.judge(&scan(1)), Finding::Judged(Verdict::OutOfOrder));
     trio.commit(scan(0));
 
     let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.append(log, batch(8, 0, 0), trio.wall + 2 * DAY);
     trio.sync(&[A, B, C, A]);
-    assert_eq!(trio.judge(&scan(0)), Verdict::Duplicate(at(0)), "a stamp may be too late");
+    assert_eq!(trio.judge(&scan(0)), Finding::Duplicate(at(0)), "a stamp may be too late");
 
     trio.wall = Timestamp::new(3 * DAY.as_millis() as i64);
     trio.commit(batch(8, 0, 1));
     assert_eq!(trio.log(A).producer(ProducerId::new(7)), None);
-    assert_eq!(trio.judge(&scan(1)), Verdict::Next);
-    assert_eq!(trio.judge(&scan(2)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge_from_disk(A, &scan(1)), Finding::Judged(Verdict::Next));
+    assert_eq!(trio.judge(&scan(2)), Finding::Judged(Verdict::OutOfOrder));
     for stranger in [6, 9] {
-        assert_eq!(trio.judge(&batch(stranger, 0, 1)), Verdict::UnknownProducer);
+        assert_eq!(trio.judge(&batch(stranger, 0, 1)), Finding::Judged(Verdict::OutOfOrder));
     }
 }
 
@@ -417,8 +436,8 @@ fn an_old_sequence_is_a_duplicate_only_back_to_where_the_producer_was_first_seen
     leader.append(log, scan(100), Timestamp::new(0));
     (101..120).for_each(|sequence| trio.commit(scan(sequence)));
 
-    assert_eq!(trio.judge(&scan(100)), Verdict::Duplicate(at(0)));
-    assert_eq!(trio.judge(&scan(99)), Verdict::OutOfOrder);
+    assert_eq!(trio.judge(&scan(100)), Finding::Duplicate(at(0)));
+    assert_eq!(trio.judge(&scan(99)), Finding::Judged(Verdict::OutOfOrder));
 }
 
 /// Without the cluster's secret, these two batches have the same fingerprint.
@@ -431,7 +450,7 @@ fn a_longer_batch_with_the_same_fingerprint_is_no_duplicate() {
     };
     let mut trio = Trio::led_by_a();
     trio.commit(batch_of(&[b"a1894931"]));
-    assert_eq!(trio.judge(&batch_of(&[b"b148336", b"x"])), Verdict::SequenceUsed);
+    assert_eq!(trio.judge(&batch_of(&[b"b148336", b"x"])), Finding::Judged(Verdict::SequenceUsed));
 }
 
 #[test]
@@ -441,7 +460,7 @@ fn sequences_wrap() {
     let (leader, log) = trio.replicas[A].as_leader().unwrap();
     leader.append(log, scan(last), Timestamp::new(0));
     trio.commit(scan(0));
-    assert_eq!(trio.judge(&scan(last)), Verdict::Duplicate(at(0)));
+    assert_eq!(trio.judge(&scan(last)), Finding::Duplicate(at(0)));
 }
 
 proptest! {

@@ -14,8 +14,8 @@ use std::ops::Range;
 use hawser_model::Offset;
 
 use super::transient::Transient;
-use crate::name::FileId;
-use crate::segment::Segment;
+use crate::name::{FileId, JournalId};
+use crate::segment::{Segment, Sorted};
 
 #[derive(Default)]
 pub struct History {
@@ -69,9 +69,9 @@ impl History {
             && self.segments.get(&segment.id).is_none_or(continues)
     }
 
-    /// For changing where a segment's batches are, but not its range.
-    pub fn segment_mut(&mut self, id: FileId) -> Option<&mut Segment> {
-        self.segments.get_mut(&id)
+    /// See [`Segment::note_sorted`]. The segment may have been released meanwhile.
+    pub fn note_sorted(&mut self, id: FileId, sorted: Sorted, rest: JournalId) {
+        self.segments.entry(id).and_modify(|segment| segment.note_sorted(sorted, rest));
     }
 
     /// The whole of each extent that overlaps the range, in order.
@@ -99,11 +99,22 @@ impl History {
             self.cut(from..segment.end, |_| true);
         }
         self.segments.insert(segment.id, segment);
-        match self.extents.range_mut(..from).next_back() {
-            Some((_, last)) if last.end == from && last.segment == segment.id => {
-                last.end = segment.end
-            }
-            _ => _ = self.extents.insert(from, Extent { end: segment.end, segment: segment.id }),
+        self.assign(from..segment.end, segment.id);
+    }
+
+    /// Gives a range that has no extent back to its segment, which is registered if it was released.
+    pub fn restore(&mut self, range: Range<Offset>, segment: Segment) {
+        self.segments.entry(segment.id).or_insert(segment);
+        let mut next =
+            self.extents.extract_if(range.end..=range.end, |_, it| it.segment == segment.id);
+        let end = next.next().map_or(range.end, |(_, next)| next.end);
+        self.assign(range.start..end, segment.id);
+    }
+
+    fn assign(&mut self, Range { start, end }: Range<Offset>, segment: FileId) {
+        match self.extents.range_mut(..start).next_back() {
+            Some((_, last)) if last.end == start && last.segment == segment => last.end = end,
+            _ => _ = self.extents.insert(start, Extent { end, segment }),
         }
     }
 

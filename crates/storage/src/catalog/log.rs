@@ -73,8 +73,8 @@ hawser_format::schema! {
         0 partition: PartitionId, 1 start: Offset, 2 committed: Offset,
         3 adopted: Option<LeaderEpoch>, 4 marks: CompactionMarks, 5 saved: Saved, 6 history: History,
         7 uncommitted: VecDeque<Uncommitted>, 8 is_truncated: bool,
-        9 corrupt: BTreeMap<Offset, BatchHeader>, 13 pages: Pages [since 3],
-        14 lost: Vec<Lost> [since 3],
+        9 corrupt: BTreeMap<Offset, BatchHeader>, 13 pages: Pages [optional],
+        14 lost: Vec<Lost> [optional],
     }
     struct Uncommitted {
         0 header: BatchHeader, 1 position: JournalPosition, 2 frame_bytes: u64,
@@ -90,8 +90,6 @@ pub struct NewSegments {
     /// Recovery does not know the limits that ended a segment. So it continues none that has a
     /// file: that file may have been removed since, along with the segment as it really ended.
     pub is_replaying: bool,
-    /// Segments before this one are not continued, because their frames are not keyed.
-    pub keyed_from: FileId,
     pub next_file: FileId,
 }
 
@@ -219,18 +217,9 @@ impl Log {
             LogEntry::Trim(start) if start <= committed => self.start = self.start.max(start),
             LogEntry::Forget(before) if before <= committed => {
                 self.history.cut(Offset::ZERO..before, |_| true);
-                self.drop_lost(|_, it| it.start < before);
+                self.narrow_lost(|_, it| vec![it.start.max(before)..it.end]);
             }
-            LogEntry::Mark(marks) => {
-                // The lost batches may have keys whose tombstones the new marks call purged.
-                // Those beyond what is called clean need not have been compacted.
-                let old = self.marks;
-                self.drop_lost(|_, it| {
-                    old.purged != marks.purged
-                        || old.clean != marks.clean && it.start < old.clean.max(marks.clean)
-                });
-                self.marks = marks;
-            }
+            LogEntry::Mark(marks) => self.marks = marks,
             LogEntry::Stored(from, segment)
                 if segment.end <= committed && self.history.may_store(from, &segment) =>
             {
@@ -259,7 +248,6 @@ impl Log {
             let is_near = |it: Unsorted| position.file.0 - it.first.file.0 < new.most_files;
             let continued = self.history.ending_at(header.base).copied().filter(|it| {
                 it.origin == Origin::Append
-                    && it.id >= new.keyed_from
                     && !batch.follows_truncation
                     && !(new.is_replaying && it.sorted.bytes > 0)
                     && it.unsorted.is_none_or(is_near)
@@ -282,23 +270,44 @@ impl Log {
         let offset = offset.min(self.saved.at);
         self.history.drop_before(offset);
         self.corrupt.retain(|_, header| header.end() > offset);
-        self.drop_lost(|log, it| it.end <= offset || log.missing(it.range()).is_empty());
+        self.narrow_lost(|log, it| log.missing(it.start.max(offset)..it.end));
     }
 
-    pub fn drop_lost(&mut self, is_useless: impl Fn(&Self, &Lost) -> bool) {
-        let lost = std::mem::take(&mut self.lost).into_iter();
-        let (dropped, kept): (Vec<_>, _) = lost.partition(|it| is_useless(self, it));
-        self.lost = kept;
-        for id in dropped.iter().filter_map(Lost::segment_file) {
-            self.history
-                .released
-                .0
-                .extend((!self.history.segments().contains_key(&id)).then_some(id));
+    /// Narrows each mark to the ranges that are still `needed` of it.
+    pub fn narrow_lost(&mut self, needed: impl Fn(&Self, &Lost) -> Vec<Range<Offset>>) {
+        for lost in std::mem::take(&mut self.lost) {
+            let ranges = needed(self, &lost).into_iter().filter(|it| !it.is_empty());
+            self.lost.extend(ranges.map(|Range { start, end }| Lost { start, end, ..lost }));
+            let unused = lost.segment_file().filter(|id| !self.history.segments().contains_key(id));
+            self.history.released.0.extend(unused);
         }
     }
 
+    /// Clears the mark of a range that has been read at the place `lost` after all. `read` describes
+    /// its batches as a new segment. False if that is no longer marked.
+    pub fn restore(&mut self, lost: Lost, read: Segment) -> bool {
+        let covers = |it: &Lost| it.start <= read.start && read.end <= it.end;
+        if !self.lost.iter().any(|it| it.segment == lost.segment && covers(it)) {
+            return false;
+        }
+        let segment = match lost.segment.unsorted {
+            Some(span) => {
+                Segment { unsorted: Some(Unsorted { bytes: read.batch_bytes, ..span }), ..read }
+            }
+            // The file may have grown since this mark. No fill may continue it, in case it did.
+            None => {
+                let marks = self.lost.iter().filter(|it| it.segment_file() == lost.segment_file());
+                let longest = marks.map(|it| it.segment).max_by_key(|it| it.end);
+                Segment { origin: Origin::Append, ..longest.expect("one of them covers the range") }
+            }
+        };
+        self.history.restore(read.range(), segment);
+        self.release_before(self.start);
+        true
+    }
+
     /// Returns the ranges that have become gaps.
-    pub(super) fn lose(&mut self, corruption: Corruption, remembers: bool) -> Vec<Range<Offset>> {
+    pub(super) fn lose(&mut self, corruption: Corruption) -> Vec<Range<Offset>> {
         let Corruption { site, offsets, header, .. } = corruption;
         // If the segment still has its batches at that site: itself, and the first offset lost.
         // Batches that have been sorted since the reader began are safe from the journal's damage.
@@ -312,11 +321,13 @@ impl Log {
         let mut lost = Vec::new();
         for (segment, from) in hit {
             for range in self.history.cut(from..offsets.end, |it| it.id == segment.id) {
-                for place in Lost::at(site, range.clone(), segment).filter(|_| remembers) {
+                for place in Lost::at(site, range.clone(), segment) {
                     if !self.lost.last_mut().is_some_and(|last| last.absorb(place)) {
                         self.lost.push(place);
                     }
                 }
+                // Those were of batches that have been replaced, and perhaps compacted, since.
+                self.corrupt.extract_if(range.clone(), |_, _| true).for_each(drop);
                 lost.push(range);
             }
         }
@@ -328,13 +339,19 @@ impl Log {
         lost
     }
 
-    fn note_corrupt(&mut self, header: BatchHeader) {
+    pub fn note_corrupt(&mut self, header: BatchHeader) {
         self.corrupt.insert(header.base, header);
     }
 
     /// The headers of the corrupt batches that begin in the range, repaired since or not.
     pub fn corrupt_headers(&self, range: Range<Offset>) -> impl Iterator<Item = BatchHeader> {
         self.corrupt.range(range).map(|(_, &header)| header)
+    }
+
+    /// Whether this is the very batch that is marked as corrupt at its offsets.
+    pub fn has_lost(&self, header: &BatchHeader) -> bool {
+        self.corrupt.get(&header.base) == Some(header)
+            && self.lost.iter().any(|it| it.start < header.end() && header.end() <= it.end)
     }
 
     /// The first offset at or after this one that is not missing.
@@ -401,6 +418,7 @@ impl Uncommitted {
         frame: Range<u64>,
         body: Option<Bytes>,
     ) -> Self {
+        let body = body.or_else(|| Some(Batch::marker_with(header)?.body));
         Self {
             header,
             position: file.at(frame.start),

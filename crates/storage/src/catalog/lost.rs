@@ -1,21 +1,17 @@
-//! Where a replica's corrupt batches lay, since a sector that could not be read may work again.
+//! The marks of damage: where a replica's unreadable batches lie, since a sector or a file may come back.
 //!
 //! # Invariant
 //!
-//! A place is remembered, and its file kept, only while some of its offsets are missing and its
-//! batches would still be right for them.
+//! A mark covers only offsets that have been missing ever since they were found corrupt there. So
+//! its batches are exactly those that the log would have without the damage. Its file is kept.
 
 use std::ops::Range;
 
-use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 
 use super::Site;
 use crate::name::{FileId, JournalId};
 use crate::segment::{Segment, Unsorted};
-
-/// The first feature level whose checkpoints have these.
-pub const LOST_SINCE: FeatureLevel = FeatureLevel::new(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Lost {
@@ -58,10 +54,6 @@ impl Lost {
 
     pub fn is_consistent(&self) -> bool {
         self.start < self.end && self.end <= self.segment.end && self.segment.is_consistent()
-    }
-
-    pub fn range(&self) -> Range<Offset> {
-        self.start..self.end
     }
 
     pub fn segment_file(&self) -> Option<FileId> {

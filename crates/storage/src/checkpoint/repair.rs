@@ -88,7 +88,11 @@ mod tests {
 
     fn checkpoint(journal_files: u64) -> Vec<u8> {
         let owner = Owner { cluster: "c".into(), node: hawser_model::NodeId::new(1) };
-        let label = Label { disk: hawser_model::DiskId::new(1), owner };
+        let label = Label {
+            key: crate::frame::Key { secret: [1, 2] },
+            disk: hawser_model::DiskId::new(1),
+            owner,
+        };
         let sealed = (0..journal_files).map(|file| (JournalId(file), 1 << 20)).collect();
         let contents = Contents { sealed, ..Contents::of_new_disk() };
         CheckpointFiles { intact: 0, serial: 0 }.encode(&label, &contents)

@@ -9,22 +9,23 @@ use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 
 use crate::folder::Folder;
-use crate::fs::{Access, if_found, is_full};
+use crate::fs::Access;
+use crate::reserve::Grant;
 
-pub fn set_aside(folder: &Folder, replica_id: ReplicaId, batches: &[Batch]) -> io::Result<()> {
+pub fn set_aside(
+    folder: &Folder,
+    grant: Grant,
+    replica_id: ReplicaId,
+    batches: &[Batch],
+) -> io::Result<()> {
     let Some((first, last)) = batches.first().zip(batches.last()) else { return Ok(()) };
     let name =
         format!("replica-{replica_id}.{}-{}.log.aside", first.header.base, last.header.end());
     let mut bytes = Vec::new();
     batches.iter().for_each(|batch| batch.write(&mut bytes));
-    let write = || {
+    folder.reserve.spend(grant, bytes.len() as u64, || {
         let file = folder.fs.create(&name, Access::Buffered)?;
         file.write_at(0, &bytes)?;
         file.sync().and_then(|()| folder.fs.sync_folder())
-    };
-    match write() {
-        // A part of the file would hold the space that sorting needs to free more.
-        Err(error) if is_full(&error) => if_found(folder.fs.remove(&name)).and(Err(error)),
-        written => written,
-    }
+    })
 }

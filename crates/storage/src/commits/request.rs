@@ -1,42 +1,32 @@
 //! A request for the journal: one write of the broker's, a record of background work, or several
 //! of those merged into a group commit.
 
-use std::ops::Range;
-
+use hawser_model::ReplicaId;
 use hawser_model::metadata::Witness;
-use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 
 use crate::catalog::Catalog;
-use crate::command::{Change, Compacted, Completion, Ticket};
-use crate::journal::group_commit::{self, Layout};
+use crate::command::{Change, Completion, Ticket};
+use crate::journal::Size;
+use crate::journal::group_commit::Layout;
 use crate::record::{Entry, Record, Writes};
 
 /// Numbers requests from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub u64);
 
-/// The default request has no records. Writing it proves that the group commit before was not torn.
 #[derive(Default)]
 pub struct Request {
     pub serial: Serial,
     pub records: Vec<Record>,
     /// An upper bound on the size of the records in the journal.
-    pub most_bytes: u64,
+    pub size: Size,
     /// The broker's writes among the records, and the ticket of the last.
     writes: Option<(Writes, Ticket)>,
-    answers: Vec<Answer>,
+    /// What the broker is told once background work is durable.
+    answers: Vec<Completion>,
     /// Batches to copy to files of their own first.
     pub asides: Vec<(ReplicaId, Vec<Batch>)>,
-    /// Whether an attempt to write it has found no space.
-    pub was_put_off: bool,
-}
-
-/// What the broker is told once background work is durable.
-pub enum Answer {
-    Filled(ReplicaId, Range<Offset>),
-    Reread(ReplicaId, Range<Offset>),
-    Compacted(ReplicaId, Compacted),
 }
 
 impl Request {
@@ -46,9 +36,9 @@ impl Request {
     }
 
     /// A request from the disk itself: from a fill, from compaction or from recovery.
-    pub fn internal(records: Vec<Record>, answer: Option<Answer>) -> Self {
-        let (most_bytes, answers) = (group_commit::most_bytes(&records), Vec::from_iter(answer));
-        Self { records, most_bytes, answers, ..Self::default() }
+    pub fn internal(records: Vec<Record>, answer: Option<Completion>) -> Self {
+        let (size, answers) = (Size::of(&records), Vec::from_iter(answer));
+        Self { records, size, answers, ..Self::default() }
     }
 
     pub fn setting_aside(replica_id: ReplicaId, batches: Vec<Batch>) -> Self {
@@ -59,7 +49,7 @@ impl Request {
     pub fn absorb(&mut self, later: Self) {
         self.serial = later.serial;
         self.records.extend(later.records);
-        self.most_bytes += later.most_bytes;
+        self.size = self.size + later.size;
         self.answers.extend(later.answers);
         self.asides.extend(later.asides);
         if let Some((writes, ticket)) = later.writes {
@@ -83,32 +73,14 @@ impl Request {
         let position = catalog.contents.position;
         out.extend(self.writes.map(|(_, ticket)| Completion::Durable { ticket, position }));
         for answer in self.answers {
-            match answer {
-                Answer::Filled(replica_id, range) => {
-                    out.push(Completion::Filled { replica_id, range: range.clone(), stored: true });
-                    report_missing(catalog, replica_id, range, out);
-                }
-                Answer::Reread(replica_id, range) => {
-                    out.push(Completion::Reread { replica_id, range: range.clone() });
-                    report_missing(catalog, replica_id, range, out);
-                }
-                Answer::Compacted(replica_id, done) => {
-                    out.push(Completion::Compacted { replica_id, done: Some(done) })
-                }
+            out.push(answer.clone());
+            // A part that a fill skipped because it was present may have been found corrupt since.
+            if let Completion::Filled { replica_id, range, .. } = answer
+                && let Some(log) = catalog.logs().get(&replica_id)
+            {
+                let missing = log.missing(range).into_iter();
+                out.extend(missing.map(|range| Completion::Corrupt { replica_id, range }));
             }
         }
     }
-}
-
-/// A part that a fill skipped because it was present may have been found corrupt since.
-fn report_missing(
-    catalog: &Catalog,
-    replica_id: ReplicaId,
-    range: Range<Offset>,
-    out: &mut Vec<Completion>,
-) {
-    let missing = catalog.logs().get(&replica_id).map(|log| log.missing(range));
-    out.extend(
-        missing.into_iter().flatten().map(|range| Completion::Corrupt { replica_id, range }),
-    );
 }

@@ -13,10 +13,10 @@ use hawser_model::ReplicaId;
 
 use crate::catalog::Catalog;
 use crate::name::JournalId;
-use crate::record::{Entry, LogEntry, Record};
+use crate::record::{LogEntry, Record};
 
-/// The replicas whose uncommitted batches begin in the oldest file before `sorted_before` that is
-/// worth freeing.
+/// The replicas whose uncommitted batches begin in the oldest file before `sorted_before` for which
+/// that is worthwhile: they keep every file up to their last.
 pub fn stranded(catalog: &Catalog, sorted_before: JournalId) -> Vec<ReplicaId> {
     let mut by_file = BTreeMap::<_, Vec<_>>::new();
     for (&replica_id, log) in catalog.logs() {
@@ -26,8 +26,10 @@ pub fn stranded(catalog: &Catalog, sorted_before: JournalId) -> Vec<ReplicaId> {
     }
     let is_worthwhile = |(file, replicas): &(JournalId, Vec<ReplicaId>)| {
         let logs = replicas.iter().map(|replica_id| &catalog.logs()[replica_id]);
-        let bytes: u64 = logs.flat_map(|it| &it.uncommitted).map(|it| it.frame_bytes).sum();
-        let file_bytes = catalog.contents.sealed.get(file).copied().unwrap_or_default();
+        let batches = logs.flat_map(|it| &it.uncommitted);
+        let bytes: u64 = batches.clone().map(|it| it.frame_bytes).sum();
+        let last = batches.map(|it| it.position.file).fold(*file, Ord::max);
+        let file_bytes: u64 = catalog.contents.sealed.range(*file..=last).map(|it| it.1).sum();
         bytes < file_bytes / 8 * 7 && replicas.iter().all(|&it| is_intact(catalog, it))
     };
     by_file.into_iter().find(is_worthwhile).map(|(_, replicas)| replicas).unwrap_or_default()
@@ -44,11 +46,7 @@ pub fn records(catalog: &Catalog, replicas: &[ReplicaId]) -> Vec<Record> {
             continue;
         };
         records.push(Record::of_replica(replica_id, LogEntry::Truncate(log.committed)));
-        records.extend(log.tail().map(|batch| {
-            let uncommitted = batch.header.end().get() - log.committed.get();
-            let entry = Entry::Appended(replica_id, batch.header, uncommitted);
-            Record { entry, body: Some(batch.body) }
-        }));
+        records.extend(Record::appended(replica_id, log.tail(), log.committed));
     }
     records
 }

@@ -12,20 +12,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::Offset;
-use hawser_protocol::batch::BatchHeader;
+use hawser_protocol::batch::{Batch, BatchHeader};
 
-use super::{Frame, MOST_HEADER_BYTES, Salt, decode};
+use super::{Frame, MOST_HEADER_BYTES, Salt, TAG_BYTES, decode};
 use crate::checksum::{correct_flipped_bit, decode_despite_flipped_bit};
 use crate::folder::Folder;
-use crate::fs::{Access, AlignedBuffer, BLOCK_BYTES, File, unless_full};
+use crate::fs::{Access, AlignedBuffer, BLOCK, File, unless_full};
 use crate::name::Name;
 use crate::record::Entry;
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A search for a frame reads this much at first, and twice as much each time up to the most.
 const SEARCH_BYTES: Range<u64> = 16 << 10..1 << 20;
-/// How far the frames without a key are compared behind damage: four times the usual largest batch.
-const CONTEST_BYTES: u64 = 4 << 20;
 /// A larger buffer is allocated only if the file really has the bytes.
 const MOST_UNMEASURED_BYTES: u64 = 16 << 20;
 
@@ -51,7 +48,6 @@ pub struct Stretch {
     pub offsets: Range<Offset>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every step is a batch")]
 pub enum Step {
     /// A batch whose frame header is intact. Its body has not been checked yet.
     Batch(BatchHeader, Frame),
@@ -65,11 +61,6 @@ impl Scanner {
         let (file, salt) = (folder.open(name, access)?, folder.salt(name));
         let (covered, window, corrections) = Default::default();
         Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window, corrections })
-    }
-
-    /// Whether [`Self::search`] can be trusted within clients' bytes, anywhere in the file.
-    pub fn is_keyed(&self) -> bool {
-        self.salt.scheme(0).is_keyed()
     }
 
     /// The bytes in the range, unchecked, as far as the file reaches.
@@ -97,7 +88,7 @@ impl Scanner {
         Ok(frame)
     }
 
-    /// `None` if the body is corrupt. Only a keyed frame's checksum is long enough to correct a bit.
+    /// `None` if the body is corrupt.
     pub fn body(&mut self, frame: &Frame) -> io::Result<Option<Bytes>> {
         let found = self.bytes(frame.body.clone())?;
         if frame.has_body(&found) {
@@ -105,11 +96,15 @@ impl Scanner {
         }
         let is_whole = found.len() as u64 == frame.body.end - frame.body.start;
         let mut body = found.to_vec();
-        let is_corrected = is_whole
-            && frame.scheme.is_keyed()
-            && correct_flipped_bit(&mut body, frame.body_checksum);
+        let is_corrected = is_whole && correct_flipped_bit(&mut body, frame.body_checksum);
         self.note_correction(frame.body.start, &found, &body);
         Ok(is_corrected.then(|| body.into()))
+    }
+
+    /// `None` if the body is corrupt, unless the batch is a transaction marker: its header says it all.
+    pub fn batch(&mut self, header: BatchHeader, frame: &Frame) -> io::Result<Option<Batch>> {
+        let intact = self.body(frame)?.map(|body| Batch { header, body });
+        Ok(intact.or_else(|| Batch::marker_with(header)))
     }
 
     /// The body of the frame at this position, and where it ends.
@@ -123,6 +118,10 @@ impl Scanner {
         let frame = self.frame_at(position)?.filter(|it| matches!(it.entry, Entry::Bare));
         let Some(frame) = frame else { return Ok(None) };
         Ok(self.body(&frame)?.map(|body| (body, frame.body.end)))
+    }
+
+    pub fn has_corrections(&self) -> bool {
+        !self.corrections.is_empty()
     }
 
     /// Repairs the bits that have been corrected so far. The file must not have been freed, or it
@@ -147,11 +146,10 @@ impl Scanner {
     pub fn search(&mut self, range: Range<u64>) -> io::Result<Option<Frame>> {
         let (mut from, mut step) = (range.start, SEARCH_BYTES.start);
         while from < range.end {
-            let scheme = self.salt.scheme(from);
-            let until = range.end.min(from + step).min(self.salt.scheme_end(from));
+            let until = range.end.min(from + step);
             let bytes = self.bytes(from..until + MOST_HEADER_BYTES as u64)?;
-            let Some(markers) = bytes.get(scheme.sum_bytes()..) else { break };
-            let marker = memchr::memmem::Finder::new(scheme.marker());
+            let Some(markers) = bytes.get(TAG_BYTES..) else { break };
+            let marker = memchr::memmem::Finder::new(&self.salt.marker);
             // Markers may overlap, as when both their bytes are the same.
             let next = |&skip: &usize| Some(skip + 1 + marker.find(&markers[skip + 1..])?);
             let candidates = std::iter::successors(marker.find(markers), next);
@@ -176,36 +174,11 @@ impl Scanner {
             (rest.bytes.start, rest.offsets.start) = (frame.body.end, header.end());
             return Ok(Step::Batch(header, frame));
         }
-        let next = match self.salt.scheme(position).is_keyed() {
-            true => rest.own(self.search(position + 1..rest.bytes.end)?),
-            false => self.search_uncontested(rest)?,
-        };
+        let next = rest.own(self.search(position + 1..rest.bytes.end)?);
         let from = rest.offsets.start;
         let next = next.map(|(header, frame)| (frame.position, header.base.max(from)));
         (rest.bytes.start, rest.offsets.start) = next.unwrap_or((rest.bytes.end, rest.offsets.end));
         Ok(Step::Corrupt(from..rest.offsets.start))
-    }
-
-    /// Where to go on behind the corrupt header that begins a stretch without a key. A client can put
-    /// frames in a record, but cannot hide the real ones from a search. So this passes over all that
-    /// share their bytes with another, or their offsets with a later one.
-    fn search_uncontested(&mut self, rest: &Stretch) -> io::Result<Option<(BatchHeader, Frame)>> {
-        let mut found = self.search(rest.bytes.start + 1..rest.bytes.end)?;
-        let Some(first) = found.as_ref().map(|it| it.position) else { return Ok(None) };
-        let until = rest.bytes.end.min(first + CONTEST_BYTES);
-        self.load(first..until + MOST_HEADER_BYTES as u64)?;
-        let (mut uncontested, mut bytes_end, mut offsets_end) = (None, first, rest.offsets.start);
-        while let Some(position) = found.as_ref().map(|it| it.position) {
-            if let Some((header, frame)) = rest.own(found) {
-                // The batch with the corrupt header had the first offset.
-                let is_apart = position >= bytes_end && header.base > rest.offsets.start;
-                uncontested.take_if(|_| !is_apart || header.base < offsets_end);
-                (bytes_end, offsets_end) = (bytes_end.max(frame.body.end), header.end());
-                uncontested = uncontested.or(is_apart.then_some((header, frame)));
-            }
-            found = self.search(position + 1..until)?;
-        }
-        Ok(uncontested)
     }
 
     /// Moves the window if need be, and returns where in it the range lies.

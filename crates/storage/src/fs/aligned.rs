@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 /// What direct I/O is aligned to, and the most that a device tears in one piece.
 pub const BLOCK_BYTES: usize = 4096;
+pub const BLOCK: u64 = BLOCK_BYTES as u64;
 
 /// A reusable buffer that begins on a block boundary.
 #[derive(Default)]

@@ -16,9 +16,8 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 
-use super::{Access, AlignedBuffer, BLOCK_BYTES, Claim, File, FileSystem, Space, if_found};
+use super::{Access, AlignedBuffer, BLOCK, BLOCK_BYTES, Claim, File, FileSystem, Space, if_found};
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
 /// What Linux returns for a medium error, and for a checksum that the device or the file system
 /// finds wrong.
 const SECTOR_ERRORS: [Errno; 4] = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG];
@@ -183,6 +182,10 @@ impl File for BadSectorFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.change(&[size], || self.inner.allocate(size))
+    }
+
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(bytes)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -280,6 +280,11 @@ impl File for FaultyFile {
         self.inner.allocate(size)
     }
 
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.fs.admit()?;
+        self.inner.punch_hole(bytes)
+    }
+
     fn sync(&self) -> io::Result<()> {
         // The size is removed first, so that a fault which loses data from here on also fails this
         // fsync.

@@ -232,7 +232,7 @@ impl Folder {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|inode| inode.lock().cached.len() as u64).sum()
+        self.names.values().map(|inode| inode.lock().used_bytes() as u64).sum()
     }
 
     fn free_bytes(&self) -> u64 {
@@ -414,6 +414,12 @@ impl File for MemoryFile {
         }
         self.check_dividing(size)?;
         self.inode.lock().resize(size as usize);
+        Ok(())
+    }
+
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        let _folder = self.operate()?;
+        bytes.step_by(BLOCK_BYTES).for_each(|it| self.inode.lock().punch_block(it as usize));
         Ok(())
     }
 

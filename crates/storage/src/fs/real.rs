@@ -11,6 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,7 @@ pub struct RealFileSystem {
     locked: Arc<Mutex<Weak<Directory>>>,
     is_read_only: bool,
     made_at: Instant,
+    lacked_inodes: AtomicBool,
 }
 
 /// An open folder, and the path that led to it.
@@ -56,7 +58,13 @@ impl RealFileSystem {
     /// Touches nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         let (path, locked) = (path.into(), Arc::default());
-        Self { path, locked, is_read_only: false, made_at: Instant::now() }
+        Self {
+            path,
+            locked,
+            is_read_only: false,
+            made_at: Instant::now(),
+            lacked_inodes: false.into(),
+        }
     }
 
     /// Opens files only for reading, and shares its lock with other readers.
@@ -184,6 +192,14 @@ impl FileSystem for RealFileSystem {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let stats = rustix::fs::fstatvfs(&directory.handle)?;
+        // Linux reports a lack of inodes as a lack of space.
+        let lacks_inodes = stats.f_files > 0 && stats.f_favail == 0;
+        if !self.lacked_inodes.swap(lacks_inodes, Ordering::Relaxed) && lacks_inodes {
+            tracing::warn!(
+                path = ?self.path,
+                "a disk's file system has no inodes left, so it is full whatever its free bytes"
+            );
+        }
         Ok(Space {
             total_bytes: stats.f_blocks.saturating_mul(stats.f_frsize),
             free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize),
@@ -239,6 +255,15 @@ impl File for RealFile {
         match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.resize(size),
             allocated => Ok(allocated?),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        let flags = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, flags, bytes.start, bytes.end - bytes.start) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            punched => Ok(punched?),
         }
     }
 

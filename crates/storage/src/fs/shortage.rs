@@ -144,6 +144,10 @@ impl File for RetryingFile {
         self.retrier.watch(self.inner.allocate(size))
     }
 
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(bytes)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.retrier.watch(self.inner.sync())
     }

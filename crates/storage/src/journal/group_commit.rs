@@ -6,7 +6,6 @@
 //! The header has a checksum of all the rest. So no mixture of sectors from different writes is
 //! mistaken for a group commit, and one flipped bit anywhere in it can be corrected.
 
-use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -14,17 +13,10 @@ use hawser_format::Unreadable;
 
 use super::BLOCK;
 use crate::checksum::{correct_flipped_bit, decode_despite_flipped_bit, long_checksum};
-use crate::disk_format::DiskFormat;
-use crate::folder::Folder;
-use crate::frame::{self, MOST_HEADER_BYTES, Salt, Scanner, bare_header_bytes};
-use crate::fs::{BLOCK_BYTES, File};
-use crate::name::{JournalPosition, Name};
+use crate::frame::{self, BARE_HEADER_BYTES, MOST_HEADER_BYTES, Salt, Scanner};
+use crate::fs::BLOCK_BYTES;
 use crate::opening::OpenError;
 use crate::record::{Entry, Record};
-
-/// The most that a group commit takes beyond [`most_bytes`] of its records: the header, an
-/// [`Entry::Writes`] and the header of the padding.
-pub const OVERHEAD_BYTES: u64 = 2 * MOST_HEADER_BYTES as u64;
 
 /// Where each record's frame lies, and where the group commit ends.
 #[derive(Default)]
@@ -49,48 +41,26 @@ pub enum Condition {
     Corrected,
     /// More is wrong: it is torn or corrupt.
     Flawed,
-    /// The file ends before the group commit does.
-    CutShort,
 }
 
 /// The header is a frame whose body is the group commit's size (8) and checksum (8).
-fn header_bytes(salt: Salt, position: u64) -> usize {
-    bare_header_bytes(salt, position) + 16
-}
-
-pub fn most_bytes(records: &[Record]) -> u64 {
-    records.iter().map(|record| (MOST_HEADER_BYTES + record.body().len()) as u64).sum()
-}
-
-pub fn write(
-    folder: &Folder,
-    file: &dyn File,
-    at: JournalPosition,
-    records: &[Record],
-    buffer: &mut BytesMut,
-) -> io::Result<Layout> {
-    let layout = encode(folder.salt(Name::Journal(at.file)), at.byte, records, buffer);
-    file.write_at(at.byte, buffer)?;
-    file.sync()?;
-    Ok(layout)
-}
+const HEADER_BYTES: usize = BARE_HEADER_BYTES + 16;
 
 pub fn encode(salt: Salt, position: u64, records: &[Record], buffer: &mut BytesMut) -> Layout {
-    let header_bytes = header_bytes(salt, position);
     buffer.clear();
-    buffer.put_bytes(0, header_bytes);
+    buffer.put_bytes(0, HEADER_BYTES);
     let mut encode =
         |entry: &Entry, body: &[u8]| frame::encode(salt, position, entry, body, buffer);
     let frames = Vec::from_iter(records.iter().map(|it| encode(&it.entry, it.body())));
-    let unpadded = frames.last().map_or(position + header_bytes as u64, |last| last.end);
-    let padding = (unpadded + bare_header_bytes(salt, position) as u64).wrapping_neg() % BLOCK;
+    let unpadded = frames.last().map_or(position + HEADER_BYTES as u64, |last| last.end);
+    let padding = (unpadded + BARE_HEADER_BYTES as u64).wrapping_neg() % BLOCK;
     let end = encode(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
     assert!(end % BLOCK == 0, "a group commit ends within a block");
 
-    let fields = [end - position, long_checksum(&buffer[header_bytes..])].map(u64::to_le_bytes);
-    let mut header = BytesMut::with_capacity(header_bytes);
+    let fields = [end - position, long_checksum(&buffer[HEADER_BYTES..])].map(u64::to_le_bytes);
+    let mut header = BytesMut::with_capacity(HEADER_BYTES);
     frame::encode(salt, position, &Entry::GroupCommit, fields.as_flattened(), &mut header);
-    buffer[..header_bytes].copy_from_slice(&header);
+    buffer[..HEADER_BYTES].copy_from_slice(&header);
     Layout { frames, padding: unpadded, end }
 }
 
@@ -99,30 +69,18 @@ pub fn begins_at(scanner: &mut Scanner, position: u64) -> Result<bool, OpenError
     Ok(read_header(scanner, position)?.is_some())
 }
 
-/// Whether a keyed header lies where no key is known to apply, so that the entry with the key is lost.
-pub fn begins_under_lost_key(scanner: &mut Scanner, position: u64) -> io::Result<bool> {
-    if scanner.salt.scheme(position).is_keyed() {
-        return Ok(false);
-    }
-    let bytes = scanner.bytes(position..position + MOST_HEADER_BYTES as u64)?;
-    let is_keyed = |size| size > header_bytes(scanner.salt, position);
-    Ok(
-        matches!(frame::decode_untagged(&bytes), Some((Entry::GroupCommit, _, size)) if is_keyed(size)),
-    )
-}
-
 /// `None` if no group commit begins at this position.
 pub fn read(scanner: &mut Scanner, position: u64) -> Result<Option<Found>, OpenError> {
     let Some((mut found, size, checksum)) = read_header(scanner, position)? else {
         return Ok(None);
     };
-    let header_bytes = found.bytes.len();
-    let (Found { bytes, condition, .. }, rest) = (&mut found, position + header_bytes as u64);
+    let (Found { bytes, condition, .. }, rest) = (&mut found, position + HEADER_BYTES as u64);
     bytes.extend_from_slice(&scanner.bytes(rest..position.saturating_add(size).max(rest))?);
-    if bytes.len() as u64 != size {
-        *condition = Condition::CutShort;
-    } else if long_checksum(&bytes[header_bytes..]) != checksum {
-        let is_corrected = correct_flipped_bit(&mut bytes[header_bytes..], checksum);
+    if (bytes.len() as u64) < size {
+        bytes.resize(size as usize, 0);
+        *condition = Condition::Flawed;
+    } else if long_checksum(&bytes[HEADER_BYTES..]) != checksum {
+        let is_corrected = correct_flipped_bit(&mut bytes[HEADER_BYTES..], checksum);
         *condition = if is_corrected { Condition::Corrected } else { Condition::Flawed };
     }
     Ok(Some(found))
@@ -137,7 +95,7 @@ fn read_header(
     let (salt, mut bytes) =
         (scanner.salt, scanner.bytes(position..position + MOST_HEADER_BYTES as u64)?.to_vec());
     frame::decode(salt, position, &bytes).transpose()?;
-    bytes.truncate(header_bytes(salt, position));
+    bytes.truncate(HEADER_BYTES);
     let decode = |header: &[u8]| decode_header(salt, position, header);
     let (fields, condition) = match decode(&bytes) {
         None => (decode_despite_flipped_bit(&mut bytes, decode), Condition::Corrected),
@@ -149,7 +107,7 @@ fn read_header(
 /// The size and the checksum.
 fn decode_header(salt: Salt, position: u64, bytes: &[u8]) -> Option<(u64, u64)> {
     let frame = frame::decode(salt, position, bytes)?.ok()?;
-    let mut body = bytes.get(bare_header_bytes(salt, position)..header_bytes(salt, position))?;
+    let mut body = bytes.get(BARE_HEADER_BYTES..HEADER_BYTES)?;
     let is_header = matches!(frame.entry, Entry::GroupCommit) && frame.has_body(body);
     is_header.then(|| (body.get_u64_le(), body.get_u64_le()))
 }
@@ -160,11 +118,11 @@ impl Found {
         let end = self.position + self.bytes.len() as u64;
         let within = |position| (position - self.position) as usize;
         let (mut records, mut frames) = (Vec::new(), Vec::new());
-        let mut position = self.position + header_bytes(salt, self.position) as u64;
+        let mut position = self.position + HEADER_BYTES as u64;
         while position < end {
             let frame = frame::decode(salt, position, &self.bytes[within(position)..]);
             let Some(frame) = frame.transpose()? else { return Ok(None) };
-            if !DiskFormat::admits(frame.entry.level(salt.level), &frame.entry) {
+            if !frame.entry.level(salt.level).admits(&frame.entry) {
                 return Err(Unreadable::Malformed);
             }
             let body = self.bytes.get(within(frame.body.start)..within(frame.body.end));

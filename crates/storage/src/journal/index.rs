@@ -17,7 +17,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
-use crate::frame::{self, Salt, Scanner, Stretch, bare_header_bytes};
+use crate::frame::{self, BARE_HEADER_BYTES, Salt, Scanner, Stretch};
 use crate::record::Entry;
 
 /// A replica's id (8) and the position of its frame (8). The size is fixed so that the directory can
@@ -51,6 +51,13 @@ hawser_format::schema! {
 }
 
 impl Index {
+    /// Whether a run of the replica has any of these bytes.
+    pub fn lists(&self, replica_id: ReplicaId, bytes: &Range<u64>) -> bool {
+        let runs = self.runs.get(&replica_id).map_or(&[][..], Vec::as_slice);
+        let next = runs.get(runs.partition_point(|it| it.stretch.bytes.end <= bytes.start));
+        next.is_some_and(|it| it.stretch.bytes.start < bytes.end)
+    }
+
     /// Adds a batch, which lies after all the others. A run ends once it has `most_run_bytes`.
     pub fn add(
         &mut self,
@@ -77,7 +84,7 @@ impl Index {
     }
 
     pub fn encode(&self, salt: Salt) -> BytesMut {
-        let first = (bare_header_bytes(salt, 0) + self.runs.len() * DIRECTORY_ENTRY_BYTES) as u64;
+        let first = (BARE_HEADER_BYTES + self.runs.len() * DIRECTORY_ENTRY_BYTES) as u64;
         let (mut directory, mut frames) = (Vec::new(), BytesMut::new());
         for (replica_id, runs) in &self.runs {
             let body = encode_runs(runs);

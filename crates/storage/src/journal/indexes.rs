@@ -17,7 +17,7 @@ use super::index::{Index, Run};
 use crate::folder::Folder;
 use crate::frame::{Frame, Scanner};
 use crate::fs::{Access, BLOCK_BYTES};
-use crate::name::{JournalId, Name};
+use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::record::{Entry, Record};
 
@@ -33,21 +33,20 @@ pub struct Indexes {
     most_run_bytes: u64,
 }
 
-/// A new index of a journal file, for the batches that its own lacks because their sector was bad when
-/// that was rebuilt. It never replaces that one, since another sector may be bad now.
+/// A search of a journal file for the batches that its index lacks, because they could not be read when
+/// that was rebuilt. It only adds to the index, since another sector may be bad now.
+#[derive(Default)]
 pub struct Rescan {
-    pub file: JournalId,
-    index: Index,
+    /// Nothing from here on is read, since it may be being written.
+    end: JournalPosition,
+    known: Option<Index>,
+    found: Index,
     position: u64,
 }
 
 impl Rescan {
-    pub fn of(file: JournalId) -> Self {
-        Self { file, index: Index::default(), position: 0 }
-    }
-
-    pub fn runs(&self, replica_id: ReplicaId) -> Vec<Run> {
-        self.index.runs.get(&replica_id).cloned().unwrap_or_default()
+    pub fn up_to(end: JournalPosition) -> Self {
+        Self { end, ..Self::default() }
     }
 }
 
@@ -96,12 +95,29 @@ impl Indexes {
         Ok(())
     }
 
-    /// Reads the next piece of the file, and returns its size in bytes: 0 once the rescan is whole.
-    pub fn advance(&self, folder: &Folder, rescan: &mut Rescan) -> io::Result<u64> {
-        let (file, from) = (rescan.file, rescan.position);
-        let end = folder.size(Name::Journal(file))?.min(self.end_of(file));
-        rescan.position = self.index_piece(folder, file, from..end, &mut rescan.index)?;
-        Ok(rescan.position - from)
+    /// Reads the next piece of the file, and returns its size in bytes. `None` once what was found has
+    /// been added to the file's index.
+    pub fn advance(&self, folder: &Folder, rescan: &mut Rescan) -> io::Result<Option<u64>> {
+        let (file, from) = (rescan.end.file, rescan.position);
+        let Some(known) = &mut rescan.known else {
+            rescan.known = self.whole(folder, file)?;
+            return Ok(Some(self.piece_bytes));
+        };
+        let end = folder.size(Name::Journal(file))?.min(self.end_of(file)).min(rescan.end.byte);
+        if from < end {
+            rescan.position =
+                self.index_piece(folder, file, from..end, known, &mut rescan.found)?;
+            return Ok(Some(rescan.position - from));
+        }
+        let mut in_memory = self.in_memory.lock();
+        for (&replica_id, found) in &mut rescan.found.runs {
+            let index =
+                Arc::make_mut(in_memory.entry(file).or_insert_with(|| known.clone().into()));
+            let runs = index.runs.entry(replica_id).or_default();
+            runs.append(found);
+            runs.sort_by_key(|run| run.stretch.bytes.start);
+        }
+        Ok(None)
     }
 
     /// Writes out one of the indexes in memory that are for files before `head`, and returns its
@@ -156,7 +172,7 @@ impl Indexes {
     /// Returns true once the index is whole.
     fn rebuild_piece(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<bool> {
         let (mut index, from) = self.unfinished.lock().remove(&file).unwrap_or_default();
-        let position = self.index_piece(folder, file, from..end, &mut index)?;
+        let position = self.index_piece(folder, file, from..end, &Index::default(), &mut index)?;
         if position < end {
             self.unfinished.lock().insert(file, (index, position));
         } else {
@@ -165,13 +181,14 @@ impl Indexes {
         Ok(position >= end)
     }
 
-    /// Indexes the front of `rest`, and returns how far it has come. A batch is left out if its header
-    /// is beyond repair, or the file ends within it.
+    /// Indexes the front of `rest`, and returns how far it has come. A batch is left out if it is
+    /// `known`, its header is beyond repair, or the file ends within it.
     fn index_piece(
         &self,
         folder: &Folder,
         file: JournalId,
         rest: Range<u64>,
+        known: &Index,
         index: &mut Index,
     ) -> io::Result<u64> {
         let Range { start: mut position, end } = rest;
@@ -190,6 +207,7 @@ impl Indexes {
             };
             if let Some(frame) = frame.filter(|_| position <= end)
                 && let Entry::Appended(replica_id, header, _) = frame.entry
+                && !known.lists(replica_id, &frame.body)
             {
                 index.add(replica_id, &header, frame.position..position, self.most_run_bytes);
             }

@@ -10,17 +10,16 @@
 //! refer to it. So sorting needs no record in the journal: after a crash, what it did since the
 //! last checkpoint is simply done again.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use hawser_model::ReplicaId;
 
 use super::context::Context;
+use super::holes;
 use crate::catalog::Log;
 use crate::checkpoint::CheckpointFiles;
-use crate::command::METADATA_COPY;
-use crate::disk_format::DiskFormat;
-use crate::emergency;
 use crate::files::Files;
 use crate::folder::Label;
 use crate::name::{JournalId, Name};
@@ -34,13 +33,14 @@ const LEAST_INLINE_BYTES: u64 = 2048;
 pub struct Checkpointer {
     label: Label,
     files: CheckpointFiles,
-    /// The format of the last checkpoint. A new key must not stay in the journal alone.
-    format: DiskFormat,
     /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
     step: Option<Step>,
     /// The journal files that the catalog has dropped, until a checkpoint has been written.
     freed: Vec<JournalId>,
+    /// The journal files that have been given [holes], and those that the last checkpoint allows to.
+    pub with_holes: BTreeSet<JournalId>,
+    holes: Vec<holes::Job>,
 }
 
 enum Step {
@@ -54,23 +54,35 @@ pub enum Job {
     State { replica_id: ReplicaId, file: StateFile, pieces: Vec<Bytes> },
     Page { replica_id: ReplicaId, number: u32, file: StateFile, body: Bytes },
     Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId },
+    Holes(holes::Job),
 }
 
 impl Checkpointer {
-    pub fn new(label: Label, files: CheckpointFiles, format: DiskFormat) -> Self {
-        Self { label, files, format, is_wanted: false, step: None, freed: Vec::new() }
+    pub fn new(label: Label, files: CheckpointFiles) -> Self {
+        Self {
+            label,
+            files,
+            is_wanted: false,
+            step: None,
+            freed: Vec::new(),
+            with_holes: BTreeSet::new(),
+            holes: Vec::new(),
+        }
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {
-        let has_new_format = self.format != cx.catalog.contents.format;
         self.is_wanted
-            || has_new_format
-            || cx.catalog.has_new_gap
+            || cx.catalog.has_new_marks
             || self.step.is_some()
+            || !self.holes.is_empty()
             || cx.commits.checkpointed < cx.catalog.head().file
     }
 
     pub fn next_job(&mut self, cx: &mut Context) -> Job {
+        if let Some(job) = self.holes.pop() {
+            self.with_holes.insert(job.file);
+            return Job::Holes(job);
+        }
         let head = cx.catalog.head().file;
         let Step::States(replicas) = self.step.get_or_insert(Step::Indexes) else {
             return Job::Index { head, stored: None };
@@ -93,9 +105,12 @@ impl Checkpointer {
                 return job;
             }
         }
-        (self.is_wanted, self.step, self.format) = (false, None, cx.catalog.contents.format);
-        cx.catalog.has_new_gap = false;
-        for unused in cx.catalog.survey().unused {
+        (self.is_wanted, self.step) = (false, None);
+        cx.catalog.has_new_marks = false;
+        let survey = cx.catalog.survey();
+        let whole = survey.only_damaged.iter().filter(|it| !self.with_holes.contains(it));
+        self.holes = whole.map(|&file| holes::Job::new(file, cx.catalog)).collect();
+        for unused in survey.unused {
             cx.catalog.contents.sealed.remove(&unused);
             self.freed.push(unused);
         }
@@ -105,6 +120,7 @@ impl Checkpointer {
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
         match job {
+            Job::Holes(job) => self.holes.extend((!job.is_done).then_some(job)),
             Job::Index { stored: Some(id), .. } => {
                 // A reader may have rebuilt the index of a file that has been freed since.
                 let is_freed = !cx.catalog.contents.sealed.contains_key(&id);
@@ -131,16 +147,19 @@ impl Checkpointer {
                     self.step = Some(Step::States(Vec::new()));
                 }
             }
-            Job::Catalog { files, head, .. } => {
+            Job::Catalog { files, head, bytes } => {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
-                    cx.catalog.drop_outlines(head);
+                    let outlines = cx.catalog.drop_outlines(head);
                     cx.commits.checkpointed = head;
-                    self.freed.drain(..).for_each(|id| free(id, cx));
+                    cx.allocator.checkpoint_bytes = bytes.len() as u64;
+                    for id in self.freed.extract_if(.., |id| self.with_holes.remove(id)) {
+                        cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);
+                    }
+                    let freed = self.freed.drain(..).map(Name::Journal).chain(outlines);
+                    cx.commits.spares.extend(freed.map(|name| (name, cx.now.instant)));
                 } else {
-                    // The copy of the metadata must not keep a full disk from freeing its journal.
-                    // The broker saves it afresh once there is space.
-                    cx.catalog.update(METADATA_COPY, |log| log.saved.inline.clear());
+                    self.holes.clear();
                 }
             }
         }
@@ -151,16 +170,8 @@ fn inline_bytes(log: &Log) -> u64 {
     log.saved.inline_bytes() + log.pages.inline().map(|(_, body)| body.len() as u64).sum::<u64>()
 }
 
-/// Without a key, clients' bytes in a reused file could pass for its group commits.
-fn free(id: JournalId, cx: &mut Context) {
-    match cx.catalog.contents.format.key {
-        Some(_) => cx.commits.spares.push_back((id, cx.now.instant)),
-        None => cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]),
-    }
-}
-
 impl Job {
-    pub fn run(&mut self, Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
+    pub fn run(&mut self, all @ Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
         match self {
             Self::Index { head, stored } => {
                 let Some((id, bytes)) = indexes.store_one(folder, *head)? else {
@@ -177,8 +188,9 @@ impl Job {
                 *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
+            Self::Holes(job) => job.run(all),
             Self::Catalog { files, bytes, .. } => {
-                emergency::spend_on(folder, 0, || files.write(&*folder.fs, bytes))?;
+                files.write(&*folder.fs, bytes)?;
                 Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })
             }
         }

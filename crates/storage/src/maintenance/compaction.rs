@@ -25,14 +25,15 @@ use hawser_protocol::batch::Batch;
 use self::sieve::Sieve;
 use self::sparing::{Sparing, Trial};
 use super::context::Context;
-use super::margin::{Margin, most_file_bytes};
+use crate::allocator::Class;
 use crate::command::{Compacted, CompactionOrder, Completion};
-use crate::commits::{Answer, Request, Serial};
+use crate::commits::{Request, Serial};
 use crate::files::Files;
 use crate::fs::Access;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
 use crate::record::Record;
+use crate::reserve::Grant;
 use crate::segment::{Origin, Segment};
 use crate::segment_file;
 use crate::walk::{Cursor, Flow, Walk};
@@ -86,8 +87,6 @@ struct Pass {
 pub struct Job {
     pass: Box<Pass>,
     walk: Option<Walk>,
-    /// Set if the pass is sparing.
-    margin: Option<Margin>,
 }
 
 impl Compactor {
@@ -139,7 +138,7 @@ impl Compactor {
         let first = self.begun.front_mut()?;
         let replica_id = first.replica_id;
         let is_greedy = first.pass.as_ref().is_some_and(|pass| pass.sparing.is_none());
-        if cx.is_full && (is_greedy || cx.commits.is_nearly_out_of_space(cx.catalog)) {
+        if cx.allocator.is_full() && (is_greedy || cx.commits.is_nearly_out_of_space(cx.catalog)) {
             return self.abandon_for_space(cx);
         }
         let log = cx.catalog.logs().get(&replica_id).filter(|_| !first.is_cancelled);
@@ -154,7 +153,7 @@ impl Compactor {
                 (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
             let limits = policy.limits_when_compacting(&cx.catalog.options, crowd);
             let (cursor, output, kept) = Default::default();
-            let is_sparing = cx.is_full || self.short_of_space.contains(&replica_id);
+            let is_sparing = cx.allocator.is_full() || self.short_of_space.contains(&replica_id);
             Box::new(Pass {
                 replica_id,
                 sieve: Sieve::new(order),
@@ -174,11 +173,10 @@ impl Compactor {
             let Some(walk) = &mut walk else { return self.abandon(cx) };
             (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
         }
-        let margin = pass.sparing.as_ref().map(|_| Margin::for_compaction(cx.catalog));
-        Some(Job { pass: first.pass.take()?, walk, margin })
+        Some(Job { pass: first.pass.take()?, walk })
     }
 
-    pub fn finish(&mut self, Job { pass, walk, .. }: Job, had_space: bool, cx: &mut Context) {
+    pub fn finish(&mut self, Job { pass, walk }: Job, had_space: bool, cx: &mut Context) {
         if let Some(mut walk) = walk {
             walk.report_corruption(cx.catalog);
         }
@@ -233,8 +231,7 @@ impl Compactor {
         let mut lacks_space = false;
         (pass.next, pass.cursor) = (extent.end.max(start), None);
         match (sparing.trial.take().filter(|trial| trial.removes_any), pass.output.take()) {
-            (Some(trial), _) if trial.fits() || trial.may_borrow() && sparing.copies.is_empty() => {
-                sparing.borrows = !trial.fits();
+            (Some(trial), _) if trial.needed_bytes <= cx.allocator.live_room_bytes() => {
                 let id = cx.catalog.new_stored_file_id();
                 pass.output = Some(Segment::empty(id, Origin::Compaction, extent.start));
                 (pass.next, pass.sieve.open) = (extent.start, trial.open);
@@ -287,27 +284,19 @@ impl Compactor {
 }
 
 impl Job {
-    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
-        let Self { pass, walk, margin } = self;
+    pub fn class(&self) -> Class {
+        if self.pass.sparing.is_some() { Class::Live } else { Class::Background }
+    }
+
+    pub fn run(&mut self, files: &Files, grant: Grant) -> io::Result<Cost> {
+        let Self { pass, walk } = self;
         let mut read_bytes = 0;
         if let Some(walk) = walk {
             pass.sieve.decoded_bytes = 0;
             walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
             (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
         }
-        if let Some((margin, sparing)) = margin.zip(pass.sparing.as_mut()) {
-            let bytes = pass.kept.iter().map(most_file_bytes).sum();
-            match &mut sparing.trial {
-                Some(trial) => {
-                    trial.spare_bytes = margin.spare_bytes(&files.folder)?;
-                    trial.lendable_bytes = margin.lendable_bytes(&files.folder)?;
-                }
-                None if sparing.borrows => margin.borrow(&files.folder, bytes)?,
-                // Others may have taken the space that the trial found.
-                None => margin.admit(&files.folder, bytes)?,
-            }
-        }
-        Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files)?) })
+        Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files, grant)?) })
     }
 }
 
@@ -319,9 +308,9 @@ impl Pass {
         sifting.map_or(self.end, |it| it.extent.end)
     }
 
-    fn answer(&self) -> Answer {
+    fn answer(&self) -> Completion {
         let done = Compacted { before: self.end, has_tombstones: self.sieve.has_tombstones };
-        Answer::Compacted(self.replica_id, done)
+        Completion::Compacted { replica_id: self.replica_id, done: Some(done) }
     }
 
     /// Notes a batch's keys, or sifts it. If the map of keys is full, the pass ends with the batch.
@@ -347,7 +336,7 @@ impl Pass {
 
     /// Writes as many of the kept batches as the segment may take, and returns their size. A
     /// sparing pass makes one segment of one, since a part of a copy would free nothing.
-    fn write(&mut self, files: &Files) -> io::Result<u64> {
+    fn write(&mut self, files: &Files, grant: Grant) -> io::Result<u64> {
         let Some(segment) = &mut self.output else { return Ok(0) };
         let (mut grown, mut count) = (*segment, 0);
         while let Some(batch) = self.kept.get(count)
@@ -357,8 +346,13 @@ impl Pass {
             grown.note(&batch.header, batch.size() as u64);
             count += 1;
         }
-        grown.sorted =
-            segment_file::append(&files.folder, self.replica_id, segment, &self.kept[..count])?;
+        grown.sorted = segment_file::append(
+            &files.folder,
+            grant,
+            self.replica_id,
+            segment,
+            &self.kept[..count],
+        )?;
         self.kept.drain(..count);
         let written_bytes = grown.sorted.bytes - segment.sorted.bytes;
         *segment = grown;

@@ -2,6 +2,7 @@
 
 use hawser_model::Now;
 
+use crate::allocator::Allocator;
 use crate::catalog::Catalog;
 use crate::command::Completion;
 use crate::commits::Commits;
@@ -9,8 +10,8 @@ use crate::commits::Commits;
 pub struct Context<'a> {
     pub catalog: &'a mut Catalog,
     pub commits: &'a mut Commits,
+    pub allocator: &'a mut Allocator,
     pub now: Now,
-    pub is_full: bool,
     /// How much a job should read or write at once.
     pub piece_bytes: u64,
     pub out: &'a mut Vec<Completion>,

@@ -4,7 +4,7 @@
 //!
 //! A fill begins only once all that was submitted before it has been applied, the record of the
 //! previous fill included. Its batches are durable before the journal records them, and the catalog
-//! learns of them only from the journal. It leaves a [`Margin`] of free space. A full disk stores only
+//! learns of them only from the journal. A full disk stores only
 //! chunks of compacted topics, since a replica compacts nothing after its first gap.
 
 use std::collections::VecDeque;
@@ -16,15 +16,14 @@ use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::backfill::Chunk;
 
 use super::context::Context;
-use super::margin::{Margin, most_file_bytes};
-use crate::catalog::Lost;
 use crate::command::Completion;
-use crate::commits::{Answer, Request, Serial};
+use crate::commits::{Request, Serial};
 use crate::files::Files;
 use crate::name::FileId;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
 use crate::record::Record;
+use crate::reserve::Grant;
 use crate::segment::{Origin, Segment};
 use crate::segment_file;
 
@@ -45,8 +44,6 @@ struct Fill {
     /// The fill begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
-    /// Set if the disk has read the chunk again itself, so that the broker does not wait for it.
-    reread: Option<Lost>,
     /// `None` until the fill has begun.
     parts: Option<Vec<Part>>,
 }
@@ -63,21 +60,13 @@ pub struct Job {
     part: usize,
     segment: Segment,
     batches: Vec<Batch>,
-    margin: Margin,
-    /// What the whole fill has yet to write.
-    needed_bytes: u64,
 }
 
 impl Fill {
-    fn new(replica_id: ReplicaId, chunk: Chunk, after: Serial) -> Self {
-        Self { replica_id, chunk, after, is_cancelled: false, reread: None, parts: None }
-    }
-
     fn is_refused(&self, cx: &Context) -> bool {
         let continues = |part: &Part| part.segment.start < part.range.start;
-        cx.is_full
-            && (self.reread.is_some()
-                || self.parts.iter().flatten().any(continues)
+        cx.allocator.is_full()
+            && (self.parts.iter().flatten().any(continues)
                 || cx.catalog.policy(self.replica_id).compaction.is_none()
                 || cx.commits.is_nearly_out_of_space(cx.catalog)
                 || cx.commits.is_out_of_space())
@@ -86,17 +75,7 @@ impl Fill {
 
 impl Fills {
     pub fn add(&mut self, replica_id: ReplicaId, chunk: Chunk, after: Serial) {
-        self.waiting.push_back(Fill::new(replica_id, chunk, after));
-    }
-
-    pub fn add_reread(&mut self, replica_id: ReplicaId, chunk: Chunk, lost: Lost, after: Serial) {
-        self.waiting.push_back(Fill { reread: Some(lost), ..Fill::new(replica_id, chunk, after) });
-    }
-
-    /// New compaction marks may make the batches that were read again stale.
-    pub fn cancel_reread(&mut self, replica_id: ReplicaId) {
-        let reread = self.waiting.iter_mut().filter(|fill| fill.reread.is_some());
-        reread.for_each(|fill| fill.is_cancelled |= fill.replica_id == replica_id);
+        self.waiting.push_back(Fill { replica_id, chunk, after, is_cancelled: false, parts: None });
     }
 
     /// Keeps the replica's fills from storing anything, because it is about to lose its records.
@@ -124,10 +103,6 @@ impl Fills {
     /// `None` if the first fill has been finished without further I/O.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
         let fill = self.waiting.front_mut()?;
-        if let Some(lost) = fill.reread.filter(|_| fill.parts.is_none()) {
-            let log = cx.catalog.logs().get(&fill.replica_id);
-            fill.is_cancelled |= !log.is_some_and(|log| log.lost.contains(&lost));
-        }
         let is_refused = fill.is_refused(cx);
         if !is_refused && !fill.is_cancelled {
             let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
@@ -135,10 +110,7 @@ impl Fills {
             if let Some(part) = parts.iter().position(|part| !part.unwritten.is_empty()) {
                 let bytes = cx.catalog.options.fill_piece_bytes(cx.piece_bytes);
                 let batches = up_to_bytes(parts[part].unwritten.iter(), bytes as usize);
-                let (segment, margin) = (parts[part].segment, Margin::for_fills(cx.catalog));
-                let needed_bytes =
-                    parts.iter().flat_map(|it| &it.unwritten).map(most_file_bytes).sum();
-                return Some(Job { replica_id, part, segment, batches, margin, needed_bytes });
+                return Some(Job { replica_id, part, segment: parts[part].segment, batches });
             }
         }
         self.end_first(!is_refused, cx);
@@ -157,8 +129,7 @@ impl Fills {
 
     /// Ends the first fill: submits the record of what it has stored, or else discards its files.
     fn end_first(&mut self, has_space: bool, cx: &mut Context) {
-        let Some(Fill { replica_id, chunk, is_cancelled, reread, parts, .. }) =
-            self.waiting.pop_front()
+        let Some(Fill { replica_id, chunk, is_cancelled, parts, .. }) = self.waiting.pop_front()
         else {
             return;
         };
@@ -174,15 +145,12 @@ impl Fills {
                 cx.catalog.garbage.push(segment.name(replica_id));
             }
         }
-        if reread.is_some() && records.is_empty() {
-            return;
-        }
+        let answer = Completion::Filled { replica_id, range: chunk.range, stored: has_space };
         if has_space {
-            let answer = if reread.is_some() { Answer::Reread } else { Answer::Filled };
-            cx.commits.submit(Request::internal(records, Some(answer(replica_id, chunk.range))));
+            cx.commits.submit(Request::internal(records, Some(answer)));
             self.last_recorded = cx.commits.submitted();
         } else {
-            cx.out.push(Completion::Filled { replica_id, range: chunk.range, stored: false });
+            cx.out.push(answer);
         }
     }
 }
@@ -194,19 +162,16 @@ fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
     let mut parts = Vec::new();
     for gap in gaps.into_iter().flatten() {
         let (log, options) = (&cx.catalog.logs()[&replica_id], &cx.catalog.options);
-        // A range whose loss an operator has accepted comes with no batches. Its transaction
-        // markers are made again from their headers, since readers and coordinators rely on them.
-        let markers = log.corrupt_headers(gap.clone()).filter(|_| chunk.batches.is_empty());
         let is_within = |it: &&Batch| it.header.end() > gap.start && it.header.base < gap.end;
-        let batches = chunk.batches.iter().filter(is_within).cloned();
-        let mut batches =
-            VecDeque::from_iter(batches.chain(markers.filter_map(Batch::marker_with)));
+        let mut batches = VecDeque::from_iter(chunk.batches.iter().filter(is_within).cloned());
         let mut continued = log.history.ending_at(gap.start).copied().filter(|segment| {
             let limits = policy.limits(options, crowd);
             let is_admitted =
                 |first: &Batch| limits.admit(segment, &first.header, first.size() as u64);
             // A full disk may be compacting what lies before the gap.
-            segment.origin == Origin::Fill && !cx.is_full && batches.front().is_none_or(is_admitted)
+            segment.origin == Origin::Fill
+                && !cx.allocator.is_full()
+                && batches.front().is_none_or(is_admitted)
         });
         let mut counts = Vec::new();
         for limits in policy.ever_wider_limits(options, crowd) {
@@ -250,11 +215,10 @@ fn split(
 }
 
 impl Job {
-    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
-        let Self { replica_id, segment, batches, margin, needed_bytes, .. } = self;
-        margin.admit(&files.folder, *needed_bytes)?;
+    pub fn run(&mut self, files: &Files, grant: Grant) -> io::Result<Cost> {
+        let Self { replica_id, segment, batches, .. } = self;
         let before = segment.sorted.bytes;
-        segment.sorted = segment_file::append(&files.folder, *replica_id, segment, batches)?;
+        segment.sorted = segment_file::append(&files.folder, grant, *replica_id, segment, batches)?;
         batches.iter().for_each(|batch| segment.note(&batch.header, batch.size() as u64));
         Ok(Cost::of_write(segment.sorted.bytes - before))
     }

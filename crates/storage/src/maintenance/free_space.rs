@@ -1,13 +1,9 @@
-//! Decides whether the disk is full, and reports its usage.
+//! Frees a read-only disk, and reports a disk's usage.
 //!
 //! # Invariant
 //!
-//! A lack of free space is never a disk failure. The disk becomes full when its free space falls
-//! below the reserve, the emergency file cannot be made whole, or a write fails for lack of space. It stays full until it has twice the
-//! reserve, has gone a whole tick without such a failure, and has journaled the trims and deletes
-//! that freed the space.
-
-use std::mem::take;
+//! Removing a file takes no space, so trims and deletes free a disk even if it can journal nothing.
+//! It then stays full until it has journaled them.
 
 use hawser_model::{Offset, ReplicaId};
 
@@ -19,10 +15,6 @@ use crate::record::{Entry, LogEntry};
 
 #[derive(Default)]
 pub struct FreeSpace {
-    pub is_full: bool,
-    /// What the broker was last told.
-    was_reported_full: bool,
-    was_refused: bool,
     /// Segments have been released for trims or deletes among the requests up to this one.
     released_for: Serial,
     /// The space, and the size of the journal, that were last reported.
@@ -30,23 +22,10 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    pub fn note_refusal(&mut self) {
-        (self.is_full, self.was_refused) = (true, true);
-    }
-
-    pub fn has_news(&self) -> bool {
-        self.is_full != self.was_reported_full
-    }
-
-    /// Only the maintenance queue reports, since another queue's completions may overtake its own.
-    pub fn report_fullness(&mut self, out: &mut Vec<Completion>) {
-        out.extend(self.has_news().then_some(Completion::Full(self.is_full)));
-        self.was_reported_full = self.is_full;
-    }
-
-    pub fn review(&mut self, space: Space, cx: &mut Context) {
+    pub fn review(&mut self, cx: &mut Context) {
         // A checkpoint that does not fit holds up writes as surely as a journal that cannot grow.
-        let is_checkpoint_stuck = self.was_refused && cx.commits.waits_for_checkpoint(cx.catalog);
+        let is_checkpoint_stuck =
+            cx.allocator.was_refused() && cx.commits.waits_for_checkpoint(cx.catalog);
         if cx.commits.is_out_of_space() || is_checkpoint_stuck {
             self.release_early(cx);
         }
@@ -56,14 +35,10 @@ impl FreeSpace {
         if !is_recovering {
             cx.catalog.early_starts.clear();
         }
-        let needed_bytes = cx.catalog.options.reserve_bytes * if self.is_full { 2 } else { 1 };
-        cx.is_full =
-            take(&mut self.was_refused) || is_recovering || space.free_bytes < needed_bytes;
-        self.is_full = cx.is_full;
-        self.report_fullness(cx.out);
+        cx.allocator.tick(!is_recovering);
     }
 
-    /// If writes have used up the journal's reservation too, the trims and deletes that wait behind
+    /// If writes wait for space, the trims and deletes that wait behind
     /// them release their segments at once. After a crash those show as a gap, which is safe.
     fn release_early(&mut self, cx: &mut Context) {
         let releases =
@@ -81,7 +56,7 @@ impl FreeSpace {
                 Some(start) => log.release_before(start),
                 None => {
                     log.history.drop_before(Offset::MAX);
-                    log.drop_lost(|_, _| true);
+                    log.narrow_lost(|_, _| Vec::new());
                 }
             });
         }

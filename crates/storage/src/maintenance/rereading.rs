@@ -3,46 +3,43 @@
 //!
 //! # Invariant
 //!
-//! Batches that pass their checksums are stored anew as a fill, and so leave the doubtful sector. A
-//! drive may take seconds to give up on a sector, so each round waits twice as long as the last.
+//! Batches that pass their checksums are served from where they lie, so that needs no free space. A
+//! drive may take seconds to give up on a sector, so the rounds take only a small share of its time.
 
 use std::io;
-use std::time::Duration;
 
-use hawser_model::{Instant, Offset, ReplicaId};
+use hawser_model::{Instant, ReplicaId};
 use hawser_protocol::batch::Batch;
-use hawser_protocol::peer::backfill::Chunk;
 
-use super::compaction::Compactor;
 use super::context::Context;
-use super::fill::Fills;
 use crate::catalog::Lost;
 use crate::files::Files;
 use crate::fs::Access;
 use crate::journal::Rescan;
+use crate::name::JournalId;
 use crate::pacer::Cost;
+use crate::segment::{Origin, Segment};
 use crate::walk::{Cursor, Walk};
 
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// After a round, the disk rests for this many times as long as that took, and for at least so many ticks.
+const REST_PER_ROUND: u32 = 8;
 
 #[derive(Default)]
 pub struct Rereader {
-    /// `None` while nothing is lost.
-    next_round: Option<Instant>,
-    pause: Duration,
+    next_round: Instant,
+    began_at: Option<Instant>,
     /// What is left of this round, the next one last.
     round: Vec<Attempt>,
-    /// The latest of this round. It serves all the places in its file.
+    /// The last journal file of this round that has been searched for batches which its index lacks.
+    rescanned: Option<JournalId>,
     rescan: Option<Rescan>,
 }
 
 struct Attempt {
     replica_id: ReplicaId,
+    /// What is left to try of the mark.
     lost: Lost,
-    from: Offset,
     cursor: Option<Cursor>,
-    /// Its journal file's index has turned out to lack some of the batches.
-    needs_rescan: bool,
 }
 
 pub struct Job {
@@ -53,29 +50,25 @@ pub struct Job {
 }
 
 impl Rereader {
-    /// Begins a round if one is due. The first waits too, since backfill usually repairs a gap.
+    /// Begins a round if one is due, as it is when the disk has just been opened.
     pub fn tick(&mut self, has_lost: bool, cx: &Context) {
         let now = cx.now.instant;
-        match self.next_round {
-            _ if !has_lost => return *self = Self::default(),
-            Some(at) if now < at || self.has_work() => return,
-            None => self.pause = cx.catalog.options.scrub_pause.max(cx.catalog.options.tick),
-            Some(_) => {
-                (self.pause, self.rescan) = (LONGEST_PAUSE.min(2 * self.pause), None);
-                for (&replica_id, log) in cx.catalog.logs() {
-                    let attempt = |&lost: &Lost| Attempt {
-                        replica_id,
-                        lost,
-                        from: lost.start,
-                        cursor: None,
-                        needs_rescan: false,
-                    };
-                    self.round.extend(log.lost.iter().map(attempt));
-                }
-                self.round.sort_by_key(|it| it.lost.journal_file());
-            }
+        if self.has_work() {
+            return;
         }
-        self.next_round = Some(now + self.pause.min(LONGEST_PAUSE));
+        if let Some(began_at) = self.began_at.take().or((!has_lost).then_some(now)) {
+            self.next_round = now + REST_PER_ROUND * (now - began_at).max(cx.catalog.options.tick);
+        } else if now >= self.next_round {
+            *self = Self { began_at: Some(now), ..Self::default() };
+            for (&replica_id, log) in cx.catalog.logs() {
+                self.round.extend(log.lost.iter().map(|&lost| Attempt {
+                    replica_id,
+                    lost,
+                    cursor: None,
+                }));
+            }
+            self.round.sort_by_key(|it| it.lost.journal_file());
+        }
     }
 
     pub fn has_work(&self) -> bool {
@@ -84,42 +77,31 @@ impl Rereader {
 
     /// `None` if nothing is left to try at the next place.
     pub fn next_job(&mut self, cx: &Context) -> Option<Job> {
-        let attempt = self.round.pop()?;
-        let Attempt { replica_id, lost, from, cursor, needs_rescan } = attempt;
-        self.rescan.take_if(|it| Some(it.file) != lost.journal_file());
-        let log = cx.catalog.logs().get(&replica_id).filter(|_| from < lost.end)?;
-        let gap = log.missing(from..lost.end).into_iter().next()?;
-        let mut walk = Walk::of_lost(lost, replica_id, gap.clone(), cx.piece_bytes);
+        let Attempt { replica_id, lost, cursor } = self.round.pop()?;
+        let log = cx.catalog.logs().get(&replica_id).filter(|_| lost.start < lost.end)?;
+        let gap = log.missing(lost.start..lost.end).into_iter().next()?;
+        let attempt = Attempt { replica_id, lost: Lost { start: gap.start, ..lost }, cursor };
+        let mut walk = Walk::of_lost(lost, replica_id, gap, cx.piece_bytes);
         (walk.access, walk.cursor) = (Access::Direct, cursor);
-        let file = lost.journal_file().filter(|_| needs_rescan);
-        let rescan = file.map(|file| self.rescan.take().unwrap_or_else(|| Rescan::of(file)));
-        Some(Job {
-            attempt: Attempt { from: gap.start, ..attempt },
-            rescan,
-            walk,
-            batches: Vec::new(),
-        })
+        let rescan = self.rescan.take().filter(|_| self.rescanned == lost.journal_file());
+        Some(Job { attempt, rescan, walk, batches: Vec::new() })
     }
 
-    pub fn finish(
-        &mut self,
-        Job { attempt, rescan, walk, batches }: Job,
-        fills: &mut Fills,
-        compactor: &mut Compactor,
-        cx: &Context,
-    ) {
-        if !batches.is_empty() {
-            // A pass that went by before these batches were lost could be recorded just ahead of
-            // them. They would then undo it, and bring back records whose tombstones get purged.
-            compactor.cancel(attempt.replica_id);
-            let chunk = Chunk { range: attempt.from..walk.range.start, batches };
-            fills.add_reread(attempt.replica_id, chunk, attempt.lost, cx.commits.submitted());
+    pub fn finish(&mut self, Job { attempt, rescan, walk, batches }: Job, cx: &mut Context) {
+        let Attempt { replica_id, lost, .. } = attempt;
+        if lost.start < walk.range.start {
+            let mut read = Segment::empty(cx.catalog.new_file_id(), Origin::Append, lost.start);
+            batches.iter().for_each(|batch| read.note(&batch.header, batch.size() as u64));
+            cx.catalog.restore(replica_id, lost, Segment { end: walk.range.start, ..read });
         }
-        self.rescan = rescan.or(self.rescan.take());
-        self.round.push(match walk.has_met_unlisted && !attempt.needs_rescan {
-            true => Attempt { from: walk.range.start, cursor: None, needs_rescan: true, ..attempt },
-            false => Attempt { from: walk.reached(), cursor: walk.cursor, ..attempt },
-        });
+        self.rescan = rescan;
+        let (mut start, mut cursor) = (walk.reached(), walk.cursor);
+        if walk.has_met_unlisted && self.rescanned != lost.journal_file() {
+            (start, cursor, self.rescanned) = (walk.range.start, None, lost.journal_file());
+            self.rescan =
+                self.rescanned.map(|it| Rescan::up_to(it.at(u64::MAX).min(cx.catalog.head())));
+        }
+        self.round.push(Attempt { replica_id, lost: Lost { start, ..lost }, cursor });
     }
 }
 
@@ -127,8 +109,8 @@ impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
         if let Some(rescan) = &mut self.rescan {
             match files.indexes.advance(&files.folder, rescan)? {
-                0 => self.walk.runs = Some(rescan.runs(self.attempt.replica_id)),
-                bytes => return Ok(Cost::of_read(bytes)),
+                Some(bytes) => return Ok(Cost::of_read(bytes)),
+                None => self.rescan = None,
             }
         }
         self.batches = self.walk.collect(files)?;

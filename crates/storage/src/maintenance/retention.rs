@@ -35,8 +35,8 @@ const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Retainer {
     now: Option<ClusterNow>,
     /// For each replica with stamps from the future: an offset, and a cluster time by which all
-    /// before it had been written. Such stamps are left by an outage of the controllers, by a
-    /// salvage, and by a build of feature level 2 while the wall clocks were ahead.
+    /// before it had been written. Such stamps are left by an outage of the controllers, and by
+    /// a salvage.
     written_by: BTreeMap<ReplicaId, (Offset, Timestamp)>,
     /// Entries for `written_by` that await their time. The last one given may be older than they are.
     undated: BTreeMap<ReplicaId, Offset>,

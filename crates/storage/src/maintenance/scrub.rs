@@ -14,6 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use hawser_model::metadata::Witness;
 use hawser_model::{DiskId, Instant, Offset, ReplicaId, Timestamp};
 
 pub use self::bookmark::Bookmark;
@@ -26,6 +27,7 @@ use crate::checkpoint::CheckpointFiles;
 use crate::command::{Completion, ScrubProgress};
 use crate::files::Files;
 use crate::fs::BLOCK_BYTES;
+use crate::metadata_file;
 use crate::name::{FileId, JournalId};
 use crate::options::Options;
 use crate::pacer::Cost;
@@ -38,6 +40,7 @@ const BYTES_PER_FILE: u64 = BLOCK_BYTES as u64;
 /// A crash sets the pass back by at most this many ticks.
 const TICKS_PER_BOOKMARK: u32 = 3;
 
+#[derive(Default)]
 pub struct Scrub {
     /// The bytes that may still be read in this tick.
     credit_bytes: u64,
@@ -73,7 +76,8 @@ enum Target {
     State(ReplicaId, StateFile),
     Page(ReplicaId, StateFile),
     Suspect(Box<Walk>),
-    Checkpoints,
+    /// And the copy of the metadata, which must reach this far.
+    Checkpoints(Option<Witness>),
     /// Not a check: the bookmark is to be stored.
     Bookmark(Bookmark),
 }
@@ -90,19 +94,12 @@ pub struct Job {
 impl Scrub {
     pub fn new(bookmark: Bookmark, disk: DiskId, options: &Options, now: Instant) -> Self {
         Self {
-            credit_bytes: 0,
             // From half to all of the setting, so that disks which were opened together drift apart.
             pause: options.scrub_pause - options.scrub_pause / 512 * u32::from(disk.get() as u8),
             resting_until: now + options.tick,
-            horizon: None,
-            total_bytes: 0,
             bookmark,
-            unfinished: None,
-            suspects: Vec::new(),
             stored: bookmark,
-            ticks_since_stored: 0,
-            completed_at: None,
-            reported: ScrubProgress::default(),
+            ..Self::default()
         }
     }
 
@@ -217,7 +214,7 @@ impl Scrub {
                 return Target::Segment(SegmentCheck::new(replica_id, segment, position));
             }
         }
-        Target::Checkpoints
+        Target::Checkpoints(cx.catalog.metadata_file.saved())
     }
 
     /// Returns true if a checkpoint is needed, because one of its copies is corrupt.
@@ -254,7 +251,10 @@ impl Scrub {
                 }
                 Place::Segment(replica_id, FileId(0), 0)
             }
-            Target::Checkpoints => {
+            Target::Checkpoints(unreached) => {
+                if unreached.is_some() {
+                    cx.catalog.metadata_file.note_corrupt();
+                }
                 (self.resting_until, self.completed_at) =
                     (cx.now.instant + self.pause, Some(cx.now.wall));
                 (self.horizon, self.bookmark) = (None, Bookmark::default());
@@ -281,18 +281,18 @@ impl Job {
             Target::Segment(check) => {
                 self.bytes = check.advance(files, most_bytes, &mut self.corruption)?
             }
-            Target::State(replica_id, file) => {
+            Target::State(replica_id, file) | Target::Page(replica_id, file) => {
                 (self.bytes, self.is_intact) = (2 * file.bytes, file.scrub(folder, *replica_id)?);
-            }
-            Target::Page(replica_id, page) => {
-                self.bytes = 2 * page.bytes;
-                page.scrub(folder, *replica_id)?;
             }
             Target::Suspect(walk) => {
                 walk.collect(files)?;
                 self.bytes = walk.bytes;
             }
-            Target::Checkpoints => self.is_intact = CheckpointFiles::are_intact(&*folder.fs)?,
+            Target::Checkpoints(saved) => {
+                self.is_intact = CheckpointFiles::are_intact(&*folder.fs)?;
+                let found = metadata_file::intact_until(folder)?;
+                saved.take_if(|it| Some(it.position) <= found);
+            }
             Target::Bookmark(bookmark) => {
                 return bookmark.store(folder).map(|()| Cost::of_write(0));
             }

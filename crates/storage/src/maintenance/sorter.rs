@@ -9,7 +9,7 @@
 //! Nothing waits for sorting, and nothing is lost if it never runs, so it gets only the bandwidth
 //! that is spare. The one exception is a journal with much *waste*: deleted batches in files that
 //! also hold live ones. Only sorting frees that space. A pass of a full disk copies at most one
-//! file's worth before it frees any, and so can always end with what the emergency file holds.
+//! file's worth before it frees any, and so can always end with what the reserve holds.
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,13 +21,12 @@ use hawser_model::{Instant, Offset, ReplicaId};
 use super::context::Context;
 use crate::catalog::{Catalog, Survey};
 use crate::command::Completion;
-use crate::emergency;
 use crate::files::Files;
 use crate::frame::Scanner;
-use crate::fs::Access;
-use crate::journal::BLOCK;
+use crate::fs::{Access, BLOCK};
 use crate::name::{FileId, JournalId, Name};
 use crate::pacer::{Cost, Urgency};
+use crate::reserve::Grant;
 use crate::segment::{Segment, Sorted};
 use crate::segment_file;
 use crate::walk::{Purpose, Walk};
@@ -41,6 +40,7 @@ const WASTE_TOLERATED: u64 = 8;
 /// its files through first.
 const SPARSE: u64 = 16;
 
+#[derive(Default)]
 pub struct Sorter {
     /// The files that were the head recently, each with the time when it stopped being that.
     sealed_at: VecDeque<(JournalId, Instant)>,
@@ -64,29 +64,19 @@ struct Pass {
     /// The segments that have batches in those files, the next one last.
     to_copy: Vec<(ReplicaId, FileId)>,
     copied_bytes: u64,
-    is_emergency: bool,
 }
 
 pub enum Job {
     /// Brings a piece of a journal file into the page cache.
     Read { file: JournalId, bytes: Range<u64> },
     /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
-    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted, is_emergency: bool },
+    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
 }
 
 impl Sorter {
     pub fn new(catalog: &Catalog, now: Instant) -> Self {
         let (sealed_at, head) = (VecDeque::from([(JournalId(0), now)]), catalog.head().file);
-        Self {
-            sealed_at,
-            head,
-            oldest: None,
-            is_wasteful: false,
-            is_pressed: false,
-            is_sparse: false,
-            affordable_bytes: 0,
-            pass: None,
-        }
+        Self { sealed_at, head, ..Self::default() }
     }
 
     /// Returns true if a file has been sealed since the last call.
@@ -97,8 +87,8 @@ impl Sorter {
     }
 
     /// Decides from a new survey of the journal how urgent sorting is, and how large a pass may be.
-    pub fn review(&mut self, survey: &Survey, free_bytes: u64, cx: &Context) {
-        let options = &cx.catalog.options;
+    pub fn review(&mut self, survey: &Survey, cx: &Context) {
+        let (options, free_bytes) = (&cx.catalog.options, cx.allocator.spare_bytes());
         while self
             .sealed_at
             .pop_front_if(|(_, at)| cx.now.instant - *at > 2 * options.sort_delay)
@@ -108,7 +98,7 @@ impl Sorter {
         // Each new file takes whole blocks, so sorting many tiny segments may cost space.
         let worthwhile_bytes =
             (survey.segments_without_file * BLOCK).min(survey.kept_bytes / WASTE_TOLERATED);
-        let tolerated_bytes = match cx.is_full {
+        let tolerated_bytes = match cx.allocator.is_full() {
             true => worthwhile_bytes,
             false => {
                 let usual_bytes = survey.stored_bytes / WASTE_TOLERATED;
@@ -124,7 +114,7 @@ impl Sorter {
         };
         self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes / 2;
         self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
-        self.affordable_bytes = free_bytes.saturating_sub(options.reserve_bytes) / 2;
+        self.affordable_bytes = free_bytes.saturating_sub(options.journal_file_bytes) / 2;
     }
 
     /// Asks the broker to save the producer state of each replica whose unsaved batches lie far back
@@ -148,11 +138,11 @@ impl Sorter {
         let (delay, now) = (cx.catalog.options.sort_delay, cx.now.instant);
         let is_older_than =
             |age| self.oldest.is_some_and(|it| it < self.first_younger_than(age, now));
-        let is_due = match cx.is_full || self.is_pressed {
+        let is_due = match cx.allocator.is_full() || self.is_pressed {
             true => self.is_wasteful && is_older_than(Duration::ZERO),
-            false => is_older_than(delay),
+            false => is_older_than(delay) && (self.is_wasteful || self.affordable_bytes > 0),
         };
-        let urgency = match self.is_wasteful || cx.is_full {
+        let urgency = match self.is_wasteful || cx.allocator.is_full() {
             true => Urgency::Needed,
             false => Urgency::Optional { is_behind: is_older_than(2 * delay) },
         };
@@ -165,7 +155,8 @@ impl Sorter {
 
     /// `None` when a pass has ended.
     pub fn next_job(&mut self, cx: &mut Context) -> Option<Job> {
-        let mut pass = self.pass.take().or_else(|| self.begin(cx.catalog, cx.is_full))?;
+        let mut pass =
+            self.pass.take().or_else(|| self.begin(cx.catalog, cx.allocator.is_full()))?;
         let job = pass.next_read(cx.piece_bytes).or_else(|| pass.next_copy(cx));
         match job {
             Some(_) => self.pass = Some(pass),
@@ -186,11 +177,7 @@ impl Sorter {
         }
         // The walk's cursor has come to the first journal file that may have more of this segment.
         let rest = JournalId(walk.cursor.map_or(0, |cursor| cursor.low));
-        cx.catalog.update(walk.replica_id, |log| {
-            if let Some(segment) = log.history.segment_mut(segment.id) {
-                segment.note_sorted(sorted, rest);
-            }
-        });
+        cx.catalog.update(walk.replica_id, |log| log.history.note_sorted(segment.id, sorted, rest));
         walk.report_corruption(cx.catalog);
     }
 
@@ -199,8 +186,8 @@ impl Sorter {
         self.sealed_at.iter().find(|(_, at)| now - *at < age).map_or(self.head, |&(file, _)| file)
     }
 
-    fn begin(&self, catalog: &Catalog, is_emergency: bool) -> Option<Pass> {
-        let affordable_bytes = if is_emergency { 0 } else { self.affordable_bytes };
+    fn begin(&self, catalog: &Catalog, is_full: bool) -> Option<Pass> {
+        let affordable_bytes = if is_full { 0 } else { self.affordable_bytes };
         let (mut to_read, mut total_bytes) = (VecDeque::new(), 0);
         let files = catalog.contents.sealed.range(self.oldest?..);
         for (&file, &bytes) in files.clone().take(FILES_PER_PASS) {
@@ -218,7 +205,7 @@ impl Sorter {
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
         to_read.retain(|(_, bytes)| !self.is_sparse && !bytes.is_empty());
-        Some(Pass { before, to_read, to_copy, copied_bytes: 0, is_emergency })
+        Some(Pass { before, to_read, to_copy, copied_bytes: 0 })
     }
 }
 
@@ -250,22 +237,18 @@ impl Pass {
                 own.and_then(|own| Walk::plan(log, replica_id, own, cx.piece_bytes))
             {
                 walk.purpose = Purpose::Sorting(self.before);
-                let (walk, is_emergency) = (Box::new(walk), self.is_emergency);
-                return Some(Job::Copy { segment, walk, sorted: segment.sorted, is_emergency });
+                let walk = Box::new(walk);
+                return Some(Job::Copy { segment, walk, sorted: segment.sorted });
             }
             // Nothing of the segment is left to copy.
             let sorted = Sorted { end: segment.end, ..segment.sorted };
-            cx.catalog.update(replica_id, |log| {
-                if let Some(segment) = log.history.segment_mut(id) {
-                    segment.note_sorted(sorted, self.before);
-                }
-            });
+            cx.catalog.update(replica_id, |log| log.history.note_sorted(id, sorted, self.before));
         }
     }
 }
 
 impl Job {
-    pub fn run(&mut self, files: &Files) -> io::Result<Cost> {
+    pub fn run(&mut self, files: &Files, grant: Grant) -> io::Result<Cost> {
         match self {
             Self::Read { file: id, bytes } => {
                 let mut scanner =
@@ -275,12 +258,10 @@ impl Job {
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
             }
-            Self::Copy { segment, walk, sorted, is_emergency } => {
+            Self::Copy { segment, walk, sorted } => {
                 let batches = walk.collect(files)?;
-                let least_bytes = if *is_emergency { 0 } else { u64::MAX };
-                let grown = emergency::spend_on(&files.folder, least_bytes, || {
-                    segment_file::append(&files.folder, walk.replica_id, segment, &batches)
-                })?;
+                let grown =
+                    segment_file::append(&files.folder, grant, walk.replica_id, segment, &batches)?;
                 *sorted = Sorted { end: walk.range.start, ..grown };
                 Ok(Cost::of_write(walk.bytes))
             }

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::Batch;
@@ -60,12 +60,6 @@ pub struct Piece {
     first: Option<TimeMatch>,
 }
 
-/// What a search does next.
-enum Next {
-    Scan(Scan, Box<Walk>),
-    Answer(Found),
-}
-
 #[derive(Clone, Copy)]
 enum Goal {
     /// Looks for the first record that is at least this late. It can skip earlier segments and
@@ -102,13 +96,13 @@ impl Searches {
         }
         let next = match catalog.logs().get(&replica_id) {
             Some(log) => search.plan(log, 8 * catalog.options.piece_bytes()),
-            None => Next::Answer(Err(ReadError::Gone)),
+            None => ControlFlow::Break(Err(ReadError::Gone)),
         };
         match next {
-            Next::Scan(scan, walk) => {
-                return Some(Piece { search, scan, walk: *walk, first: None });
+            ControlFlow::Continue((scan, walk)) => {
+                return Some(Piece { search, scan, walk, first: None });
             }
-            Next::Answer(found) => out.push(search.answer(found)),
+            ControlFlow::Break(found) => out.push(search.answer(found)),
         }
         None
     }
@@ -159,23 +153,23 @@ impl Search {
     /// The next scan and the walk for a piece of it, or else the search's answer. The log start
     /// offset may move between pieces, and if it passes the greatest record so far, the search
     /// begins again.
-    fn plan(&mut self, log: &Log, max_bytes: u64) -> Next {
+    fn plan(&mut self, log: &Log, max_bytes: u64) -> ControlFlow<Found, (Scan, Walk)> {
         self.range.start = self.range.start.max(log.start);
         if self.greatest.take_if(|found| found.offset < log.start).is_some() {
             self.scans = None;
         }
         let mut scans = self.scans.take().unwrap_or_else(|| self.all_scans(log));
         self.drop_needless(&mut scans);
-        let Some(scan) = scans.pop() else { return Next::Answer(Ok(self.greatest)) };
+        let Some(scan) = scans.pop() else { return ControlFlow::Break(Ok(self.greatest)) };
         self.scans = Some(scans);
         let walk = Walk::plan(log, self.replica_id, scan.rest.clone(), max_bytes);
-        let Some(mut walk) = walk else { return Next::Answer(Err(ReadError::Missing)) };
+        let Some(mut walk) = walk else { return ControlFlow::Break(Err(ReadError::Missing)) };
         walk.cursor = scan.cursor;
         walk.earliest = match scan.goal {
             Goal::FirstAtOrAfter(time) => time,
             Goal::Greatest => self.least_of_interest(),
         };
-        Next::Scan(scan, Box::new(walk))
+        ControlFlow::Continue((scan, walk))
     }
 
     fn all_scans(&self, log: &Log) -> Vec<Scan> {

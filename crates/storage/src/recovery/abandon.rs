@@ -4,117 +4,87 @@
 //!
 //! What lies beyond the damage is not destroyed: it is set aside in files
 //! whose names end in `.aside`, which only an operator removes. The damage stays to be seen until a
-//! checkpoint has recorded it.
+//! checkpoint has recorded it. The writes are queued as repairs, so a disk with no space for them opens too.
 
 use std::collections::BTreeSet;
 use std::io;
 
+use parking_lot::Mutex;
+
 use crate::catalog::Catalog;
 use crate::checkpoint::CheckpointFiles;
-use crate::emergency;
 use crate::files::Files;
 use crate::folder::Folder;
 use crate::frame::Scanner;
-use crate::fs::{Access, if_found, is_full, unless_full};
-use crate::journal::mending::mend;
-use crate::journal::replay::Ending;
-use crate::journal::{BLOCK, OpenFile};
+use crate::fs::{Access, if_found, is_full};
+use crate::journal::table::Ending;
+use crate::journal::{OpenFile, Size};
 use crate::name::{JournalId, JournalPosition, Name};
-use crate::opening::OpenError;
+use crate::reserve::Grant;
 
 /// How far a disk that has lost writes advances its count of writes, so that no count is reported
 /// twice. It is more than any journal holds after its checkpoint.
 const POSITION_LEAP: u64 = 1 << 32;
-/// The new file gives up the rest of its reservation if the checkpoint needs the space.
-const LEAST_RESERVED_BYTES: u64 = 4 * BLOCK;
 const PIECE_BYTES: u64 = 1 << 20;
 
-/// Goes on in the file `next`, takes a checkpoint there, and returns that file.
+/// Goes on in the file `next`, which `open` is to be, and takes a checkpoint there.
 pub fn abandon_journal(
     Files { folder, indexes, options, .. }: &Files,
     catalog: &mut Catalog,
     checkpoint_files: &mut CheckpointFiles,
     ending: Ending,
     next: JournalId,
-) -> io::Result<OpenFile> {
-    let (end, create) =
-        (catalog.head(), |spare| OpenFile::create(folder, next, spare, options.headroom_bytes(0)));
+    open: &OpenFile,
+) {
+    let (end, size) = (catalog.head(), Size::least(options));
     let (disk, file) = (folder.label.disk, Name::Journal(end.file));
     tracing::warn!(
         %disk, %file, position = end.byte,
         "the journal is corrupt, and durable writes are lost; what follows is kept in *.aside files"
     );
-    let mut open = match create(None) {
-        Err(error) if is_full(&error) => {
-            emergency::spend_on(folder, 0, || create(Some(Name::Standby)))?
-        }
-        open => open?,
-    };
-    let is_copied = copy_aside(folder, end)?;
-
     indexes.add(next, &[], &[]);
     catalog.continue_in(next);
     let contents = &mut catalog.contents;
     contents.closed_by = None;
-    // The checkpoint of a disk without a key has no place for the difference.
-    if ending == Ending::Damaged && contents.format.key.is_some() {
-        contents.damaged_end = true;
-    } else {
-        (contents.position, contents.lossy) = (contents.position + POSITION_LEAP, true);
+    match ending {
+        Ending::Whole => unreachable!("a whole journal is not abandoned"),
+        Ending::Damaged => contents.damaged_end = true,
+        Ending::Lossy => {
+            (contents.position, contents.lossy) = (contents.position + POSITION_LEAP, true)
+        }
     }
     let encoded = checkpoint_files.encode(&folder.label, contents);
-    match emergency::spend_on(folder, 0, || checkpoint_files.write(&*folder.fs, &encoded)) {
-        Err(error) if is_full(&error) => {
-            open.file.resize(LEAST_RESERVED_BYTES)?;
-            open.reserve(LEAST_RESERVED_BYTES)?;
-            checkpoint_files.write(&*folder.fs, &encoded)?;
-        }
-        written => written?,
-    }
-
-    if let Some(file) = folder.open(file, Access::Buffered)?.filter(|_| is_copied) {
-        OpenFile::seal(&*file, end.byte)?;
-    }
-    Ok(open)
-}
-
-/// Mends the damage at the end of the abandoned journal, which a checkpoint has now recorded.
-pub fn mend_abandoned(
-    Files { folder, indexes, .. }: &Files,
-    catalog: &Catalog,
-    first: JournalId,
-) -> Result<(), OpenError> {
-    let files = catalog.contents.sealed.range(first..);
-    mend(folder, files.clone().map(|(&id, &end)| (id, Some(end))))?;
-    for (&id, &end) in files {
-        indexes.rebuild(folder, id, end.min(folder.size(Name::Journal(id))?))?;
-    }
-    Ok(())
+    let checkpoint_files = Mutex::new(*checkpoint_files);
+    open.add_repair(move |folder| OpenFile::create(folder, next, size, &[]).map(drop));
+    open.add_repair(move |folder| {
+        let is_copied = copy_aside(folder, end)?;
+        checkpoint_files.lock().write(&*folder.fs, &encoded)?;
+        if is_copied { OpenFile::seal(folder, end) } else { Ok(()) }
+    });
 }
 
 /// Renames the files that followed an abandoned one. Each recovery of a lossy disk does so, in case
 /// the last was interrupted.
-pub fn set_later_files_aside(
-    folder: &Folder,
-    listed: &BTreeSet<Name>,
-    catalog: &Catalog,
-) -> io::Result<()> {
-    let Some(abandoned) = catalog.contents.sealed.keys().next_back() else { return Ok(()) };
-    for later in listed.range(Name::Journal(abandoned.next())..Name::Journal(catalog.head().file)) {
-        let renamed = folder.fs.rename(&later.to_string(), &format!("{later}.aside"));
-        unless_full(if_found(renamed).map(drop))?;
-    }
-    folder.fs.sync_folder()
+pub fn set_later_files_aside(open: &OpenFile, listed: &BTreeSet<Name>, catalog: &Catalog) {
+    let Some(abandoned) = catalog.contents.sealed.keys().next_back() else { return };
+    let later = Name::Journal(abandoned.next())..Name::Journal(catalog.head().file);
+    set_aside(open, listed.range(later).copied().collect());
 }
 
 /// Keeps the segment files that the catalog does not name from being removed. The part of the journal
 /// that was lost may have named them, and they may hold the only copy of their batches.
-pub fn set_unknown_segments_aside(folder: &Folder, catalog: &mut Catalog) -> io::Result<()> {
-    for name in catalog.garbage.extract_if(.., |name| matches!(name, Name::Segment(..))) {
-        let renamed = folder.fs.rename(&name.to_string(), &format!("{name}.aside"));
-        unless_full(if_found(renamed).map(drop))?;
-    }
-    folder.fs.sync_folder()
+pub fn set_unknown_segments_aside(open: &OpenFile, catalog: &mut Catalog) {
+    let is_segment = |name: &mut Name| matches!(name, Name::Segment(..));
+    set_aside(open, catalog.garbage.extract_if(.., is_segment).collect());
+}
+
+fn set_aside(open: &OpenFile, names: Vec<Name>) {
+    open.add_repair(move |folder| {
+        for name in &names {
+            if_found(folder.fs.rename(&name.to_string(), &format!("{name}.aside")))?;
+        }
+        folder.fs.sync_folder()
+    });
 }
 
 /// Copies what a journal file holds from this position on, unless that is all zeros. False if there
@@ -136,7 +106,7 @@ pub fn copy_aside(folder: &Folder, from: JournalPosition) -> io::Result<bool> {
         }
         file.map_or(Ok(()), |file| file.sync().and_then(|()| folder.fs.sync_folder()))
     };
-    match emergency::spend_on(folder, 0, copy) {
+    match folder.reserve.spend(Grant::RECOVERY, 0, copy) {
         Err(error) if is_full(&error) => if_found(folder.fs.remove(&aside)).map(|_| false),
         copied => copied.map(|()| true),
     }

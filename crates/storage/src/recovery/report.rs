@@ -7,10 +7,10 @@ use hawser_protocol::batch::BatchHeader;
 
 use super::verify::walk_past_gaps;
 use crate::catalog::{Catalog, Log};
-use crate::command::METADATA_COPY;
 use crate::files::Files;
 use crate::frame::Scanner;
 use crate::fs::Access;
+use crate::metadata_file;
 use crate::name::{JournalId, Name};
 use crate::reads::with_corrupt_headers;
 use crate::recovered::{Recovered, RecoveredReplica, RecoveredState};
@@ -45,17 +45,18 @@ pub fn report(
             severed: log.severed().collect(),
             is_only_severed: !contents.lost_tails.contains(&replica_id),
         });
-    let (copy, replicas): (Vec<_>, _) = replicas.partition(|it| it.replica_id == METADATA_COPY);
+    let metadata = metadata_file::recover(&files.folder)?;
+    let witnesses = contents.witness.into_iter().chain(metadata.as_ref().map(|it| it.witness));
     Ok(Recovered {
         disk: files.folder.label.disk,
         position: contents.position,
         closed_by: contents.closed_by,
-        witness: contents.witness,
+        witness: witnesses.max_by_key(|it| it.position),
         lossy: contents.lossy,
         damaged_end: contents.damaged_end,
-        cut: None,
-        replicas,
-        metadata: copy.into_iter().filter_map(|it| it.state).flat_map(|it| it.saved).collect(),
+        rows: Default::default(),
+        replicas: replicas.collect(),
+        metadata,
     })
 }
 

@@ -2,8 +2,6 @@
 //!
 //! # Invariant
 //!
-//! It searches only for keyed frames: behind a lost header nothing else tells ours from a client's
-//! bytes. A file without a key is followed from its start, as far as it is intact.
 //! It reads nothing after the last intact group commit, where a torn write may lie. All that it has
 //! read is first copied to `*.aside` files, since a sequel leaves some of it out. The disk is lossy
 //! even so: a log that has no later batch may have lost any number at its end.
@@ -16,12 +14,10 @@ use hawser_model::metadata::Witness;
 
 use super::abandon::copy_aside;
 use crate::catalog::{Catalog, Log, Sequel, Uncommitted};
-use crate::disk_format::DiskFormat;
 use crate::folder::Folder;
-use crate::frame::Scanner;
-use crate::journal::BLOCK;
+use crate::fs::BLOCK;
 use crate::journal::group_commit::{self, Condition};
-use crate::journal::replay::{READ_AHEAD_BYTES, scan};
+use crate::journal::replay::scan;
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::opening::OpenError;
 use crate::record::{Entry, LogEntry, Record};
@@ -85,7 +81,7 @@ impl Reader<'_> {
     ) -> Result<Vec<JournalPosition>, OpenError> {
         let (mut ends, mut damaged, mut kept) = (Vec::new(), Vec::new(), 0);
         for &JournalPosition { file, byte: mut position } in starts {
-            let mut scanner = self.scan(file)?;
+            let mut scanner = scan(self.folder, Name::Journal(file))?;
             let (mut end, mut is_sealed) = (position, false);
             while position < scanner.end && !is_sealed {
                 let found = group_commit::read(&mut scanner, position)?;
@@ -103,8 +99,6 @@ impl Reader<'_> {
                     }
                     (end, kept, is_sealed) =
                         (layout.end, ends.len() + 1, self.continued > Some(file));
-                } else if !scanner.salt.scheme(position).is_keyed() {
-                    break;
                 }
                 position += size.next_multiple_of(BLOCK);
             }
@@ -116,7 +110,7 @@ impl Reader<'_> {
         Ok(ends.into_iter().take(kept).enumerate().map(end).collect())
     }
 
-    /// Takes each keyed frame in the range whose header is intact.
+    /// Takes each frame in the range whose header is intact.
     fn read_damaged(&mut self, file: JournalId, range: Range<u64>) -> Result<(), OpenError> {
         if self.continued.replace(file) != Some(file) {
             self.breaks += 1;
@@ -124,15 +118,11 @@ impl Reader<'_> {
         if range.is_empty() {
             return Ok(());
         }
-        let (mut scanner, mut position) = (self.scan(file)?, range.start);
-        if !scanner.salt.scheme(position).is_keyed() {
-            self.breaks += 1;
-            return Ok(());
-        }
+        let (mut scanner, mut position) = (scan(self.folder, Name::Journal(file))?, range.start);
         while self.continued == Some(file) && position < range.end {
-            let frame = scanner.search(position..range.end)?.filter(|it| {
-                it.body.end <= range.end && DiskFormat::admits(scanner.salt.level, &it.entry)
-            });
+            let frame = scanner
+                .search(position..range.end)?
+                .filter(|it| it.body.end <= range.end && scanner.salt.level.admits(&it.entry));
             self.breaks += u64::from(frame.as_ref().is_none_or(|it| it.position > position));
             let Some(frame) = frame else { break };
             let body = scanner.body(&frame)?;
@@ -168,11 +158,5 @@ impl Reader<'_> {
             (Entry::Continue(next), _) => self.continued = Some(next),
             _ => {}
         }
-    }
-
-    fn scan(&self, file: JournalId) -> Result<Scanner, OpenError> {
-        let mut scanner = scan(self.folder, file)?;
-        scanner.read_ahead_bytes = READ_AHEAD_BYTES;
-        Ok(scanner)
     }
 }

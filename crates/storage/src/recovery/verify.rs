@@ -13,7 +13,7 @@ use crate::folder::Folder;
 use crate::frame::Scanner;
 use crate::fs::{Access, if_found, unless_full};
 use crate::maintenance::SegmentCheck;
-use crate::name::{JournalId, JournalPosition, Name};
+use crate::name::{JournalId, Name};
 use crate::record::{LogEntry, Record};
 use crate::walk::{Flow, Purpose, Walk};
 
@@ -33,10 +33,9 @@ pub fn check_files(
         )
     };
     let mut damaged = Vec::from_iter(abandoned);
-    for (age, (&id, bytes)) in catalog.contents.sealed.iter_mut().rev().enumerate() {
-        if is_short(Name::Journal(id), age, *bytes)? {
-            *bytes = files.folder.size(Name::Journal(id))?;
-            files.indexes.rebuild(&files.folder, id, *bytes)?;
+    for (age, (&id, &bytes)) in catalog.contents.sealed.iter().rev().enumerate() {
+        if is_short(Name::Journal(id), age, bytes)? {
+            files.indexes.rebuild(&files.folder, id, files.folder.size(Name::Journal(id))?)?;
             damaged.push(id);
         }
     }
@@ -63,17 +62,11 @@ pub fn check_files(
     })
 }
 
-pub struct LostTails {
-    /// Each replica whose log ends before a corrupt batch, with the place of that batch.
-    pub places: Vec<(ReplicaId, JournalPosition)>,
-    /// They cut the logs that have nothing intact beyond it, and are journaled before any write.
-    pub records: Vec<Record>,
-}
-
 /// Reads the uncommitted batches that the checkpoint left in the journal, and ends each log before
-/// the first that is corrupt. Intact batches after it stay in the catalog, as severed ones.
-pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<LostTails> {
-    let (mut places, mut records) = (Vec::new(), Vec::new());
+/// the first that is corrupt. Intact batches after it stay in the catalog, as severed ones. Returns the
+/// records that cut the other logs, which are journaled before any write.
+pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<Vec<Record>> {
+    let mut records = Vec::new();
     for (&replica_id, log) in &mut catalog.contents.logs {
         for batch in log.uncommitted.iter_mut().filter(|batch| batch.body.0.is_none()) {
             let (name, position) = (Name::Journal(batch.position.file), batch.position.byte);
@@ -81,15 +74,10 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<LostTails>
                 Scanner::open(&files.folder, name, Access::Buffered, position + batch.frame_bytes)?;
             scanner.read_ahead_bytes = batch.frame_bytes;
             batch.body.0 = scanner.body_at(position)?.map(|(body, _)| body);
-            // A marker stays in the log without its body. Once it is committed, whoever reads the
-            // journal there reports the corruption.
-            let marker = Batch::marker_with(batch.header);
-            batch.batch_bytes = batch.batch_bytes.or(marker.map(|it| it.size() as u64));
         }
         let end = log.tail().last().map_or(log.committed, |batch| batch.header.end());
-        if let Some(corrupt) = log.uncommitted.iter().find(|it| it.header.base == end) {
+        if log.uncommitted.iter().any(|it| it.header.base == end) {
             unless_full(set_tail_aside(&files.folder, replica_id, log, end))?;
-            places.push((replica_id, corrupt.position));
             if log.severed().any(|it| it.body.is_some()) {
                 catalog.severed.insert(replica_id, end);
             } else {
@@ -101,7 +89,7 @@ pub fn load_tails(files: &Files, catalog: &mut Catalog) -> io::Result<LostTails>
         let replica_id = record.entry.replica_id().expect("it is a replica's");
         catalog.apply_to(replica_id, record.clone()).expect("any tail may be cut");
     }
-    Ok(LostTails { places, records })
+    Ok(records)
 }
 
 /// Copies the frames of the intact batches that follow a corrupt uncommitted one, for a salvage.

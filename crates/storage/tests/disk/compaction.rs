@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{
-    CompactionMarks, LeaderEpoch, Offset, PartitionId, ProducerEpoch, ProducerId, ReplicaId,
-    Timestamp, TopicId,
+    Compaction, CompactionMarks, LeaderEpoch, Offset, PartitionId, ProducerEpoch, ProducerId,
+    ReplicaId, Retention, Timestamp, TopicId,
 };
 use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
 use hawser_storage::{
@@ -386,11 +386,11 @@ fn a_sector_that_works_again_never_brings_back_what_compaction_dropped_meanwhile
     assert!(rereads > 0);
 }
 
-const RESERVE_BYTES: u64 = 512 << 10;
+const FILE_BYTES: u64 = 256 << 10;
 
 /// A sorted log of 1 kB records with these keys, in segments of this many, on a full disk.
 fn on_a_full_disk(keys: &[String], per_segment: u64, free_bytes: u64) -> (Rig, Vec<String>) {
-    let (journal_file_bytes, reserve_bytes) = (RESERVE_BYTES / 2, RESERVE_BYTES);
+    let journal_file_bytes = FILE_BYTES;
     let log = Vec::from_iter(keys.iter().zip(0..).map(|(key, n)| format!("{key:5}={n:.<1000}")));
     let place = |(text, offset): (&String, u64)| {
         let (key, value) = text.split_once('=').unwrap();
@@ -399,9 +399,16 @@ fn on_a_full_disk(keys: &[String], per_segment: u64, free_bytes: u64) -> (Rig, V
     };
     let batches = Vec::from_iter(log.iter().zip(0..).map(place));
     let (segment_bytes, compaction_keys) = (per_segment * batches[0].size() as u64, keys.len() + 1);
-    let options =
-        Options { journal_file_bytes, reserve_bytes, segment_bytes, compaction_keys, ..quiet() };
+    let options = Options { journal_file_bytes, segment_bytes, compaction_keys, ..quiet() };
     let mut rig = Rig::with(options);
+    let compaction = Some(Compaction {
+        dirty_thousandths: 500,
+        min_age: Duration::ZERO,
+        max_age: Duration::MAX,
+        tombstone_age: Duration::MAX,
+    });
+    let retention = Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes };
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction });
     for batches in batches.chunks(100).map(<[_]>::to_vec) {
         let committed = batches.last().unwrap().header.end();
         rig.write(Change::Append { replica_id: REPLICA, batches, committed });
@@ -423,7 +430,7 @@ fn keys(prefix: &str, count: u64, distinct: u64) -> Vec<String> {
 
 #[test]
 fn compaction_frees_a_full_disk_even_if_it_has_no_free_space_at_all() {
-    for free_bytes in [0, RESERVE_BYTES / 2] {
+    for free_bytes in [0, FILE_BYTES / 8] {
         let (mut rig, log) = on_a_full_disk(&keys("a", 3000, 10), 200, free_bytes);
         assert!(rig.is_full());
 
@@ -438,7 +445,7 @@ fn compaction_frees_a_full_disk_even_if_it_has_no_free_space_at_all() {
 #[test]
 fn a_full_disk_does_not_copy_a_segment_that_would_lose_nothing() {
     let keys = [keys("a", 600, 600), keys("b", 2400, 10)].concat();
-    let (mut rig, log) = on_a_full_disk(&keys, 600, RESERVE_BYTES / 2);
+    let (mut rig, log) = on_a_full_disk(&keys, 600, FILE_BYTES / 8);
 
     assert!(compact(&mut rig, order(0..3000, 0)).is_some());
 
@@ -447,14 +454,15 @@ fn a_full_disk_does_not_copy_a_segment_that_would_lose_nothing() {
 
 #[test]
 fn a_segment_that_does_not_fit_is_left_for_a_later_pass_and_so_is_the_journals_space() {
-    // The first segment has one replaced record. The others would fit only in the journal's space.
+    // The first segment has one replaced record. Another program has taken a part of the reserve.
     let keys = [keys("a", 200, 199), keys("b", 2800, 10)].concat();
-    let (mut rig, log) = on_a_full_disk(&keys, 200, RESERVE_BYTES / 2);
-    let most_bytes = rig.memory.used_bytes() + RESERVE_BYTES / 4;
+    let (mut rig, log) = on_a_full_disk(&keys, 200, 0);
+    rig.shorten("reserve", rig.bytes_in("reserve") - 3 * rig.credit() - FILE_BYTES / 2);
+    rig.take_all_free_space();
+    rig.pass(2 * rig.options.tick);
 
     rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
-    until_idle(|queue| rig.work(queue) && rig.memory.used_bytes() <= most_bytes);
-    assert!(rig.memory.used_bytes() <= most_bytes);
+    rig.run();
     assert_eq!(outcome(&mut rig), None);
     assert_eq!(contents(&mut rig, 3000), [&log[..200], &log[2990..]].concat());
 
@@ -477,7 +485,7 @@ fn a_full_disks_journal_is_not_used_up_by_the_records_of_compaction() {
 #[test]
 fn a_pass_that_has_run_out_of_space_is_followed_by_one_that_needs_less() {
     let keys = [keys("a", 1500, 1500), keys("b", 1500, 10)].concat();
-    let (mut rig, log) = on_a_full_disk(&keys, 1500, 5 * RESERVE_BYTES / 2);
+    let (mut rig, log) = on_a_full_disk(&keys, 1500, 5 * FILE_BYTES);
     assert!(!rig.is_full());
     assert_eq!(compact(&mut rig, order(0..3000, 0)), None);
     rig.pass(Duration::from_secs(5));
@@ -491,8 +499,8 @@ fn a_pass_that_has_run_out_of_space_is_followed_by_one_that_needs_less() {
 fn a_full_disk_keeps_the_same_records_and_markers_as_any_other() {
     let texts = ["a=1", "*b=1", "c=1 a=2", "*b", "COMMIT", "*c=2", "ABORT", "a", "*d=1", "COMMIT"];
     let aborted = vec![(TRUCK, offsets(6..7))];
-    let history = |segment_bytes, reserve_bytes| {
-        let rig = Rig::with(Options { segment_bytes, reserve_bytes, ..quiet() });
+    let history = |segment_bytes, journal_file_bytes| {
+        let rig = Rig::with(Options { segment_bytes, journal_file_bytes, ..quiet() });
         let (mut rig, end) = holding_in(rig, &texts);
         rig.checkpoint();
         rig.memory.set_capacity(Some(rig.memory.used_bytes() + (1 << 20)));
@@ -504,17 +512,15 @@ fn a_full_disk_keeps_the_same_records_and_markers_as_any_other() {
     };
 
     for segment_bytes in [1, 200, 300, 4096] {
-        assert_eq!(history(segment_bytes, 2 << 20), history(segment_bytes, 0));
+        assert_eq!(history(segment_bytes, 2 << 20), history(segment_bytes, 64 << 10));
     }
 }
 
-// A known bug: journal/bugs/full-disk-cannot-copy-a-large-segment.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
 fn compaction_frees_a_full_disk_although_no_segments_live_records_fit() {
     let live = keys("a", 1500, 1500).into_iter();
     let keys = Vec::from_iter(live.flat_map(|key| [key.clone(), key]));
-    let (mut rig, _) = on_a_full_disk(&keys, 1000, RESERVE_BYTES / 2);
+    let (mut rig, _) = on_a_full_disk(&keys, 1000, FILE_BYTES / 8);
 
     rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
     rig.pass(Duration::from_secs(10));
@@ -535,18 +541,21 @@ fn compaction_frees_a_disk_that_has_no_free_byte_if_each_segment_has_one_live_re
     assert!(!rig.is_full(), "the disk is still full");
 }
 
-/// Most of its 3 MB are replaced records. It has taken a write of 1 MiB while it did not count as
-/// full, and has so much space that is free or in the emergency file.
-fn with_a_large_write_waiting(room_bytes: u64) -> (Rig, Vec<String>) {
+/// Most of its 3 MB are replaced records, and so much space is free. It has then taken the largest
+/// write that its credit covers, and another program all that was left.
+fn after_the_largest_write(free_bytes: u64) -> (Rig, Vec<String>) {
     let segment = |n| [vec![format!("b{n}")], keys("a", 199, 10)].concat();
     let (mut rig, log) = on_a_full_disk(&Vec::from_iter((0..15).flat_map(segment)), 200, 0);
-    rig.memory.set_capacity(Some(rig.memory.used_bytes() - rig.bytes_in("emergency") + room_bytes));
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + free_bytes));
     rig.pass(Duration::from_secs(2));
     assert!(!rig.is_full());
 
     let committed = Offset::new(3000);
-    let batches = vec![batch(committed, &[0], &vec![0; 1 << 20])];
+    let batches = vec![batch(committed, &[0], &vec![0; rig.credit() as usize])];
     rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    assert!(rig.is_all_durable());
+    rig.pass(rig.options.tick);
+    rig.take_all_free_space();
     rig.pass(Duration::from_secs(2));
     (rig, log)
 }
@@ -556,26 +565,14 @@ fn compact_until_free(rig: &mut Rig) {
         rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..3000, 0) });
         rig.pass(Duration::from_secs(5));
     }
-    assert!(!rig.is_full() && rig.bytes_in(".segment") < RESERVE_BYTES, "the disk is still full");
-}
-
-// A known bug: journal/bugs/waiting-write-keeps-a-compacted-disk-full.md
-#[test]
-#[should_panic(expected = "the disk is still full")]
-fn compaction_frees_a_full_disk_although_a_large_write_waits_for_space() {
-    let (mut rig, _) = with_a_large_write_waiting(2400 << 10);
-
-    compact_until_free(&mut rig);
-
-    assert!(rig.is_all_durable());
+    assert!(!rig.is_full() && rig.bytes_in(".segment") < 2 * FILE_BYTES, "the disk is still full");
 }
 
 #[test]
-fn a_restart_lets_compaction_free_a_disk_on_which_a_large_write_waited() {
-    for room_bytes in [1800 << 10, 2400 << 10] {
-        let (mut rig, log) = with_a_large_write_waiting(room_bytes);
+fn compaction_frees_a_full_disk_after_the_largest_write_that_it_had_credit_for() {
+    for free_bytes in (1..=10).map(|n| n * FILE_BYTES) {
+        let (mut rig, log) = after_the_largest_write(free_bytes);
 
-        rig.restart();
         compact_until_free(&mut rig);
 
         assert!(contents(&mut rig, 3000).ends_with(&log[2990..]));

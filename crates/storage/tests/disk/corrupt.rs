@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
 use hawser_storage::{
@@ -209,7 +208,7 @@ fn batches_that_were_to_be_forgotten_are_not_read_again() {
 
 #[test]
 fn an_unreadable_sector_in_any_other_file_costs_nothing() {
-    for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", "durable", "standby"] {
+    for kind in ["a.checkpoint", "b.checkpoint", ".index", "scrub", ".outline"] {
         let mut rig = settled(Rig::keeping_in(".journal", Options::tiny()));
         rig.pass(A_PASS_OF_THE_SCRUB);
         rig.memory.spoil_block(&rig.files(kind)[0], 0);
@@ -264,14 +263,6 @@ fn one_flipped_bit_in_a_batch_costs_nothing_and_two_are_found() {
             assert_eq!(rig.read(0..3), Ok(batches(0..3)), "byte {byte}");
         });
     }
-}
-
-#[test]
-fn one_flipped_bit_in_a_frame_without_a_key_is_corrected_or_found() {
-    flip_every_byte(Rig::at_level(FeatureLevel::OLDEST, quiet()), ".segment", |rig, byte| {
-        let missing = rig.restart().replicas.remove(0).missing;
-        assert!(missing.len() == 1 || rig.read(0..3) == Ok(batches(0..3)), "byte {byte}");
-    });
 }
 
 #[test]
@@ -387,25 +378,23 @@ fn the_scrub_finds_the_batches_that_an_index_rebuilt_by_a_reader_lacks() {
 
 #[test]
 fn every_intact_batch_can_be_salvaged_from_a_disk_with_no_checkpoint() {
-    for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
-        let mut rig = settled(Rig::at_level(level, quiet()));
-        let (replica_id, committed) = (REPLICA, Offset::new(70));
-        rig.append(60..70);
-        let stale = vec![batch(committed, &[0, 0], b"truncated")];
-        rig.write(Change::Append { replica_id, batches: stale, committed });
-        rig.write(Change::Truncate { replica_id, end: committed });
-        rig.append(70..75);
-        rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));
-        rig.corrupt_record(".journal", 65);
-        rig.memory.crash();
+    let mut rig = settled(Rig::with(quiet()));
+    let (replica_id, committed) = (REPLICA, Offset::new(70));
+    rig.append(60..70);
+    let stale = vec![batch(committed, &[0, 0], b"truncated")];
+    rig.write(Change::Append { replica_id, batches: stale, committed });
+    rig.write(Change::Truncate { replica_id, end: committed });
+    rig.append(70..75);
+    rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));
+    rig.corrupt_record(".journal", 65);
+    rig.memory.crash();
 
-        let salvage = Salvage::of_files(Arc::new(rig.memory.clone())).unwrap();
+    let salvage = Salvage::of_files(Arc::new(rig.memory.clone())).unwrap();
 
-        let mut found = Vec::new();
-        salvage.read(REPLICA, |batch| found.push(batch.clone())).unwrap();
-        assert_eq!(found, [batches(0..65), batches(66..75)].concat());
-        assert_eq!(salvage.replicas().unwrap()[&REPLICA], [offsets(0..65), offsets(66..75)]);
-    }
+    let mut found = Vec::new();
+    salvage.read(REPLICA, |batch| found.push(batch.clone())).unwrap();
+    assert_eq!(found, [batches(0..65), batches(66..75)].concat());
+    assert_eq!(salvage.replicas().unwrap()[&REPLICA], [offsets(0..65), offsets(66..75)]);
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::{BLOCK_BYTES, Damage};
@@ -21,11 +20,10 @@ const MOST_BATCHES_AT_ONCE: u64 = 39;
 /// No frame has more bytes than this before its record's value, or after it.
 const FRAMING_BYTES: (u64, u64) = (200, 8);
 
-/// A disk with batches in every state, where its log ends, and its level.
-fn used_disk(random: &mut SmallRng) -> (Rig, u64, FeatureLevel) {
-    let level = *[FeatureLevel::OLDEST, FeatureLevel::NEWEST].choose(random).unwrap();
+/// A disk with batches in every state, and where its log ends.
+fn used_disk(random: &mut SmallRng) -> (Rig, u64) {
     let sort_delay = Duration::from_secs(*[1, 1 << 30].choose(random).unwrap());
-    let (mut rig, mut end) = (Rig::at_level(level, Options { sort_delay, ..quiet() }), 0);
+    let (mut rig, mut end) = (Rig::with(Options { sort_delay, ..quiet() }), 0);
     for _ in 0..random.random_range(1..12) {
         let from = end;
         end += random.random_range(1..=MOST_BATCHES_AT_ONCE);
@@ -40,7 +38,7 @@ fn used_disk(random: &mut SmallRng) -> (Rig, u64, FeatureLevel) {
     }
     rig.pass(3 * rig.options.tick);
     rig.memory.crash();
-    (rig, end, level)
+    (rig, end)
 }
 
 /// Each place that holds a batch, stale ones included.
@@ -62,13 +60,10 @@ fn places(rig: &Rig, end: u64) -> Vec<(u64, String, Range<u64>)> {
 struct Blows {
     /// The offsets of the batches that are hit.
     hit: BTreeSet<u64>,
-    /// Those that lie behind damage in a journal file whose outline is damaged too.
-    behind: BTreeSet<u64>,
     story: String,
 }
 
 fn strike(rig: &Rig, end: u64, count: usize, random: &mut SmallRng) -> Blows {
-    let mut struck = Vec::new();
     let (places, mut hit, mut story) = (places(rig, end), BTreeSet::new(), String::new());
     let files = Vec::from_iter(rig.memory.files().into_iter().map(|(name, _)| {
         let written = rig.contents(&name).iter().rposition(|&byte| byte != 0).unwrap_or(0);
@@ -82,14 +77,8 @@ fn strike(rig: &Rig, end: u64, count: usize, random: &mut SmallRng) -> Blows {
         let is_hit = |frame: &Range<u64>| frame.start < reach.end && reach.start < frame.end;
         hit.extend(places.iter().filter(|it| it.1 == *name && is_hit(&it.2)).map(|it| it.0));
         story += &format!("{damage:?} at {position} of {name}; ");
-        struck.push((name.clone(), reach.start));
     }
-    let is_struck = |name: &str, before| struck.iter().any(|it| it.0 == name && it.1 < before);
-    let is_behind = |(_, name, frame): &&(u64, String, Range<u64>)| {
-        let Some(file) = name.strip_suffix(".journal") else { return false };
-        is_struck(name, frame.start) && is_struck(&format!("{file}.outline"), u64::MAX)
-    };
-    Blows { hit, behind: places.iter().filter(is_behind).map(|it| it.0).collect(), story }
+    Blows { hit, story }
 }
 
 #[track_caller]
@@ -134,7 +123,7 @@ fn committed(rig: &mut Rig) -> Option<u64> {
 fn one_damaged_file_costs_only_the_batches_that_are_hit() {
     for_each_seed(|seed| {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let (mut rig, end, _) = used_disk(random);
+        let (mut rig, end) = used_disk(random);
         let Blows { hit, story, .. } = strike(&rig, end, 1, random);
         let dumped = dump(&rig);
 
@@ -155,7 +144,7 @@ fn a_segment_that_only_a_lost_part_of_the_journal_named_is_set_aside() {
     rig.lose_outlines();
     rig.remove(&rig.files(".journal").pop().unwrap());
 
-    assert!(rig.restart().lossy);
+    assert!(rig.restart().damaged_end);
     rig.pass(Duration::from_secs(3));
 
     assert_eq!(salvage(&rig), batches(0..10));
@@ -175,44 +164,35 @@ fn a_disk_that_has_only_its_first_journal_file_left_is_not_taken_for_a_new_one()
 fn after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_salvaged() {
     for_each_seed(|seed| {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let (mut rig, end, level) = used_disk(random);
-        let Blows { hit, behind, story } = strike(&rig, end, random.random_range(2..8), random);
+        let (mut rig, end) = used_disk(random);
+        let Blows { hit, story } = strike(&rig, end, random.random_range(2..8), random);
 
         // Recovery must destroy nothing, and so comes first.
         let kept = committed(&mut rig);
         assert_has_the_rest(&salvage(&rig), end, &hit, &story);
 
         if let Some(kept) = kept {
-            let found = rig.restart();
+            rig.restart();
             let served = read_and_repair(&mut rig, kept);
             assert!(served.iter().all(|batch| batches(0..end).contains(batch)));
-            // A lossy disk of level 2 ends its log at damage that it cannot mend, or leaves a gap if
-            // it goes on in a later file: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
-            let gaps = found.replicas.iter().flat_map(|it| &it.missing);
-            let left_out = gaps.flat_map(|gap| gap.start.get()..gap.end.get());
-            let is_cut =
-                |n: &u64| level == FeatureLevel::OLDEST && found.lossy && behind.contains(n);
-            let excused = &hit | &left_out.filter(is_cut).collect();
-            assert_has_the_rest(&served, kept, &excused, &story);
+            assert_has_the_rest(&served, kept, &hit, &story);
         }
     });
 }
 
 #[test]
 fn a_bad_sector_in_a_journal_file_that_has_lost_its_index_costs_only_the_batch_in_it() {
-    for level in [FeatureLevel::OLDEST, FeatureLevel::NEWEST] {
-        let sort_delay = Duration::from_secs(1 << 30);
-        let mut rig = Rig::at_level(level, Options { sort_delay, ..quiet() });
-        (0..40).for_each(|n| rig.append(n..n + 1));
-        rig.checkpoint();
-        let (name, at) = rig.find(".journal", 1);
-        rig.memory.damage(&name, at, Damage::BlankBlock);
-        rig.remove(&name.replace("journal", "index"));
+    let sort_delay = Duration::from_secs(1 << 30);
+    let mut rig = Rig::with(Options { sort_delay, ..quiet() });
+    (0..40).for_each(|n| rig.append(n..n + 1));
+    rig.checkpoint();
+    let (name, at) = rig.find(".journal", 1);
+    rig.memory.damage(&name, at, Damage::BlankBlock);
+    rig.remove(&name.replace("journal", "index"));
 
-        rig.restart();
+    rig.restart();
 
-        assert_eq!(rig.read(2..40), Ok(batches(2..40)), "{level}");
-    }
+    assert_eq!(rig.read(2..40), Ok(batches(2..40)));
 }
 
 #[test]

@@ -14,9 +14,9 @@ fn take_fullness(rig: &mut Rig) -> Vec<bool> {
     rig.take(|it| if let Completion::Full(is_full) = it { Some(is_full) } else { None })
 }
 
-/// With its emergency file the disk would free the padding in its journal, and so need no deletion.
+/// With its reserve the disk would free the padding in its journal, and so need no deletion.
 fn use_up_all_space(rig: &Rig) {
-    rig.memory.rename("emergency", "withheld").unwrap();
+    rig.memory.rename("reserve", "withheld").unwrap();
     rig.take_all_free_space();
 }
 
@@ -95,7 +95,7 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
         ] {
             // The trim frees the space of 182 batches, so the 150 that wait will fit.
             let mut rig = jammed_after(checkpoints, place, 350);
-            rig.memory.rename("withheld", "emergency").unwrap();
+            rig.memory.rename("withheld", "reserve").unwrap();
             rig.write(change);
             rig.pass(A_MOMENT);
             assert!(rig.is_all_durable());
@@ -107,32 +107,17 @@ fn a_trim_or_a_delete_frees_a_full_disk_although_writes_are_stuck_ahead_of_it() 
 #[test]
 fn a_delete_frees_the_open_journal_file_of_a_disk_that_has_no_space_for_the_next() {
     let mut rig = Rig::with(Options { journal_file_bytes: 4 << 20, ..quiet() });
-    (0..200).for_each(|n| rig.append(10 * n..10 * n + 10));
-    let (open_file, used_bytes) = (rig.files(".journal").remove(0), rig.memory.used_bytes());
-    rig.memory.set_capacity(Some(0));
+    (0..400).for_each(|n| rig.append(10 * n..10 * n + 10));
+    let (open_file, used_bytes) = (rig.files(".journal").pop().unwrap(), rig.bytes_in(".journal"));
     rig.restart();
+    rig.take_all_free_space();
 
     rig.write(Change::Delete { replica_id: REPLICA });
     rig.pass(A_MOMENT);
 
     assert!(!rig.files(".journal").contains(&open_file));
-    assert!(rig.memory.used_bytes() < used_bytes / 4);
+    assert!(rig.bytes_in(".journal") < used_bytes / 4);
     assert!(rig.restart().replicas.is_empty());
-}
-
-#[test]
-fn the_copy_of_the_metadata_does_not_keep_a_full_disk_from_freeing_its_journal() {
-    let mut rig = Rig::with(Options { journal_file_bytes: 4 << 20, ..quiet() });
-    (0..200).for_each(|n| rig.append(10 * n..10 * n + 10));
-    rig.write(Change::SaveMetadata(hawser_storage::SavedState::Full(vec![7; 100_000].into())));
-    let open_file = rig.files(".journal").remove(0);
-    rig.memory.set_capacity(Some(0));
-    rig.restart();
-
-    rig.write(Change::Delete { replica_id: REPLICA });
-    rig.pass(A_MOMENT);
-
-    assert!(!rig.files(".journal").contains(&open_file));
 }
 
 #[test]
@@ -216,7 +201,7 @@ fn a_fill_does_not_take_the_last_of_the_reserve_before_the_disk_knows_that_it_is
     let (at, start, state) = (Offset::new(10), Offset::ZERO, "state".into());
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state: SavedState::Full(state) });
     rig.pass(rig.options.tick);
-    rig.memory.set_capacity(Some(rig.memory.used_bytes() + rig.options.reserve_bytes / 2));
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + rig.options.journal_file_bytes / 8));
 
     rig.fill(0..10);
 
@@ -251,12 +236,7 @@ fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves(
     let neighbour = ReplicaId::new(18);
     let mut rig = Rig::keeping_in(
         ".journal",
-        Options {
-            journal_file_bytes: 1 << 20,
-            segment_bytes: 1 << 20,
-            reserve_bytes: 1 << 20,
-            ..quiet()
-        },
+        Options { journal_file_bytes: 1 << 20, segment_bytes: 1 << 20, ..quiet() },
     );
     rig.memory.set_capacity(Some(32 << 20));
     rig.restart();
@@ -270,7 +250,7 @@ fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves(
             }
         });
     assert_eq!(take_fullness(&mut rig), [true]);
-    assert!(rig.files(".segment").is_empty());
+    assert!(rig.bytes_in(".journal") > 8 << 20);
 
     rig.write(Change::Delete { replica_id: neighbour });
     rig.pass(10 * A_MOMENT);
@@ -287,9 +267,10 @@ fn only_one_work_queue_says_whether_the_disk_is_full() {
     let (batches, committed) = (batches(0..1000), Offset::new(1000));
     rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
 
-    while rig.work(WorkQueue::Journal) {}
+    rig.now.instant = rig.now.instant + rig.options.tick;
+    while rig.work(WorkQueue::Maintenance) {}
     assert_eq!(take_fullness(&mut rig), []);
 
-    rig.work(WorkQueue::Maintenance);
+    rig.work(WorkQueue::Journal);
     assert_eq!(take_fullness(&mut rig), [true]);
 }

@@ -5,11 +5,10 @@
 
 use std::ops::Range;
 
-use hawser_format::FeatureLevel;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::{BLOCK_BYTES, Damage};
-use hawser_storage::{Change, Command, Options, WorkQueue};
+use hawser_storage::{Change, Options, WorkQueue};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,15 +16,15 @@ use rand::{Rng, SeedableRng};
 use crate::model::for_each_seed;
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, quiet, value};
 
-const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
 const VALUE_BYTES: usize = 40_000;
 
-fn disk(level: FeatureLevel) -> Rig {
-    Rig::at_level(level, Options { segment_bytes: 1 << 20, ..quiet() })
+/// Its first journal file has room for the forger's record.
+fn disk() -> Rig {
+    Rig::with(Options { journal_file_bytes: 144 << 10, segment_bytes: 1 << 20, ..quiet() })
 }
 
-fn twin(level: FeatureLevel) -> Rig {
-    Rig::at_level(level, Options { fixed_secret: Some([3, 4]), ..disk(level).options })
+fn twin() -> Rig {
+    Rig::with(Options { fixed_secret: Some([3, 4]), ..disk().options })
 }
 
 fn append(batches: Vec<Batch>) -> Change {
@@ -34,16 +33,16 @@ fn append(batches: Vec<Batch>) -> Change {
 }
 
 /// A disk with ten honest records and then one with this value.
-fn victim(level: FeatureLevel, value: &[u8]) -> Rig {
-    let mut rig = disk(level);
+fn victim(value: &[u8]) -> Rig {
+    let mut rig = disk();
     rig.append(0..10);
     rig.write(append(vec![batch(Offset::new(10), &[10], value)]));
     rig
 }
 
 /// The bytes of `forged` that lie where a victim's last value does in its first file of this kind.
-fn forged_value(level: FeatureLevel, kind: &str, forged: &[u8]) -> Vec<u8> {
-    let mut trial = victim(level, &[b'V'; VALUE_BYTES]);
+fn forged_value(kind: &str, forged: &[u8]) -> Vec<u8> {
+    let mut trial = victim(&[b'V'; VALUE_BYTES]);
     if kind == ".segment" {
         trial.checkpoint();
     }
@@ -54,30 +53,19 @@ fn forged_value(level: FeatureLevel, kind: &str, forged: &[u8]) -> Vec<u8> {
 
 #[test]
 fn frames_in_a_record_never_replace_the_history_before_it() {
-    for level in LEVELS {
-        let mut twin = twin(level);
-        twin.write(append(Vec::from_iter(
-            (0..10).map(|n| batch(Offset::new(n), &[0], &[7; 4000])),
-        )));
-        twin.checkpoint();
-        let forged = twin.contents(&twin.files(".segment")[0]);
-        let mut rig = victim(level, &forged_value(level, ".segment", &forged));
-        rig.checkpoint();
-        assert_eq!(rig.files(".segment"), twin.files(".segment"));
+    let mut twin = twin();
+    twin.write(append(Vec::from_iter((0..10).map(|n| batch(Offset::new(n), &[0], &[7; 4000])))));
+    twin.checkpoint();
+    let forged = twin.contents(&twin.files(".segment")[0]);
+    let mut rig = victim(&forged_value(".segment", &forged));
+    rig.checkpoint();
+    assert_eq!(rig.files(".segment"), twin.files(".segment"));
 
-        // What was planted at an earlier level stays harmless after it.
-        for _ in 0..2 {
-            for offset in (0..10).rev() {
-                assert_eq!(
-                    rig.read(offset..offset + 1),
-                    Ok(batches(offset..offset + 1)),
-                    "{level}"
-                );
-            }
-            rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-            rig.run();
-            rig.restart();
+    for _ in 0..2 {
+        for offset in (0..10).rev() {
+            assert_eq!(rig.read(offset..offset + 1), Ok(batches(offset..offset + 1)),);
         }
+        rig.restart();
     }
 }
 
@@ -93,88 +81,55 @@ fn trim_into(rig: &mut Rig, file: &str, more: usize, start: u64) {
 #[test]
 fn group_commits_in_a_record_are_never_replayed_from_a_reused_file() {
     const THIRD_FILE: &str = "00000002.journal";
-    for level in LEVELS {
-        let mut twin = twin(level);
-        twin.append(0..10);
-        trim_into(&mut twin, THIRD_FILE, 13, 10);
-        let mut rig = victim(level, &forged_value(level, ".journal", &twin.contents(THIRD_FILE)));
-        rig.checkpoint();
-        trim_into(&mut rig, THIRD_FILE, 6, 0);
-
-        let found = rig.restart();
-
-        assert_eq!((found.lossy, found.replicas[0].start), (false, Offset::ZERO), "{level}");
-    }
-}
-
-#[test]
-fn a_disk_keeps_its_level_and_all_its_batches_through_a_power_loss_at_any_step_of_the_raise() {
-    let mut rig = disk(FeatureLevel::OLDEST);
-    rig.append(0..5);
+    let mut twin = twin();
+    twin.append(0..10);
+    trim_into(&mut twin, THIRD_FILE, 13, 10);
+    let mut rig = victim(&forged_value(".journal", &twin.contents(THIRD_FILE)));
     rig.checkpoint();
-    rig.append(5..10);
-    let image = rig.memory.image();
-    for operations in 0.. {
-        rig.memory.restore(&image);
-        rig.restart();
-        rig.memory.die_after(operations);
-        rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-        rig.queue(vec![append(batches(10..15))]);
-        while rig.work(WorkQueue::Journal) {}
-        let durable = if rig.is_all_durable() { 15 } else { 10 };
-        rig.checkpoint();
-        let has_died = rig.memory.has_died();
+    trim_into(&mut rig, THIRD_FILE, 6, 0);
 
-        let found = rig.restart();
+    let found = rig.restart();
 
-        let committed = found.replicas[0].committed.get();
-        assert!(!found.lossy && committed >= durable, "after {operations}");
-        assert_eq!(rig.read(0..committed), Ok(batches(0..committed)), "after {operations}");
-        if !has_died {
-            return assert_ne!(rig.find(".segment", 9).0, rig.find(".segment", 10).0);
-        }
-    }
+    assert_eq!((found.lossy, found.replicas[0].start), (false, Offset::ZERO));
 }
 
 /// A value for the record at offset 10, with the group commits that could follow in its place.
-fn forged_group_commits(level: FeatureLevel) -> Vec<u8> {
-    let mut twin = twin(level);
+fn forged_group_commits() -> Vec<u8> {
+    let mut twin = twin();
     twin.append(0..10);
     for n in 10..22 {
         twin.queue(vec![append(vec![batch(Offset::new(n), &[0], b"forged")])]);
         while twin.work(WorkQueue::Journal) {}
     }
-    forged_value(level, ".journal", &twin.contents(&twin.files(".journal")[0]))
+    forged_value(".journal", &twin.contents(&twin.files(".journal")[0]))
 }
 
 #[test]
 fn a_record_is_never_taken_for_the_journal_behind_a_lost_header() {
-    for level in LEVELS {
-        let mut rig = victim(level, &forged_group_commits(level));
-        // A power loss that tears the record's write leaves the same.
-        let name = rig.files(".journal").remove(0);
-        let last = rig.find(".journal", 9).1.next_multiple_of(BLOCK_BYTES as u64);
-        rig.overwrite(&name, last, &[0; 512]);
-        rig.lose_outlines();
+    let mut rig = victim(&forged_group_commits());
+    // A power loss that tears the record's write leaves the same.
+    let name = rig.files(".journal").remove(0);
+    let last = rig.find(".journal", 9).1.next_multiple_of(BLOCK_BYTES as u64);
+    rig.overwrite(&name, last, &[0; 512]);
+    rig.lose_outlines();
 
-        let found = rig.restart();
+    let found = rig.restart();
 
-        assert_eq!(found.replicas[0].committed, Offset::new(10), "{level}");
-    }
+    assert_eq!(found.replicas[0].committed, Offset::new(10));
 }
 
 /// The forger's batch has the offsets from 10 to `end`, and holds frames for those in `forged`. Honest
 /// batches follow it up to 15. Then its frame's header is corrupted in the segment's file.
-fn with_a_corrupt_header(level: FeatureLevel, forged: Range<u64>, end: u64) -> Rig {
-    let mut twin = twin(level);
+fn with_a_corrupt_header(forged: Range<u64>, end: u64) -> Rig {
+    let mut twin = twin();
     twin.append(0..10);
     let forged = forged.map(|n| batch(Offset::new(n), &[n as i64], &[b'F'; 200]));
     twin.write(append(forged.collect()));
     twin.checkpoint();
     let forged = twin.contents(&twin.files(".segment")[0]);
-    let (mut rig, times) = (disk(level), vec![10; end as usize - 10]);
+    let (mut rig, times) = (disk(), vec![10; end as usize - 10]);
     rig.append(0..10);
-    let own = batch(Offset::new(10), &times, &forged_value(level, ".segment", &forged));
+    let own = batch(Offset::new(10), &times, &forged_value(".segment", &forged));
     rig.write(append(vec![own]));
     rig.append(end..15);
     rig.checkpoint();
@@ -186,60 +141,24 @@ fn with_a_corrupt_header(level: FeatureLevel, forged: Range<u64>, end: u64) -> R
 
 #[test]
 fn a_record_is_never_taken_for_the_frames_behind_a_corrupt_header() {
-    for (level, forged_end) in LEVELS.into_iter().flat_map(|it| [12, 15, 30].map(|end| (it, end))) {
-        let mut rig = with_a_corrupt_header(level, 10..forged_end, 11);
+    for forged_end in [12, 15, 30] {
+        let mut rig = with_a_corrupt_header(10..forged_end, 11);
 
         assert!(rig.read(10..11).is_err());
-        assert_eq!(rig.read(11..15), Ok(batches(11..15)), "{level}");
+        assert_eq!(rig.read(11..15), Ok(batches(11..15)));
     }
 }
 
 #[test]
 fn nor_for_the_frames_of_its_own_offsets() {
-    assert!(with_a_corrupt_header(FeatureLevel::NEWEST, 10..12, 12).read(11..12).is_err());
-}
-
-// A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
-#[test]
-#[should_panic(expected = "forged batches are served")]
-fn a_record_of_level_2_is_never_taken_for_the_frames_of_its_own_offsets() {
-    let mut rig = with_a_corrupt_header(FeatureLevel::OLDEST, 10..12, 12);
-
-    assert!(rig.read(11..12).is_err(), "forged batches are served");
-}
-
-// A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
-#[test]
-#[should_panic(expected = "forged batches are served")]
-fn a_record_of_level_2_is_never_taken_for_frames_when_an_index_is_rebuilt() {
-    let level = FeatureLevel::OLDEST;
-    let sort_delay = std::time::Duration::from_secs(24 * 3600);
-    let mut rig = Rig::at_level(level, Options { sort_delay, ..disk(level).options });
-    rig.append(0..10);
-    rig.write(append(vec![batch(Offset::new(10), &[10], &forged_group_commits(level))]));
-    rig.append(11..22);
-    rig.seal();
-    let (name, at) = rig.find(".journal", 9);
-    rig.overwrite(&name, at.next_multiple_of(BLOCK_BYTES as u64), &[0; 512]);
-    rig.lose_outlines();
-    let is_forged = |rig: &mut Rig| {
-        rig.restart();
-        let forged = |n| Ok(vec![batch(Offset::new(n), &[0], b"forged")]);
-        (11..22).any(|n| rig.read(n..n + 1) == forged(n))
-    };
-    assert!(!is_forged(&mut rig));
-
-    rig.files(".index").iter().for_each(|name| rig.remove(name));
-
-    assert!(!is_forged(&mut rig), "forged batches are served");
+    assert!(with_a_corrupt_header(10..12, 12).read(11..12).is_err());
 }
 
 #[test]
 fn a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file() {
-    let level = FeatureLevel::OLDEST;
-    let mut rig = disk(level);
+    let mut rig = disk();
     rig.append(0..10);
-    let own = batch(Offset::new(10), &[10], &forged_group_commits(level));
+    let own = batch(Offset::new(10), &[10], &forged_group_commits());
     for batch in [own].into_iter().chain(batches(11..30)) {
         rig.queue(vec![append(vec![batch])]);
         while rig.work(WorkQueue::Journal) {}
@@ -256,26 +175,26 @@ fn a_record_is_never_taken_for_the_journal_when_recovery_goes_on_in_a_later_file
 }
 
 /// The frames of a segment's file, each of this size, for the offsets from 10 on.
-fn forged_batches(level: FeatureLevel, bytes: usize) -> Vec<u8> {
-    let mut twin = twin(level);
+fn forged_batches(bytes: usize) -> Vec<u8> {
+    let mut twin = twin();
     twin.append(0..10);
     twin.write(append(Vec::from_iter(
         (10..40).map(|n| batch(Offset::new(n), &[0], &vec![b'F'; bytes])),
     )));
     twin.checkpoint();
-    forged_value(level, ".segment", &twin.contents(&twin.files(".segment")[0]))
+    forged_value(".segment", &twin.contents(&twin.files(".segment")[0]))
 }
 
 #[test]
 fn no_damage_to_its_file_lets_a_record_replace_another() {
     for_each_seed(|seed| {
         let random = &mut SmallRng::seed_from_u64(seed);
-        let (level, place) = (*LEVELS.choose(random).unwrap(), *PLACES.choose(random).unwrap());
+        let place = *PLACES.choose(random).unwrap();
         let forged = match place {
-            ".segment" => forged_batches(level, random.random_range(1..9000)),
-            _ => forged_group_commits(level),
+            ".segment" => forged_batches(random.random_range(1..9000)),
+            _ => forged_group_commits(),
         };
-        let mut rig = victim(level, &forged);
+        let mut rig = victim(&forged);
         let history = [rig.read(0..11).unwrap(), batches(11..30)].concat();
         (11..30).for_each(|n| rig.append(n..n + 1));
         if place == ".segment" {
@@ -287,10 +206,7 @@ fn no_damage_to_its_file_lets_a_record_replace_another() {
         let position = (at + random.random_range(0..reach)).min(rig.contents(&name).len() as u64);
         rig.memory.damage(&name, position, *Damage::ALL.choose(random).unwrap());
         for kind in [".outline", ".index"].into_iter().filter(|_| random.random()) {
-            // A known bug: journal/bugs/record-of-level-2-passes-for-frames-behind-damage.md
-            if (level, kind) != (FeatureLevel::OLDEST, ".index") {
-                rig.files(kind).iter().for_each(|name| rig.remove(name));
-            }
+            rig.files(kind).iter().for_each(|name| rig.remove(name));
         }
 
         let end = rig.restart().replicas.first().map_or(0, |it| it.committed.get());
@@ -300,41 +216,4 @@ fn no_damage_to_its_file_lets_a_record_replace_another() {
             assert!(read.iter().all(|it| *it == history[n as usize]), "{n} is forged");
         }
     });
-}
-
-/// This is why recovery cannot read on at level 2: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
-#[test]
-fn at_level_2_a_bad_sector_and_a_forgers_torn_write_leave_the_same_disk() {
-    let level = FeatureLevel::OLDEST;
-    let mut honest = disk(level);
-    honest.append(0..10);
-    let (name, at) = honest.find(".journal", 9);
-    let damage = at.next_multiple_of(BLOCK_BYTES as u64);
-    for batch in batches(10..15) {
-        honest.queue(vec![append(vec![batch])]);
-        while honest.work(WorkQueue::Journal) {}
-    }
-    assert!(honest.is_all_durable());
-    let value = forged_value(level, ".journal", &honest.contents(&name));
-    let mut forger = disk(level);
-    forger.append(0..10);
-    forger.queue(vec![append(vec![batch(Offset::new(10), &[10], &value)])]);
-    while forger.work(WorkQueue::Journal) {}
-
-    // The power fails before the first block of the forger's write, and its last ones, have arrived.
-    let unwritten = damage + VALUE_BYTES as u64 / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-    forger.overwrite(&name, unwritten, &[0; BLOCK_BYTES]);
-    let [honest, forger] = [honest, forger].map(|rig| {
-        rig.overwrite(&name, damage, &[0; BLOCK_BYTES]);
-        rig.lose_outlines();
-        // How much space is reserved depends on earlier writes too, and so shows nothing.
-        let written = |name: String| {
-            let mut bytes = rig.contents(&name);
-            while bytes.pop_if(|byte| *byte == 0).is_some() {}
-            (name, bytes)
-        };
-        Vec::from_iter(rig.files("").into_iter().map(written))
-    });
-
-    assert!(honest == forger);
 }

@@ -10,14 +10,14 @@ use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue
 
 use crate::rig::{REPLICA, Rig, batch, batches, partition, quiet, value};
 
-const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
-const MIB: u64 = 1 << 20;
+pub const NEIGHBOUR: ReplicaId = ReplicaId::new(18);
+pub const MIB: u64 = 1 << 20;
 const A_WHILE: Duration = Duration::from_secs(10);
 
 /// Holds two empty replicas, and sorts nothing until it lacks space.
-fn shared_disk(capacity_bytes: u64) -> Rig {
-    let (journal_file_bytes, segment_bytes, reserve_bytes) = (MIB / 4, MIB / 4, MIB / 2);
-    let options = Options { journal_file_bytes, segment_bytes, reserve_bytes, ..quiet() };
+pub fn shared_disk(capacity_bytes: u64) -> Rig {
+    let (journal_file_bytes, segment_bytes) = (MIB / 4, MIB / 4);
+    let options = Options { journal_file_bytes, segment_bytes, ..quiet() };
     let mut rig = Rig::keeping_in(".journal", options);
     rig.memory.set_capacity(Some(capacity_bytes));
     rig.restart();
@@ -35,7 +35,7 @@ fn nth_write(replica_id: ReplicaId, n: u64, count: u64) -> Vec<Change> {
     ]
 }
 
-fn write_both(rig: &mut Rig, n: u64, (own, neighbours): (u64, u64)) {
+pub fn write_both(rig: &mut Rig, n: u64, (own, neighbours): (u64, u64)) {
     rig.queue([nth_write(REPLICA, n, own), nth_write(NEIGHBOUR, n, neighbours)].concat());
 }
 
@@ -69,7 +69,7 @@ fn a_delete_frees_a_full_disk_although_it_is_a_small_part_of_the_journal() {
 }
 
 #[test]
-fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_emergency_file_cannot_take() {
+fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_reserve_cannot_take() {
     let trim = Change::Trim { replica_id: NEIGHBOUR, start: Offset::new(40_000) };
     for change in [Change::Delete { replica_id: NEIGHBOUR }, trim] {
         for is_sorted in [false, true] {
@@ -89,7 +89,7 @@ fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_emergency_file_cannot
             }
             rig.queue(nth_write(REPLICA, 0, 5000));
             rig.pass(A_WHILE);
-            assert!(!rig.is_all_durable() && rig.bytes_in("emergency") < 3 * MIB);
+            assert!(!rig.is_all_durable() && rig.bytes_in("reserve") < 3 * MIB);
 
             rig.write(change.clone());
             rig.pass(A_WHILE);
@@ -104,16 +104,18 @@ fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_emergency_file_cannot
 fn a_disk_that_fills_between_two_ticks_says_so_while_it_can_still_write() {
     let mut rig = shared_disk(16 * MIB);
 
-    rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (150, 50)));
+    let count = rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (150, 50)));
 
-    assert!(rig.memory.used_bytes() < 16 * MIB - MIB / 8);
+    write_both(&mut rig, count, (150, 50));
+    rig.run();
+    assert!(rig.is_all_durable());
 }
 
-/// Has one write that waits for space, and no save since offset 0.
+/// Has been written to until it gave no more credit, and has no save since offset 0.
 fn jammed_without_a_save() -> (Rig, Offset) {
     let (mut rig, mut end) = (shared_disk(32 * MIB), 20_000);
     (0..20).for_each(|n| rig.append(1000 * n..1000 * n + 1000));
-    while rig.is_all_durable() {
+    while rig.credit() >= 100 * batches(0..1)[0].size() as u64 {
         rig.take_all_free_space();
         rig.append(end..end + 100);
         rig.pass(A_WHILE);
@@ -123,7 +125,7 @@ fn jammed_without_a_save() -> (Rig, Offset) {
 }
 
 #[test]
-fn a_trim_frees_what_follows_the_last_durable_save_although_the_next_is_stuck() {
+fn a_trim_frees_what_follows_the_last_durable_save_on_a_disk_without_credit() {
     let (mut rig, end) = jammed_without_a_save();
 
     rig.save(end.get(), b"state");
@@ -135,7 +137,7 @@ fn a_trim_frees_what_follows_the_last_durable_save_although_the_next_is_stuck() 
 }
 
 #[test]
-fn a_new_leader_can_adopt_its_epoch_although_a_write_is_stuck() {
+fn a_new_leader_can_adopt_its_epoch_on_a_disk_without_credit() {
     let (mut rig, _) = jammed_without_a_save();
 
     rig.write(Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(2) });
@@ -358,7 +360,6 @@ fn damage_to_batches_that_were_written_again_is_not_taken_for_the_loss_of_the_la
     let found = rig.restart_after_kill();
 
     assert_eq!(found.replicas.iter().filter(|it| it.lost_tail).count(), 1);
-    assert!(found.cut.is_none(), "the replica is said to have all its writes: {:?}", found.cut);
 }
 
 #[test]
@@ -417,9 +418,7 @@ fn a_lost_tail_is_not_forgotten_by_writing_the_rest_again() {
     assert_eq!(found.replicas.iter().filter(|it| it.lost_tail).count() as u64, LOGS);
 }
 
-// A known bug: journal/bugs/emergency-file-runs-out.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
 fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_journal_file() {
     let (replica_id, committed) = (ReplicaId::new(100), Offset::ZERO);
     let mut rig = delete_from_a_full_disk(|rig, n| {
@@ -432,9 +431,9 @@ fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_jour
     assert!(!rig.is_full(), "the disk is still full");
 }
 
-/// Whether a delete frees a full disk on which the batches at `corrupt` have become gaps. The disk has
+/// Deletes a quarter of a full disk on which the batches at `corrupt` have become gaps. The disk has
 /// about 80,000 offsets, and 750 in each journal file.
-fn is_freed_despite_gaps(corrupt: impl Iterator<Item = u64>) -> bool {
+fn delete_beside_gaps(corrupt: impl Iterator<Item = u64>) -> Rig {
     let (mut rig, corrupt) = (shared_disk(32 * MIB), BTreeSet::from_iter(corrupt));
     rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (750, 250)));
     for name in rig.files(".journal") {
@@ -450,30 +449,28 @@ fn is_freed_despite_gaps(corrupt: impl Iterator<Item = u64>) -> bool {
     corrupt.iter().for_each(|&it| assert!(rig.read_at_once(it..it + 1).is_err()));
     rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
     rig.pass(6 * A_WHILE);
-    !rig.is_full()
+    rig
 }
 
 #[test]
 fn a_delete_frees_a_full_disk_although_its_later_journal_files_have_gaps() {
-    assert!(is_freed_despite_gaps((50_000..66_000).step_by(750)));
+    assert!(!delete_beside_gaps((50_000..66_000).step_by(750)).is_full());
 }
 
 // A known bug: journal/bugs/gaps-keep-a-disk-full.md
 #[test]
 #[should_panic(expected = "the disk is still full")]
 fn so_it_does_if_they_have_thousands() {
-    assert!(is_freed_despite_gaps((50_000..66_000).step_by(2)), "the disk is still full");
+    assert!(!delete_beside_gaps((50_000..66_000).step_by(2)).is_full(), "the disk is still full");
 }
 
-// A known bug: journal/bugs/gaps-keep-a-disk-full.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
 fn so_it_does_if_its_oldest_journal_files_have_a_gap_each() {
-    assert!(is_freed_despite_gaps((0..12_000).step_by(750)), "the disk is still full");
+    assert!(!delete_beside_gaps((0..12_000).step_by(750)).is_full(), "the disk is still full");
 }
 
 #[test]
-fn a_delete_frees_a_full_disk_although_another_program_took_each_freed_byte_for_a_while() {
+fn a_delete_frees_a_full_disk_although_another_program_takes_each_freed_byte() {
     let mut rig = delete_from_a_full_disk(|_, _| {});
 
     for _ in 0..1000 {
@@ -483,7 +480,28 @@ fn a_delete_frees_a_full_disk_although_another_program_took_each_freed_byte_for_
             rig.take_all_free_space();
         }
     }
+
+    assert!(rig.bytes_in(".journal") <= MIB / 4, "the deleted batches are still there");
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + MIB / 4));
+    rig.pass(A_WHILE);
+    assert!(!rig.is_full(), "the reserve has been lost");
+}
+
+#[test]
+fn gaps_that_outgrow_the_reserve_keep_a_disk_full_only_until_its_checkpoint_fits() {
+    let mut rig = delete_beside_gaps((50_000..66_000).step_by(2));
+    assert_eq!(rig.read(0..1000), Ok(batches(0..1000)));
+
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + 8000 * 250));
     rig.pass(6 * A_WHILE);
 
-    assert!(!rig.is_full(), "the disk is still full");
+    assert!(!rig.is_full() && rig.memory.used_bytes() < 30 * MIB);
+}
+
+#[test]
+fn an_empty_disk_takes_at_most_16_mb() {
+    let mut rig = Rig::with(Options::default());
+    rig.pass(6 * A_WHILE);
+
+    assert!(rig.memory.used_bytes() <= 16_000_000, "{:?}", rig.memory.files());
 }

@@ -1,8 +1,7 @@
 //! Which gaps a disk still knows of after a restart.
 
-use hawser_format::FeatureLevel;
 use hawser_storage::fs::{Access, FileSystem};
-use hawser_storage::{Options, ReadError, WorkQueue};
+use hawser_storage::{ReadError, WorkQueue};
 
 use crate::corrupt::{A_PASS_OF_THE_SCRUB, settled};
 use crate::rig::{PLACES, Rig, batches, offsets, quiet};
@@ -35,6 +34,7 @@ fn so_does_one_that_recovery_has_found() {
     assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
 }
 
+// A known bug: journal/bugs/gap-is-forgotten-before-its-checkpoint.md
 #[test]
 #[should_panic(expected = "the gap is forgotten")]
 fn so_does_one_that_was_reported_just_before_a_crash() {
@@ -43,16 +43,6 @@ fn so_does_one_that_was_reported_just_before_a_crash() {
     assert_eq!(rig.read_at_once(0..60), Err(ReadError::Missing));
     rig.work(WorkQueue::Journal);
     assert_eq!(rig.take_corruption(), [offsets(20..21)]);
-
-    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "the gap is forgotten");
-}
-
-#[test]
-#[should_panic(expected = "the gap is forgotten")]
-fn so_does_one_at_feature_level_2() {
-    let mut rig = settled(Rig::at_level(FeatureLevel::new(2), quiet()));
-    rig.corrupt_record(".segment", 20);
-    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
 
     assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "the gap is forgotten");
 }
@@ -83,7 +73,6 @@ fn a_file_that_was_missing_for_a_while_costs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the gap stays")]
 fn nor_does_a_journal_file_that_was_missing_at_a_start() {
     assert!(is_read_once_its_file_is_put_back(".journal", true), "the gap stays");
 }
@@ -91,11 +80,11 @@ fn nor_does_a_journal_file_that_was_missing_at_a_start() {
 /// A reader found a segment missing, which was put back before a restart.
 fn full_disk_whose_file_was_put_back() -> Rig {
     const MIB: u64 = 1 << 20;
-    let mut rig = settled(Rig::keeping_in(".segment", Options { reserve_bytes: MIB, ..quiet() }));
+    let mut rig = settled(Rig::keeping_in(".segment", quiet()));
     // Less than the reserve is left, which is still enough for a checkpoint.
     rig.memory.create("filler", Access::Buffered).unwrap();
     rig.overwrite("filler", 0, &vec![1; 32 * MIB as usize]);
-    rig.memory.set_capacity(Some(rig.memory.used_bytes() + MIB / 2));
+    rig.memory.set_capacity(Some(rig.memory.used_bytes() + rig.options.journal_file_bytes / 8));
     let (name, _) = rig.find(".segment", 20);
     let intact = rig.contents(&name);
     rig.remove(&name);
@@ -104,13 +93,14 @@ fn full_disk_whose_file_was_put_back() -> Rig {
     rig.overwrite(&name, 0, &intact);
     rig.memory.sync_folder().unwrap();
     rig.restart();
+    rig.run();
+    rig.take_all_free_space();
     rig.pass(5 * A_PASS_OF_THE_SCRUB);
     assert!(rig.is_full());
     rig
 }
 
 #[test]
-#[should_panic(expected = "the full disk keeps the gap")]
 fn a_full_disk_serves_a_file_that_was_put_back() {
     let mut rig = full_disk_whose_file_was_put_back();
 

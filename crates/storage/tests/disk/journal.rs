@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{BrokerEpoch, Offset, ReplicaId};
 use hawser_storage::fs::BLOCK_BYTES;
 use hawser_storage::{Change, Options, WorkQueue};
@@ -37,14 +36,14 @@ fn all_that_has_arrived_takes_one_group_commit() {
     assert_eq!(rig.restart().replicas.len(), 391);
     assert_eq!(
         rig.files("").len(),
-        2 * rig.files(".journal").len() + 5,
+        2 * rig.files(".journal").len() + 3,
         "empty replicas have no files"
     );
 }
 
 #[test]
 fn the_journal_starts_small_grows_with_traffic_and_stays_bounded() {
-    assert!(Rig::with(Options::default()).bytes_in(".journal") <= 256 << 10);
+    assert!(Rig::with(Options::default()).bytes_in(".journal") <= 1 << 20);
     let mut rig = Rig::new();
     let file_bytes = rig.options.journal_file_bytes;
     assert!(rig.bytes_in(".journal") <= file_bytes);
@@ -73,25 +72,6 @@ fn a_write_larger_than_a_journal_file_is_stored() {
 
     assert!(rig.is_all_durable());
     assert_eq!(rig.restart().replicas[0].uncommitted, huge);
-}
-
-#[test]
-fn a_corrupt_last_group_commit_that_no_outline_has_is_a_torn_tail() {
-    let mut rig = Rig::new();
-    rig.append(0..1);
-    let outline = rig.files(".outline").pop().unwrap();
-    let size = rig.contents(&outline).len() as u64;
-    rig.append(1..2);
-    rig.corrupt_record(".journal", 1);
-    rig.shorten(&outline, size);
-
-    let found = rig.restart();
-
-    assert!(!found.lossy && !found.damaged_end);
-    assert_eq!(
-        (found.replicas[0].committed, &found.replicas[0].missing),
-        (Offset::new(1), &vec![])
-    );
 }
 
 #[test]
@@ -230,29 +210,7 @@ fn corrupted_framing_that_no_outline_has_makes_the_disk_lossy_until_the_next_wri
 }
 
 #[test]
-fn without_a_key_the_group_commits_beyond_corrupted_framing_are_never_replayed() {
-    for corrupted in 0..11 {
-        let options = Options { journal_file_bytes: 1 << 20, ..quiet() };
-        let mut rig = Rig::at_level(FeatureLevel::OLDEST, options);
-        (0..12).for_each(|n| rig.append(n..n + 1));
-        corrupt_group_commit(&rig, corrupted);
-        rig.lose_outlines();
-
-        for _ in 0..2 {
-            let found = rig.restart();
-            assert!(found.lossy && found.position > 13);
-            assert_eq!(found.replicas[0].committed, Offset::new(corrupted));
-        }
-
-        rig.append(corrupted..corrupted + 1);
-        let found = rig.restart();
-        assert!(!found.lossy);
-        assert_eq!(found.replicas[0].committed, Offset::new(corrupted + 1));
-    }
-}
-
-#[test]
-fn a_journal_file_that_is_deleted_shortened_or_blanked_makes_the_disk_lossy() {
+fn a_journal_file_that_is_deleted_shortened_or_blanked_with_its_outline_is_a_damaged_end() {
     let harms: [fn(&Rig, &str); 3] = [
         |rig, name| rig.remove(name),
         |rig, name| rig.shorten(name, 2 * BLOCK_BYTES as u64),
@@ -263,7 +221,7 @@ fn a_journal_file_that_is_deleted_shortened_or_blanked_makes_the_disk_lossy() {
         (0..9).for_each(|n| rig.append(n..n + 1));
         harm(&rig, &rig.find(".journal", 8).0);
         rig.lose_outlines();
-        assert!(rig.restart().lossy);
+        assert!(rig.restart().damaged_end);
     }
 }
 

@@ -2,16 +2,14 @@
 
 use std::ops::Range;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset};
-use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
-use hawser_storage::{Change, Command, OpenError, Options, SavedState, WorkQueue};
+use hawser_storage::fs::BLOCK_BYTES;
+use hawser_storage::{Change, Options, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, quiet};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 pub const SECTOR: u64 = 512;
-pub const LEVELS: [FeatureLevel; 2] = [FeatureLevel::OLDEST, FeatureLevel::NEWEST];
 
 /// Each batch in a group commit of its own, and no checkpoint among them.
 pub fn append_singly(rig: &mut Rig, range: Range<u64>) {
@@ -33,33 +31,42 @@ pub fn blank(rig: &Rig, offset: u64, bytes: u64) {
     rig.overwrite(&name, at, &vec![0; bytes.min(rig.contents(&name).len() as u64 - at) as usize]);
 }
 
+/// Writes zeros over the last bytes that have been written to the newest outline.
+pub fn blank_outline(rig: &Rig, bytes: usize) {
+    let name = rig.files(".outline").pop().unwrap();
+    let end = outlined_bytes(rig) as usize;
+    rig.overwrite(&name, end.saturating_sub(bytes) as u64, &vec![0; bytes.min(end)]);
+}
+
+/// How much of the newest outline has been written to, unless it is a reused one.
+pub fn outlined_bytes(rig: &Rig) -> u64 {
+    let outline = rig.contents(&rig.files(".outline").pop().unwrap());
+    outline.iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
+}
+
 #[test]
-fn any_bad_sector_before_the_last_group_commit_costs_at_most_the_batch_in_it() {
-    for level in LEVELS {
-        let mut rig = Rig::at_level(level, quiet());
-        append_singly(&mut rig, 0..20);
-        rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
-        let (image, last) = (rig.memory.image(), rig.find(".journal", 19));
-        let sectors = rig.files(".journal").into_iter().flat_map(|name| {
-            let size = rig.contents(&name).len() as u64;
-            (0..size).step_by(SECTOR as usize).map(move |at| (name.clone(), at))
-        });
-        for (name, at) in
-            Vec::from_iter(sectors.filter(|it| *it < (last.0.clone(), last.1 / BLOCK * BLOCK)))
-        {
-            rig.memory.restore(&image);
-            rig.overwrite(&name, at, &[0; SECTOR as usize]);
-            let hit = Vec::from_iter((0..20).filter(|&n| rig.try_find(".journal", n).is_none()));
+fn any_bad_sector_costs_at_most_the_batch_in_it() {
+    let mut rig = Rig::with(quiet());
+    append_singly(&mut rig, 0..20);
+    rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
+    let image = rig.memory.image();
+    let sectors = rig.files(".journal").into_iter().flat_map(|name| {
+        let size = rig.contents(&name).len() as u64;
+        (0..size).step_by(SECTOR as usize).map(move |at| (name.clone(), at))
+    });
+    for (name, at) in Vec::from_iter(sectors) {
+        rig.memory.restore(&image);
+        rig.overwrite(&name, at, &[0; SECTOR as usize]);
+        let hit = Vec::from_iter((0..20).filter(|&n| rig.try_find(".journal", n).is_none()));
 
-            let mut found = rig.restart();
+        let mut found = rig.restart();
 
-            let replica = found.replicas.remove(0);
-            assert!(!found.lossy && !found.damaged_end && !replica.lost_tail, "{name} at {at}");
-            assert_eq!(replica.missing, Vec::from_iter(hit.iter().map(|&n| offsets(n..n + 1))));
-            assert_eq!(replica.state.unwrap().replay.len(), 20, "{name} at {at}");
-            hit.iter().for_each(|&n| rig.fill(n..n + 1));
-            assert_eq!(rig.read(0..20), Ok(batches(0..20)), "{name} at {at}");
-        }
+        let replica = found.replicas.remove(0);
+        assert!(!found.lossy && !found.damaged_end && !replica.lost_tail, "{name} at {at}");
+        assert_eq!(replica.missing, Vec::from_iter(hit.iter().map(|&n| offsets(n..n + 1))));
+        assert_eq!(replica.state.unwrap().replay.len(), 20, "{name} at {at}");
+        hit.iter().for_each(|&n| rig.fill(n..n + 1));
+        assert_eq!(rig.read(0..20), Ok(batches(0..20)), "{name} at {at}");
     }
 }
 
@@ -118,7 +125,7 @@ fn a_bad_sector_just_before_the_checkpoint_does_not_cost_the_producer_state() {
 }
 
 #[test]
-fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
+fn damage_at_the_end_of_the_journal_costs_only_the_batches_that_it_hits() {
     type Harm = fn(&Rig);
     let harms: [(Harm, u64); 4] = [
         (|rig| rig.corrupt_record(".journal", 19), 19),
@@ -126,15 +133,14 @@ fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
         (|rig| blank(rig, 10, u64::MAX), 10),
         (|rig| blank(rig, 0, u64::MAX), 0),
     ];
-    for (level, (harm, kept)) in LEVELS.into_iter().flat_map(|it| harms.map(|harm| (it, harm))) {
-        let mut rig = Rig::at_level(level, one_large_file());
+    for (harm, kept) in harms {
+        let mut rig = Rig::with(one_large_file());
         append_singly(&mut rig, 0..20);
         harm(&rig);
 
         for _ in 0..2 {
             let found = rig.restart_after_kill();
-            let is_oldest = level == FeatureLevel::OLDEST;
-            assert_eq!((found.lossy, found.damaged_end), (is_oldest, !is_oldest));
+            assert!(!found.lossy && !found.damaged_end);
             assert_eq!(found.replicas[0].committed, Offset::new(20));
             assert_eq!(found.replicas[0].missing, [offsets(kept..20)]);
         }
@@ -150,7 +156,7 @@ fn damage_at_the_end_of_the_journal_is_reported_until_the_next_write() {
 /// The simulator found this as seed 92702898.
 #[test]
 fn a_journal_that_is_blank_but_for_its_second_block_does_not_reopen_as_a_new_disk() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
+    let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..20);
     let name = rig.files(".journal").remove(0);
     let second = rig.contents(&name)[BLOCK_BYTES..2 * BLOCK_BYTES].to_vec();
@@ -182,7 +188,7 @@ fn a_power_loss_at_any_step_of_recovery_does_not_hide_the_damage_or_destroy_what
             let found = rig.restart();
             rig.checkpoint();
 
-            assert_eq!((found.damaged_end, found.lossy), (has_outline, !has_outline));
+            assert_eq!((found.damaged_end, found.lossy), (false, !has_outline));
             let lost = Vec::from_iter((4..19).filter(|&n| rig.try_find("", n).is_none()));
             assert_eq!(lost, [0; 0], "after {operations}");
             if !has_died {
@@ -204,30 +210,6 @@ fn a_disk_that_is_full_and_has_lost_writes_still_opens() {
 
     assert_eq!(rig.read(0..18), Ok(batches(0..18)));
     assert!(rig.try_find("", 19).is_some());
-}
-
-#[test]
-fn an_outline_is_not_applied_to_what_an_earlier_release_has_written_in_its_place() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
-    append_singly(&mut rig, 0..2);
-    let image = rig.memory.image();
-    append_singly(&mut rig, 2..5);
-    let name = rig.files(".outline").remove(0);
-    let outline = rig.contents(&name);
-    rig.memory.restore(&image);
-    rig.restart();
-    let others = vec![batch(Offset::new(2), &[7], &[9; 9000])];
-    rig.write(Change::Append {
-        replica_id: REPLICA,
-        batches: others.clone(),
-        committed: Offset::new(3),
-    });
-    rig.lose_outlines();
-    rig.overwrite(&name, 0, &outline);
-
-    assert!(!rig.restart().lossy);
-
-    assert_eq!(rig.read(0..3), Ok([batches(0..2), others].concat()));
 }
 
 /// Batches 10 to 59 share the journal's last group commit, which takes several blocks.
@@ -252,7 +234,7 @@ fn assert_costs_only_the_batches_that_are_hit(mut rig: Rig) {
 
         let found = rig.restart();
 
-        assert!(found.lossy || found.damaged_end, "after {operations}");
+        assert!(!found.lossy && !found.damaged_end, "after {operations}");
         assert_eq!(found.replicas[0].committed, Offset::new(60));
         // The batch on either side may have lost a part of its frame other than its value.
         for &n in intact.iter().filter(|&&n| n + 1 != hit.start && n != hit.end) {
@@ -282,7 +264,7 @@ fn a_bad_sector_in_the_last_group_commit_costs_only_the_batches_in_it() {
 }
 
 #[test]
-fn an_uncommitted_batch_that_is_hit_at_the_end_leaves_a_prefix_unless_an_adoption_follows() {
+fn an_uncommitted_batch_that_is_hit_at_the_end_is_a_lost_tail() {
     for has_adopted in [false, true] {
         let mut rig = Rig::with(one_large_file());
         let (replica_id, committed) = (REPLICA, Offset::ZERO);
@@ -295,71 +277,30 @@ fn an_uncommitted_batch_that_is_hit_at_the_end_leaves_a_prefix_unless_an_adoptio
         let found = rig.restart_after_kill();
 
         assert_eq!(found.replicas[0].uncommitted, batches(0..3));
-        let cut = found.cut.map(|it| (it.position, it.replicas));
-        assert_eq!(cut, (!has_adopted).then_some((1, vec![REPLICA])));
+        assert!(found.replicas[0].lost_tail);
     }
-}
-
-#[test]
-fn a_journal_is_mended_although_no_checkpoint_has_its_key_yet() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
-    append_singly(&mut rig, 0..3);
-    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-    append_singly(&mut rig, 3..25);
-    rig.files(".outline").iter().for_each(|name| rig.overwrite(name, 0, &[]));
-    let (image, last) = (rig.memory.image(), rig.find(".journal", 24));
-    let blocks = rig.files(".journal").into_iter().flat_map(|name| {
-        let size = rig.contents(&name).len() as u64;
-        (0..size).step_by(BLOCK_BYTES).map(move |at| (name.clone(), at))
-    });
-    for (name, at) in Vec::from_iter(blocks.filter(|it| (it.0.clone(), it.1 + BLOCK) <= last)) {
-        rig.memory.restore(&image);
-        rig.overwrite(&name, at, &[0; SECTOR as usize]);
-
-        let found = rig.restart();
-
-        assert!(!found.lossy && !found.damaged_end, "{name} at {at}");
-        assert_eq!(found.replicas[0].committed, Offset::new(25), "{name} at {at}");
-    }
-}
-
-#[test]
-fn a_bad_sector_with_the_key_in_it_costs_nothing_just_after_a_power_loss() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
-    append_singly(&mut rig, 0..3);
-    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-    append_singly(&mut rig, 3..7);
-    rig.memory.restore(&rig.memory.image());
-    let (name, at) = rig.find(".journal", 3);
-    rig.overwrite(&name, at / BLOCK * BLOCK - BLOCK, &[0; SECTOR as usize]);
-
-    let found = rig.restart();
-
-    assert!(!found.lossy && !found.damaged_end);
-    assert_eq!(rig.read(0..7), Ok(batches(0..7)));
 }
 
 #[test]
 fn damage_to_the_last_write_of_a_full_disk_does_not_pass_for_a_torn_write() {
-    for level in LEVELS {
-        let mut rig = Rig::at_level(level, one_large_file());
-        rig.take_all_free_space();
-        append_singly(&mut rig, 0..5);
-        assert!(rig.is_all_durable());
-        rig.memory.set_capacity(None);
-        let image = rig.memory.image();
-        let found = rig.restart();
-        assert!(!found.lossy && !found.damaged_end);
-        rig.memory.restore(&image);
-        blank(&rig, 4, u64::MAX);
+    let mut rig = Rig::with(one_large_file());
+    rig.take_all_free_space();
+    append_singly(&mut rig, 0..5);
+    assert!(rig.is_all_durable());
+    rig.memory.set_capacity(None);
+    let image = rig.memory.image();
+    let found = rig.restart();
+    assert!(!found.lossy && !found.damaged_end);
+    rig.memory.restore(&image);
+    blank(&rig, 4, u64::MAX);
+    blank_outline(&rig, 100);
 
-        let found = rig.restart();
+    let found = rig.restart();
 
-        assert!(found.lossy || found.damaged_end, "{level}");
-        rig.append(4..5);
-        let found = rig.restart();
-        assert!(!found.lossy && !found.damaged_end);
-    }
+    assert!(found.lossy || found.damaged_end);
+    rig.append(4..5);
+    let found = rig.restart();
+    assert!(!found.lossy && !found.damaged_end);
 }
 
 #[test]
@@ -368,6 +309,7 @@ fn nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full() {
     rig.take_all_free_space();
     append_singly(&mut rig, 0..5);
     blank(&rig, 4, u64::MAX);
+    blank_outline(&rig, 100);
     let image = rig.memory.image();
     for operations in 0..200 {
         rig.memory.restore(&image);
@@ -380,12 +322,11 @@ fn nor_after_a_power_loss_at_any_step_of_a_recovery_that_finds_it_full() {
 }
 
 #[test]
-fn a_full_disk_with_a_damaged_journal_opens_although_its_standby_file_is_used_up() {
+fn a_full_disk_with_a_damaged_journal_opens() {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..5);
     blank(&rig, 4, u64::MAX);
-    rig.memory.remove("standby").unwrap();
-    rig.memory.sync_folder().unwrap();
+    blank_outline(&rig, 100);
     rig.take_all_free_space();
 
     assert!(rig.restart().damaged_end);
@@ -397,8 +338,7 @@ fn so_it_does_after_a_power_loss_at_any_step_of_that_recovery() {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..5);
     blank(&rig, 4, u64::MAX);
-    rig.memory.remove("standby").unwrap();
-    rig.memory.sync_folder().unwrap();
+    blank_outline(&rig, 100);
     rig.take_all_free_space();
     let image = rig.memory.image();
     for operations in 0.. {
@@ -420,22 +360,30 @@ fn damaged_with_nothing_to_spare() -> Rig {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..5);
     blank(&rig, 4, u64::MAX);
-    ["standby", "emergency"].iter().for_each(|name| rig.memory.remove(name).unwrap());
-    rig.memory.sync_folder().unwrap();
+    blank_outline(&rig, 100);
+    rig.remove("reserve");
     rig.take_all_free_space();
     rig
 }
 
-// A known bug: journal/bugs/emergency-file-runs-out.md
 #[test]
-#[should_panic(expected = "the disk stays offline")]
-fn a_full_disk_with_a_damaged_journal_opens_although_its_emergency_file_is_used_up_too() {
-    let opened = damaged_with_nothing_to_spare().try_restart();
-    assert!(!matches!(opened, Err(OpenError::Full(_))), "the disk stays offline");
+fn a_damaged_disk_with_no_space_at_all_serves_reads_and_takes_writes_once_it_has_some() {
+    let mut rig = damaged_with_nothing_to_spare();
+
+    assert!(rig.restart().damaged_end);
+    assert_eq!(rig.read(0..4), Ok(batches(0..4)));
+    rig.append(4..5);
+    rig.pass(5 * rig.options.tick);
+    assert!(rig.is_full() && !rig.is_all_durable());
+
+    rig.memory.set_capacity(None);
+    rig.pass(5 * rig.options.tick);
+    assert!(rig.is_all_durable() && !rig.restart().damaged_end);
+    assert_eq!(rig.read(0..5), Ok(batches(0..5)));
 }
 
 #[test]
-fn a_damaged_disk_that_had_no_space_to_open_keeps_its_batches_and_reports_the_damage_later() {
+fn a_damaged_disk_that_was_opened_with_no_space_keeps_its_batches_and_reports_the_damage_later() {
     let mut rig = damaged_with_nothing_to_spare();
     (0..3).for_each(|_| drop(rig.try_restart()));
     rig.memory.set_capacity(None);

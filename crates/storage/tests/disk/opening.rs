@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{DiskId, NodeId, Now};
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{Disk, OpenError, Options, Owner, Recovered, check_owner};
@@ -65,7 +64,7 @@ fn a_newer_format_is_refused() {
     checkpoint[8..12].copy_from_slice(&sum.to_le_bytes());
     rig.overwrite("a.checkpoint", 0, &checkpoint);
 
-    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 3")));
+    assert!(matches!(rig.try_restart(), Err(OpenError::Refused(why)) if why.contains("format 4")));
 }
 
 #[test]
@@ -84,39 +83,36 @@ fn the_work_of_recovery_does_not_grow_with_the_log() {
     }
 }
 
-/// Rewrites the feature level of the frame at this position, and its salted checksum with it.
-fn stamp_with_a_later_level(rig: &Rig, name: &str, at: usize) {
+/// Changes the header of the frame at this position of the first journal file, and makes its tag again.
+fn edit_header(rig: &Rig, name: &str, at: usize, edit: impl FnOnce(&mut [u8])) {
     let file = rig.contents(name);
-    let mut header = file[at..at + usize::from(file[at + 5])].to_vec();
-    let before = crc_fast::crc32_iscsi(&header[4..]);
-    header[14] = 23;
-    let change = before ^ crc_fast::crc32_iscsi(&header[4..]);
-    header.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
+    let mut header = file[at..at + usize::from(file[at + 10])].to_vec();
+    edit(&mut header);
+    let [first, second] = rig.options.fixed_secret.unwrap();
+    let tagged = [&[0; 8], &(at as u64).to_le_bytes(), &header[8..]].concat();
+    let tag = siphasher::sip::SipHasher24::new_with_keys(first, second).hash(&tagged);
+    header[..8].copy_from_slice(&tag.to_le_bytes());
     rig.overwrite(name, at as u64, &header);
 }
 
 #[test]
 fn an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched() {
-    const GROUP_COMMIT_HEADER_BYTES: usize = 32;
+    const GROUP_COMMIT_HEADER_BYTES: usize = 41;
     for frame in [0, GROUP_COMMIT_HEADER_BYTES] {
-        // Frames of this level can be made without the disk's key.
-        let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
+        let mut rig = Rig::with(quiet());
         rig.append(0..1);
         rig.pass(rig.options.tick);
         let (name, at) = rig.find(".journal", 0);
         let start = at as usize / BLOCK_BYTES * BLOCK_BYTES;
-        stamp_with_a_later_level(&rig, &name, start + frame);
+        edit_header(&rig, &name, start + frame, |header| header[23] = 23);
         if frame > 0 {
             // The group commit's header has a checksum of all that follows it.
             let mut block = rig.contents(&name)[start..start + BLOCK_BYTES].to_vec();
-            let before = crc_fast::crc32_iscsi(&block[4..16]);
-            let whole = crc_fast::crc64_nvme(&block[32..]);
-            block[24..32].copy_from_slice(&whole.to_le_bytes());
-            let body = crc_fast::crc32_iscsi(&block[16..32]);
-            block[10..14].copy_from_slice(&body.to_le_bytes());
-            let change = before ^ crc_fast::crc32_iscsi(&block[4..16]);
-            block.iter_mut().zip(change.to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
+            let whole = crc_fast::crc64_nvme(&block[41..]);
+            block[33..41].copy_from_slice(&whole.to_le_bytes());
             rig.overwrite(&name, start as u64, &block);
+            let body = crc_fast::crc64_nvme(&block[25..41]).to_le_bytes();
+            edit_header(&rig, &name, start, |header| header[15..23].copy_from_slice(&body));
         }
         let before = contents(&rig.memory);
 

@@ -1,13 +1,12 @@
 //! An outline shows where its journal ended. One that is damaged or cut hides no loss, and no crash
 //! passes for one.
 
-use hawser_format::FeatureLevel;
 use hawser_model::Offset;
-use hawser_storage::fs::{Fault, FileSystem};
-use hawser_storage::{Change, Command, Options, WorkQueue};
+use hawser_storage::fs::FileSystem;
+use hawser_storage::{Change, Options, WorkQueue};
 
-use crate::mending::{LEVELS, SECTOR, append_singly, blank, one_large_file};
-use crate::rig::{REPLICA, Rig, batches, until_idle};
+use crate::mending::{SECTOR, append_singly, blank, blank_outline, one_large_file, outlined_bytes};
+use crate::rig::{REPLICA, Rig, batches, offsets};
 
 #[test]
 fn an_outline_outlasts_a_power_loss_at_once() {
@@ -16,19 +15,12 @@ fn an_outline_outlasts_a_power_loss_at_once() {
     rig.memory.restore(&rig.memory.image());
     blank(&rig, 19, u64::MAX);
 
-    assert!(rig.restart().damaged_end);
-}
-
-/// Writes zeros over the last bytes of the outline.
-fn blank_outline(rig: &Rig, bytes: usize) {
-    let name = rig.files(".outline").pop().unwrap();
-    let size = rig.contents(&name).len();
-    rig.overwrite(&name, size.saturating_sub(bytes) as u64, &vec![0; bytes.min(size)]);
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(19..20)]);
 }
 
 #[test]
 fn damage_at_the_end_of_both_the_journal_and_its_outline_does_not_pass_for_a_torn_write() {
-    for bytes in [1, SECTOR as usize] {
+    for bytes in [40, SECTOR as usize] {
         let mut rig = Rig::with(one_large_file());
         append_singly(&mut rig, 0..20);
         blank(&rig, 19, u64::MAX);
@@ -64,17 +56,15 @@ fn damage_at_the_end_of_an_outline_alone_is_no_loss_wherever_the_checkpoint_lies
 /// A file system may make a file's size durable before its bytes, which then read as zeros.
 #[test]
 fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only_its_size() {
-    for (level, free) in LEVELS.into_iter().flat_map(|it| [0, 50, 500, 5000].map(|free| (it, free)))
-    {
+    for free in [0, 50, 500, 5000] {
         for operations in 0.. {
-            let mut rig = Rig::at_level(level, one_large_file());
+            let mut rig = Rig::with(one_large_file());
             rig.memory.set_capacity(Some(rig.memory.used_bytes() + free));
             rig.memory.die_after(operations);
             // A frame that is larger than those after it.
             let (batches, committed) = (batches(0..20), Offset::new(20));
             rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
             while rig.work(WorkQueue::Journal) {}
-            rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
             append_singly(&mut rig, 20..22);
             rig.memory.set_capacity(None);
             append_singly(&mut rig, 22..24);
@@ -86,7 +76,7 @@ fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only
 
             for _ in 0..2 {
                 let found = rig.restart();
-                assert!(!found.damaged_end && !found.lossy, "{level}, {free}, {operations}");
+                assert!(!found.damaged_end && !found.lossy, "{free}, {operations}");
             }
             if !has_died {
                 break;
@@ -96,12 +86,14 @@ fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only
 }
 
 #[test]
-fn a_damaged_end_is_reported_if_its_outline_lacks_more_than_a_crash_explains() {
-    for (outlined, is_blank) in [(0, true), (17, true), (0, false), (18, false)] {
+fn a_damaged_end_is_reported_wherever_its_outline_is_cut() {
+    for (outlined, is_blank) in
+        [(0, true), (17, true), (19, true), (0, false), (18, false), (19, false)]
+    {
         let mut rig = Rig::with(one_large_file());
         append_singly(&mut rig, 0..outlined);
         let outline = rig.files(".outline").pop().unwrap();
-        let size = rig.contents(&outline).len() as u64;
+        let size = outlined_bytes(&rig);
         append_singly(&mut rig, outlined..20);
 
         match is_blank {
@@ -153,7 +145,7 @@ fn so_is_a_damaged_end_whose_outline_is_cut_before_the_checkpoint() {
             true => blank(&rig, 19, u64::MAX),
             false => rig.corrupt_record(".journal", 19),
         }
-        rig.shorten(&outline, rig.contents(&outline).len() as u64 * halves / 2);
+        rig.shorten(&outline, outlined_bytes(&rig) * halves / 2);
 
         assert!(rig.restart().damaged_end, "{halves}, {is_blank}");
     }
@@ -182,41 +174,11 @@ fn an_outline_that_recovery_has_rid_of_damaged_frames_does_not_pass_for_a_cut_on
     for end in [19, 30] {
         let (mut rig, outline) = disk_with_a_checkpoint_in_the_middle_of_a_file();
         append_singly(&mut rig, 19..end);
-        let half = rig.contents(&outline).len() / 2;
+        let half = outlined_bytes(&rig) as usize / 2;
         rig.overwrite(&outline, half as u64, &vec![0; half]);
 
         assert_reopens_whole(rig);
     }
-}
-
-#[test]
-fn a_disk_that_was_upgraded_while_full_does_not_pass_for_damaged() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, one_large_file());
-    rig.lose_outlines();
-    rig.remove("durable");
-    rig.take_all_free_space();
-    rig.restart();
-    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-    append_singly(&mut rig, 0..5);
-    assert!(rig.is_all_durable() && rig.bytes_in("durable") == 0);
-    rig.memory.set_capacity(None);
-
-    assert_reopens_whole(rig);
-}
-
-/// Opening a disk ends with a group commit, which is here the first of its file.
-#[test]
-fn nor_does_one_that_loses_power_when_it_has_had_no_space_to_make_an_outline() {
-    let mut rig = Rig::with(one_large_file());
-    rig.append(0..1);
-    rig.pass(rig.options.tick);
-    rig.now.instant = rig.now.instant + rig.options.journal_file_age;
-    until_idle(|work_queue| rig.files(".outline").len() == 1 && rig.work(work_queue));
-    // As if the new journal file had been a spare one, on a disk without a free inode.
-    rig.remove("00000001.outline");
-    rig.faulty.inject(Fault::Full).unwrap();
-
-    assert_reopens_whole(rig);
 }
 
 /// Batches 0 to 4 were written in time. The next three were given to it one by one, once it was full.
@@ -231,7 +193,7 @@ fn full_disk_that_copies_on_write() -> Rig {
 }
 
 #[test]
-fn nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end() {
+fn a_full_disk_that_copies_on_write_does_not_pass_for_damaged() {
     for is_freed in [false, true] {
         let rig = full_disk_that_copies_on_write();
         if is_freed {
@@ -243,8 +205,11 @@ fn nor_does_a_full_one_that_cannot_write_over_the_note_of_its_end() {
 }
 
 #[test]
-fn such_a_disk_reports_no_write_until_it_can_note_its_end() {
+fn such_a_disk_reports_no_write_until_it_can_write_over_its_end_marks() {
     let mut rig = full_disk_that_copies_on_write();
+    rig.shorten("reserve", 0);
+    rig.take_all_free_space();
+    rig.append(8..9);
     rig.pass(rig.options.tick);
     assert!(!rig.is_all_durable() && rig.is_full());
 
@@ -252,11 +217,11 @@ fn such_a_disk_reports_no_write_until_it_can_note_its_end() {
     rig.pass(rig.options.tick);
 
     assert!(rig.is_all_durable() && !rig.restart().damaged_end);
-    assert_eq!(rig.read(0..8), Ok(batches(0..8)));
+    assert_eq!(rig.read(0..9), Ok(batches(0..9)));
 }
 
 #[test]
-fn it_draws_on_its_emergency_file_for_a_delete() {
+fn it_draws_on_its_reserve_for_a_delete() {
     let mut rig = full_disk_that_copies_on_write();
 
     rig.write(Change::Delete { replica_id: REPLICA });
@@ -288,12 +253,10 @@ fn it_passes_for_damaged_at_no_step_of_freeing_its_journal() {
     }
 }
 
-// A known bug: journal/bugs/emergency-file-runs-out.md
 #[test]
-#[should_panic(expected = "the disk stays offline")]
-fn it_opens_although_its_emergency_file_is_used_up() {
+fn it_opens_although_its_reserve_is_used_up() {
     let mut rig = full_disk_that_copies_on_write();
-    rig.shorten("emergency", 0);
+    rig.shorten("reserve", 0);
     rig.take_all_free_space();
     let has_opened = rig.try_restart().is_ok();
 
@@ -302,34 +265,28 @@ fn it_opens_although_its_emergency_file_is_used_up() {
     assert!(has_opened, "the disk stays offline");
 }
 
-// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
-#[should_panic(expected = "a durable write is lost unnoticed")]
 fn a_blank_end_of_the_journal_is_reported_though_its_outline_is_cut_short() {
     let mut rig = Rig::with(one_large_file());
-    let files = |rig: &Rig| Vec::from_iter(rig.files("").iter().map(|name| rig.contents(name)));
-    append_singly(&mut rig, 0..19);
-    let (earlier, outline) = (files(&rig), rig.files(".outline").pop().unwrap());
-    let size = rig.contents(&outline).len() as u64;
-    append_singly(&mut rig, 19..20);
-
+    append_singly(&mut rig, 0..20);
     blank(&rig, 19, u64::MAX);
-    rig.shorten(&outline, size);
+    let (image, outline) = (rig.memory.image(), rig.files(".outline").pop().unwrap());
+    let end = outlined_bytes(&rig);
+    for size in end - 500..end {
+        rig.memory.restore(&image);
+        rig.shorten(&outline, size);
 
-    assert!(files(&rig) == earlier, "some byte still tells of the write");
-    assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
+        assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
+    }
 }
 
-// A known bug: journal/bugs/cut-outline-hides-a-damaged-end.md
 #[test]
-#[should_panic(expected = "a durable write is lost unnoticed")]
-fn so_it_is_if_both_its_outline_and_the_note_of_its_end_are_emptied() {
+fn a_blank_end_of_the_journal_is_reported_though_its_outline_is_emptied() {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..20);
 
     blank(&rig, 19, u64::MAX);
     rig.lose_outlines();
-    rig.shorten("durable", 0);
 
     assert!(rig.restart().damaged_end, "a durable write is lost unnoticed");
 }

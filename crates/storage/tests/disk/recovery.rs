@@ -68,7 +68,7 @@ fn what_followed_lost_writes_is_never_taken_for_the_batches_that_replace_them() 
             let (batches, committed) = (batches(n..n + 1), Offset::new(5.min(n + 1)));
             journal_only(&mut rig, Change::Append { replica_id: REPLICA, batches, committed });
         }
-        assert_eq!(rig.files(".journal").len(), 3);
+        assert_eq!(rig.files(".journal").len(), 4);
         let (name, at) = rig.find(".journal", 5);
         destroy_group_commit(&rig, 5);
         rig.overwrite(&name, at - at % BLOCK, &[0; BLOCK_BYTES]);

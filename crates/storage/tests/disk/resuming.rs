@@ -3,20 +3,15 @@
 
 use std::ops::Range;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::BLOCK_BYTES;
-use hawser_storage::{Change, Command, RecoveredReplica, SavedState, WorkQueue};
+use hawser_storage::{Change, RecoveredReplica, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const SECTOR: usize = 512;
-
-fn keyed_disk() -> Rig {
-    Rig::at_level(FeatureLevel::NEWEST, quiet())
-}
 
 /// In a group commit of its own, with no checkpoint after it.
 fn write(rig: &mut Rig, changes: Vec<Change>) {
@@ -47,66 +42,9 @@ fn reopen_without_the_block_of(rig: &mut Rig, offset: u64) -> RecoveredReplica {
     found.replicas.remove(0)
 }
 
-// A known bug: journal/bugs/journal-of-level-2-is-not-read-past-damage.md
-#[test]
-#[should_panic(expected = "the batches after the bad sector are not served")]
-fn a_bad_sector_in_a_journal_of_the_previous_release_costs_only_the_batch_in_it() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
-    append_singly(&mut rig, 0..9);
-
-    let replica = reopen_without_the_block_of(&mut rig, 3);
-
-    assert_eq!(
-        replica.committed,
-        Offset::new(8),
-        "the batches after the bad sector are not served"
-    );
-    assert_eq!(rig.read(4..8), Ok(batches(4..8)));
-}
-
-#[test]
-fn a_bad_sector_in_such_a_journal_costs_nothing_in_any_other_file() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
-    append_singly(&mut rig, 0..40);
-    write(&mut rig, vec![append(Vec::new(), 40)]);
-    rig.lose_outlines();
-    let (image, files) =
-        (rig.memory.image(), Vec::from_iter((0..40).map(|n| rig.find(".journal", n).0)));
-    for hit in (0..40).filter(|&n| files[n as usize] != files[39]) {
-        rig.memory.restore(&image);
-        let next = files.partition_point(|it| *it <= files[hit as usize]) as u64;
-
-        let replica = reopen_without_the_block_of(&mut rig, hit);
-
-        assert_eq!(replica.missing, [offsets(hit..next)]);
-        rig.checkpoint();
-        assert_eq!(rig.read(next..40), Ok(batches(next..40)));
-        assert!((hit + 1..next).all(|n| rig.try_find(".aside", n).is_some()));
-        rig.fill(hit..next);
-        rig.restart();
-        assert_eq!(rig.read(0..40), Ok(batches(0..40)));
-    }
-}
-
-#[test]
-fn a_bad_sector_in_the_group_commit_with_the_key_does_not_pass_for_a_torn_write() {
-    let mut rig = Rig::at_level(FeatureLevel::OLDEST, quiet());
-    append_singly(&mut rig, 0..3);
-    rig.submit(Command::SetLevel(FeatureLevel::NEWEST));
-    append_singly(&mut rig, 3..7);
-    let (name, at) = rig.find(".journal", 3);
-    rig.overwrite(&name, at / BLOCK * BLOCK - BLOCK, &[0; SECTOR]);
-    rig.lose_outlines();
-
-    let found = rig.restart();
-
-    let is_whole = found.replicas[0].committed == Offset::new(6);
-    assert!(is_whole || found.lossy || found.damaged_end, "the disk reports no loss");
-}
-
 #[test]
 fn a_bad_sector_in_a_journal_without_an_outline_costs_only_the_batch_in_it() {
-    let mut rig = keyed_disk();
+    let mut rig = Rig::new();
     append_singly(&mut rig, 0..30);
     write(&mut rig, vec![append(Vec::new(), 30)]);
     rig.files(".journal").iter().for_each(|name| rig.overwrite(name, 0, &[]));
@@ -135,7 +73,7 @@ fn a_bad_sector_in_a_journal_without_an_outline_costs_only_the_batch_in_it() {
 
 #[test]
 fn the_rest_of_the_group_commit_that_is_hit_is_served_too() {
-    let mut rig = keyed_disk();
+    let mut rig = Rig::new();
     write(&mut rig, vec![append(batches(0..90), 0)]);
     write(&mut rig, vec![append(batches(90..92), 90)]);
 
@@ -157,7 +95,7 @@ fn a_batch_whose_truncation_is_lost_never_becomes_history() {
     let save = Change::Save { replica_id: REPLICA, at: Offset::new(4), state };
     let next = append(in_epoch(9, batches(4..5)), 5);
     for (after, committed) in [(append(Vec::new(), 4), 2), (save, 2), (next, 5)] {
-        let mut rig = keyed_disk();
+        let mut rig = Rig::new();
         append_singly(&mut rig, 0..2);
         write(&mut rig, vec![append(vec![truncated.clone()], 2)]);
         write(&mut rig, vec![truncation.clone(), append(in_epoch(9, batches(2..4)), 2)]);
@@ -172,7 +110,7 @@ fn a_batch_whose_truncation_is_lost_never_becomes_history() {
 
 #[test]
 fn batches_behind_a_gap_that_is_not_known_to_be_committed_are_only_set_aside() {
-    let mut rig = keyed_disk();
+    let mut rig = Rig::new();
     (0..5).for_each(|n| write(&mut rig, vec![append(batches(n..n + 1), 0)]));
 
     let replica = reopen_without_the_block_of(&mut rig, 2);
@@ -183,7 +121,7 @@ fn batches_behind_a_gap_that_is_not_known_to_be_committed_are_only_set_aside() {
 
 #[test]
 fn a_replica_that_was_created_after_the_damage_is_whole() {
-    let (mut rig, replica_id) = (keyed_disk(), ReplicaId::new(99));
+    let (mut rig, replica_id) = (Rig::new(), ReplicaId::new(99));
     append_singly(&mut rig, 0..3);
     write(&mut rig, vec![Change::Create { replica_id, partition: partition(replica_id) }]);
     let (batches, committed) = (vec![batch(Offset::ZERO, &[7], b"new")], Offset::new(1));
@@ -217,7 +155,7 @@ fn a_log_that_does_not_go_on_never_serves_the_batches_that_it_left_behind() {
 
 #[test]
 fn a_power_loss_at_any_step_of_recovery_costs_no_more() {
-    let mut rig = keyed_disk();
+    let mut rig = Rig::new();
     append_singly(&mut rig, 0..30);
     rig.files(".journal").iter().for_each(|name| rig.overwrite(name, 0, &[]));
     let (name, at) = rig.find(".journal", 3);
@@ -241,7 +179,7 @@ fn a_power_loss_at_any_step_of_recovery_costs_no_more() {
 
 #[test]
 fn two_bad_sectors_cost_only_the_batches_in_them() {
-    let mut rig = keyed_disk();
+    let mut rig = Rig::new();
     append_singly(&mut rig, 0..30);
     write(&mut rig, vec![append(Vec::new(), 30)]);
     rig.files(".journal").iter().for_each(|name| rig.overwrite(name, 0, &[]));

@@ -185,7 +185,7 @@ fn a_batch_that_a_full_disk_cannot_sort_expires_by_its_own_time_with_the_segment
     rig.memory.set_capacity(Some(0));
 
     assert_eq!(expired_within(&mut rig, 15 * SECOND), None);
-    assert_eq!(rig.files(".segment").len(), 1);
+    assert_eq!(rig.files(".segment").iter().filter(|it| !rig.contents(it).is_empty()).count(), 1);
     assert_eq!(expired_within(&mut rig, SECOND), Some(5));
 }
 

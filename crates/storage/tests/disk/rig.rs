@@ -137,7 +137,7 @@ impl Rig {
         Disk::open(fs, &owner(), DiskId::new(1), self.options.clone(), self.now).is_err()
     }
 
-    /// As if the previous release had written the journal, or each outline were damaged.
+    /// As if each outline were damaged.
     pub fn lose_outlines(&self) {
         self.files(".outline").iter().for_each(|name| self.shorten(name, 0));
     }
@@ -174,6 +174,12 @@ impl Rig {
     pub fn is_full(&self) -> bool {
         let said = |it: &Completion| if let Completion::Full(it) = it { Some(*it) } else { None };
         self.heard.iter().rev().find_map(said).unwrap_or(false)
+    }
+
+    /// The bytes of batches that a broker could send now.
+    pub fn credit(&self) -> u64 {
+        let said = |it: &Completion| if let Completion::Credit(it) = it { Some(*it) } else { None };
+        self.heard.iter().rev().find_map(said).unwrap_or(0)
     }
 
     /// Queues writes, `pause` apart, and stops before the disk does anything about being full.

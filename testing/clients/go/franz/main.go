@@ -26,6 +26,9 @@ func main() {
 		kgo.SeedBrokers(strings.Split(os.Args[2], ",")...),
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelWarn, nil)),
 	}
+	if id, ok := os.LookupEnv("CLIENT_ID"); ok {
+		options = append(options, kgo.ClientID(id))
+	}
 	switch os.Args[1] {
 	case "produce":
 		produce(append(options, kgo.StopProducerOnDataLossDetected()), os.Args[3], os.Args[4], os.Args[5:])

@@ -17,6 +17,9 @@ import (
 
 func main() {
 	brokers, config := strings.Split(os.Args[2], ","), sarama.NewConfig()
+	if id, ok := os.LookupEnv("CLIENT_ID"); ok {
+		config.ClientID = id
+	}
 	if os.Args[1] == "produce" {
 		produce(brokers, config, os.Args[3], os.Args[4], os.Args[5:])
 	} else {

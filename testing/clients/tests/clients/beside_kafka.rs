@@ -40,7 +40,7 @@ scripts! {
         ("a colliding name", "error_code"),
         ("one name twice", "topics.1"),
     ];
-    topics::settings [("", "config_type"), ("an unknown operation", "error_code")];
+    topics::settings [("an unknown operation", "error_code")];
     operations::moves_and_elections [];
     groups::a_classic_group [("", "protocol_name")];
     groups::a_group_that_the_broker_assigns [

@@ -180,7 +180,9 @@ fn do_as_the_status_says(cluster: &Cluster) -> Result<()> {
     let mut status = Command::new(hawser_harness::binary()?);
     let status = status.args(["status", "--bootstrap", cluster.bootstrap()]).output()?;
     let text = String::from_utf8(status.stdout)?;
-    if let Some(command) = text.split('`').find_map(|it| it.strip_prefix("hawser ")) {
+    // This operator commits no transaction that is in doubt, so no committed one may be.
+    let mut commands = text.split('`').filter_map(|it| it.strip_prefix("hawser "));
+    if let Some(command) = commands.find(|it| !it.starts_with("transaction commit")) {
         println!("{text}{}", hawser(cluster, command)?);
     }
     if !status.status.success() {

@@ -1,10 +1,12 @@
 //! Which client plays which scenario. Each test has a cluster of its own.
 
+mod aborts;
 mod bad_input;
 mod beside_kafka;
 mod franz_suite;
 mod internal_topics;
 mod last_replica;
+mod migration;
 mod mixed_groups;
 mod mutants;
 mod pipelining;
@@ -14,11 +16,11 @@ mod sequences;
 mod streams;
 mod tools;
 
-/// Each plays `every_codec`, `through_a_blackout`, `over_skipped_offsets` and `eager_group`, and those listed for it.
+/// Each plays `every_codec`, `every_codec_of_a_topic`, `through_a_blackout`, `over_skipped_offsets` and `eager_group`, and those listed for it.
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),+;)*) => {$(
         mod $module {
-            plays!(@each $client: every_codec, through_a_blackout, over_skipped_offsets, eager_group,
+            plays!(@each $client: every_codec, every_codec_of_a_topic, through_a_blackout, over_skipped_offsets, eager_group,
                 $($scenario),+);
         }
     )*};

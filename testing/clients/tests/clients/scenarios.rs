@@ -37,6 +37,30 @@ pub fn every_codec(client: Client) -> Result<()> {
     cluster.finish()
 }
 
+/// The client compresses nothing, and reads what the broker has compressed.
+pub fn every_codec_of_a_topic(client: Client) -> Result<()> {
+    let cluster = Subject::hawser(1)?;
+    cluster.admin().create_topic(TOPIC, 1)?;
+    let mut written = 0;
+    for (&codec, stored_as) in client.codecs().iter().zip(Compression::ALL).skip(1) {
+        let mut hawser = std::process::Command::new(hawser_harness::binary()?);
+        hawser.args(["topic", "settings", TOPIC, "--bootstrap", &cluster.bootstrap(), "--set"]);
+        hawser_harness::run(hawser.arg(format!("compression.type={codec}")))?;
+        let mut producer = client.producer(&cluster, TOPIC, &["none"])?;
+        producer.write(&lines(written..written + 200))?;
+        producer.finish()?;
+        written += 200;
+        let last = cluster.admin().batches(TOPIC)?.pop();
+        ensure!(last.is_some_and(|it| it.compression() == Ok(stored_as)), "not stored as {codec}");
+    }
+
+    let member = client.consumer(&cluster, TOPIC, GROUP, "eager")?;
+
+    retry(|| Ledger::parse(&member.output())?.check_holds_exactly(0..written))?;
+    member.finish()?;
+    cluster.finish()
+}
+
 pub fn through_a_blackout(client: Client) -> Result<()> {
     let mut cluster = Subject::start(3)?;
     let admin = cluster.admin();
@@ -56,7 +80,7 @@ pub fn through_a_blackout(client: Client) -> Result<()> {
     cluster.finish()
 }
 
-/// A restart of everything without one broker skips offsets. One group reads up to those
+/// An operator skips offsets after a restart without one broker. One group reads up to those
 /// while no record follows them, and another reads the whole topic later.
 pub fn over_skipped_offsets(client: Client) -> Result<()> {
     let mut cluster = Subject::hawser(3)?;

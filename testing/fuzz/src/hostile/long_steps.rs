@@ -71,18 +71,19 @@ fn so_are_those_of_a_few_large_topics() {
     );
 }
 
-// A known bug: journal/bugs/large-changes-and-listings-take-one-step.md
 #[test]
-#[should_panic(expected = "one step did it all")]
-fn the_many_partitions_of_one_new_topic_are_taken_up_in_slices() {
-    is_sliced(
-        |_, _| {},
-        |cluster, count| {
-            let topic = CreatableTopic::default().with_name(numbered(0)).with_replication_factor(1);
-            let topics = vec![topic.with_num_partitions(count as i32)];
-            call(cluster, &CreateTopicsRequest::default().with_topics(topics), 7);
-        },
-    );
+fn a_topic_whose_creation_would_take_one_long_step_is_refused_at_once() {
+    let mut cluster = Cluster::with_room(1, 100_000);
+    let topic = CreatableTopic::default().with_name(numbered(0)).with_replication_factor(1);
+    let topics = vec![topic.with_num_partitions(30_001)];
+    cluster.largest_step = Some((0, 0));
+
+    call(&mut cluster, &CreateTopicsRequest::default().with_topics(topics), 7);
+
+    let Some(Response::CreateTopics(it)) = cluster.responses.pop() else { panic!() };
+    assert_eq!(it.topics[0].error_code, ErrorCode::PolicyViolation.code());
+    assert!(it.topics[0].error_message.as_ref().unwrap().contains("further requests"));
+    assert!(cluster.largest_step.unwrap().0 < 2000);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::delete_acls_request::DeleteAclsFilter;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::peer::admin::{self, Layout, NewTopic};
-use hawser_protocol::peer::control::ACCESS_LEASE;
+use hawser_protocol::peer::control::LEASE;
 
 use super::*;
 use crate::cluster::CONTROLLER;
@@ -74,7 +74,7 @@ fn revoked_in_a_freeze(replicas: &[u32], afterwards: fn(&mut Cluster)) -> Cluste
     let mut cluster = Cluster::start(3);
     create_on(&mut cluster, HONEST, replicas);
     grant(&mut cluster);
-    cluster.run_for(2 * ACCESS_LEASE);
+    cluster.run_for(2 * LEASE);
     cluster.unheard.push(CONTROLLER);
     cluster.freeze_during(|cluster| {
         revoke(cluster);
@@ -90,7 +90,7 @@ fn a_thawed_follower_shows_a_revoked_user_nothing_that_was_written_since() {
 
     assert!((0..25).all(|_| !reads_records(&mut cluster)));
 
-    cluster.connect(User::anonymous());
+    cluster.connect(User { proof: Proof::AdminPassword, ..User::anonymous() });
     assert!(reads_records(&mut cluster));
 }
 
@@ -149,7 +149,7 @@ fn librdkafka_is_told_of_no_dead_broker_when_it_asks_for_all_topics_that_it_may_
     create_on(&mut cluster, HONEST, &[2]);
     grant(&mut cluster);
     cluster.freeze_during(|cluster| {
-        cluster.run_for(ACCESS_LEASE);
+        cluster.run_for(LEASE);
         cluster.connect(ann());
         let hello = ApiVersionsRequest::default().with_client_software_name(name("librdkafka"));
         answer_to(cluster, &hello, 3);

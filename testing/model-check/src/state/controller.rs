@@ -1,6 +1,6 @@
 //! What the controller does: the real rules, given every view of the brokers that it might have.
 
-use hawser_controller::rules::{self, Environment, Health, Reopening, Report};
+use hawser_controller::rules::{self, Comparison, Environment, Health, Reopening, Report};
 use hawser_model::metadata::{
     CommitBound, Evidence, Move, MoveReason, OffsetSkip, Partition, Replica, ReplicaState,
 };
@@ -24,16 +24,20 @@ pub struct Metadata {
     pub known_committed: Position,
     /// The end of the latest skip, or 0.
     pub skipped_to: SmallOffset,
-    commit_bounds: [Option<Position>; BROKERS],
+    pub commit_bounds: [Option<Position>; BROKERS],
     target: Option<[Broker; 2]>,
     min_isr: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ControllerAction {
-    /// Thinks these brokers away, or gone if their disks are lost. The others have reported, if the
+    /// Thinks these brokers away, or gone if an operator removes their lost disks. The others have reported, if the
     /// partition has no leader.
     Review {
+        away: [bool; BROKERS],
+    },
+    /// An operator goes on without these brokers.
+    Resume {
         away: [bool; BROKERS],
     },
     /// Thinks that all brokers are running, and that this one cannot reach the others.
@@ -76,9 +80,7 @@ struct Outlook {
     gone: [bool; BROKERS],
     away: [bool; BROKERS],
     reports: [Option<Report>; BROKERS],
-    is_impatient: bool,
     cut_off: Option<Broker>,
-    unheard: [bool; BROKERS],
     logs: [Log; BROKERS],
 }
 
@@ -94,6 +96,9 @@ impl State {
         for mask in 0..1 << BROKERS {
             let away = std::array::from_fn(|broker| mask >> broker & 1 == 1);
             offer(ControllerAction::Review { away });
+            if bounds.operator && mask > 0 && self.metadata.leader.is_none() {
+                offer(ControllerAction::Resume { away });
+            }
         }
         if bounds.broken_links {
             brokers().map(ControllerAction::ReviewWithoutLinksOf).for_each(&mut offer);
@@ -149,29 +154,23 @@ impl State {
         let mut partition = self.metadata.partition();
         let mut outlook = Outlook {
             away: self.replicas.map(|it| it.condition == Condition::Failed),
-            is_impatient: check.bounds.impatient || check.has(Weakness::ElectWithoutEveryHolder),
-            unheard: self.replicas.map(|it| {
-                it.condition == Condition::Unheard && !check.has(Weakness::ForgetWhoIsUnheard)
-            }),
             logs: self.replicas.map(|it| it.disk.log),
             ..Outlook::default()
         };
         match action {
             ControllerAction::Hear { broker, is_clean } => {
                 self.replica_mut(broker).condition = Condition::Open;
-                outlook.unheard[usize::from(broker)] = false;
                 self.forget_memory_of(broker);
-                let reopening = if is_clean { Reopening::Intact } else { Reopening::Unclean };
+                let is_believed = is_clean && check.has(Weakness::BelieveACleanStopAfterARestart);
+                let reopening = if is_believed { Reopening::Intact } else { Reopening::Unclean };
                 rules::reopen(&mut partition, replica_id(broker), reopening);
             }
-            ControllerAction::Grant(_)
-                if !rules::possible_rivals(&partition, &outlook).is_empty() =>
-            {
-                return;
-            }
-            ControllerAction::Review { away } => {
+            ControllerAction::Review { away } | ControllerAction::Resume { away } => {
                 outlook.away.iter_mut().zip(away).for_each(|(known, away)| *known |= away);
                 self.take_reports(check, &mut outlook);
+                if action == (ControllerAction::Resume { away }) {
+                    self.resume(&mut partition, &outlook);
+                }
             }
             ControllerAction::ReviewWithoutLinksOf(broker) => {
                 outlook.cut_off = Some(broker);
@@ -218,12 +217,34 @@ impl State {
         if check.has(Weakness::EndAMoveUnasked) {
             rules::end_move(&mut partition, &outlook);
         }
+        self.promises.has_waited_needlessly |= partition.leader.is_none()
+            && partition.replicas.iter().all(|it| outlook.report(it).is_some())
+            && !self.is_any_restored(&outlook);
         let metadata = Metadata::of(&partition);
         if metadata != self.metadata || matches!(action, ControllerAction::Grant(Proposal::Join(_)))
         {
             self.metadata = metadata;
             self.reigns().for_each(|reign| reign.is_current = false);
         }
+    }
+
+    fn resume(&mut self, partition: &mut Partition, outlook: &Outlook) {
+        rules::review(partition, outlook);
+        let Comparison::Winner(winner) = rules::compare(partition, outlook, |_| true) else {
+            return;
+        };
+        rules::elect_winner(partition, winner, outlook);
+        if self.is_any_restored(outlook) {
+            let disk = self.replicas[winner.get() as usize].disk;
+            rules::skip_offsets(partition, disk.position().unpack());
+            self.promises.accept_loss(disk.log);
+        }
+    }
+
+    /// Whether the controllers, or any of the disks that are not away, were restored.
+    fn is_any_restored(&self, outlook: &Outlook) -> bool {
+        self.backup.is_some_and(|it| it.metadata.is_none())
+            || self.replicas.iter().zip(outlook.away).any(|(it, is_away)| it.went_back && !is_away)
     }
 
     /// To report, a replica must have learnt that there is no leader, and so stops following any.
@@ -234,11 +255,15 @@ impl State {
         for (slot, replica) in self.replicas.into_iter().enumerate() {
             let state = self.metadata.replica_states[slot].filter(|_| replica.is_open());
             if outlook.away[slot] {
-                outlook.gone[slot] = replica.condition == Condition::Lost
-                    || check.has(Weakness::ElectALoneDoubtfulReplica);
+                let is_removed = replica.condition == Condition::Lost
+                    && check.bounds.operator
+                    && !self.is_any_restored(outlook);
+                let is_alone = outlook.away.iter().filter(|&&it| it).count() == 1;
+                outlook.gone[slot] = is_removed
+                    || check.has(Weakness::ElectALoneDoubtfulReplica)
+                    || (is_alone && check.has(Weakness::ElectWithoutEveryHolder));
             } else if matches!(state, Some(ReplicaState::Doubtful | ReplicaState::Behind))
-                || (state.is_some()
-                    && (outlook.cut_off.is_some() || outlook.unheard.contains(&true)))
+                || (state.is_some() && outlook.cut_off.is_some())
             {
                 self.hear_of_epoch(check, slot as Broker);
                 outlook.reports[slot] = Some(report(check, self.replicas[slot], &self.metadata));
@@ -326,8 +351,6 @@ fn report(check: &Check, replica: ModelReplica, metadata: &Metadata) -> Report {
         commit_bound: Some(commit_bound.unpack()),
         reaches_commit_bound,
         severed: None,
-        // It would only spare a partition whose brokers have run throughout.
-        has_had_leader: false,
     }
 }
 
@@ -399,8 +422,8 @@ impl Metadata {
             Some(CommitBound { holder: replica_id(broker), last: last?.unpack() })
         };
         let commit_bounds = brokers().zip(self.commit_bounds).filter_map(bound).collect();
-        let (epoch, from, is_written_off) = Default::default();
-        let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack(), is_written_off };
+        let (epoch, from) = Default::default();
+        let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack() };
         Partition {
             leader_gaps: Default::default(),
             version: Default::default(),
@@ -429,19 +452,6 @@ impl Environment for Outlook {
 
     fn report(&self, replica: &Replica) -> Option<Report> {
         self.reports[replica.id.get() as usize]
-    }
-
-    /// The wait only ever puts an election off, which the model may do anyway.
-    fn has_comparison_wait_expired(&self) -> bool {
-        self.is_impatient
-    }
-
-    fn is_unheard(&self, replica: &Replica) -> bool {
-        self.unheard[replica.node.get() as usize]
-    }
-
-    fn count_unheard(&self, _: &Partition) -> usize {
-        self.unheard.iter().filter(|&&it| it).count()
     }
 
     fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {

@@ -9,7 +9,6 @@ use hawser_model::metadata::ReplicaState;
 
 use super::log::{Log, SmallOffset};
 use super::{ModelReplica, State};
-use crate::check::Bounds;
 
 pub const MOST_WRITES: usize = 3;
 
@@ -21,12 +20,23 @@ pub struct Promises {
     places: [Option<SmallOffset>; MOST_WRITES],
     /// The furthest commit that a broker knew of when its disk failed.
     pub witnessed: SmallOffset,
+    pub has_accepted_a_loss: bool,
+    /// Every replica has reported, no disk was ever harmed, and still none was elected.
+    pub has_waited_needlessly: bool,
     pub has_dropped_a_record: bool,
     pub has_reused_an_offset: bool,
 }
 
 impl Promises {
-    pub fn acknowledge(&mut self, bounds: Bounds, committed: Log) {
+    /// The operator is told that the new leader's last records may not be the acknowledged ones.
+    pub fn accept_loss(&mut self, leader: Log) {
+        self.has_accepted_a_loss = true;
+        for place in &mut self.places {
+            place.take_if(|end| *end <= leader.last().end);
+        }
+    }
+
+    pub fn acknowledge(&mut self, committed: Log) {
         for record in committed.records() {
             let Some(value) = record.value.map(usize::from) else { continue };
             self.places[value] = None;
@@ -37,7 +47,7 @@ impl Promises {
             self.acknowledged = committed;
         } else {
             self.has_dropped_a_record |=
-                !self.acknowledged.starts_with(committed) && !bounds.allow_passing_over();
+                !self.acknowledged.starts_with(committed) && !self.has_accepted_a_loss;
         }
     }
 }
@@ -56,7 +66,7 @@ impl State {
 
     /// Judges a step that has harmed no disk, before which the holders had `held` records. False if
     /// nothing is promised any more, because every holder's disk went back unnoticed.
-    pub fn judge(&mut self, bounds: Bounds, held: u8) -> bool {
+    pub fn judge(&mut self, held: u8) -> bool {
         self.promises.has_dropped_a_record |= self.records_held() < held;
         let leader = self.metadata.leader.map(|leader| self.replicas[usize::from(leader)]);
         let Some(leader) = leader.filter(ModelReplica::is_open) else { return true };
@@ -67,7 +77,7 @@ impl State {
         let kept = acknowledged.up_to(leader.disk.log.common_length(&acknowledged));
         let is_beyond_help = self.holders().all(|holder| holder.went_back && holder.is_open());
         let promises = &mut self.promises;
-        promises.has_dropped_a_record |= (kept.length < held && !bounds.allow_passing_over())
+        promises.has_dropped_a_record |= (kept.length < held && !promises.has_accepted_a_loss)
             || kept.last().end < promises.witnessed;
         promises.acknowledged = kept;
         promises.has_dropped_a_record || !is_beyond_help

@@ -85,7 +85,7 @@ impl State {
             }
             (_, None) => unreachable!("only a leader is offered {action:?}"),
         }
-        self.commit(check);
+        self.commit();
     }
 
     /// Clears what can no longer make a difference, so that states which differ only there meet.
@@ -110,7 +110,7 @@ impl State {
     }
 
     /// Every leader acknowledges all that it may, as soon as it may.
-    fn commit(&mut self, check: &Check) {
+    fn commit(&mut self) {
         for replica in &mut self.replicas {
             let Some(reign) = &mut replica.reign else { continue };
             let awaited = reign.durable.iter().zip(reign.awaited).filter(|(_, awaited)| *awaited);
@@ -120,7 +120,7 @@ impl State {
                 reign.committed = limit;
                 let committed = reign.log.up_to(limit);
                 replica.committed = Position { epoch: reign.epoch, ..committed.last() };
-                self.promises.acknowledge(check.bounds, committed);
+                self.promises.acknowledge(committed);
             }
         }
     }

@@ -34,9 +34,14 @@ impl State {
         self.backup = Some(Backup { metadata: Some(self.metadata), disks });
     }
 
-    pub fn restore(&mut self) {
+    pub fn restore(&mut self, check: &Check) {
         self.metadata =
             self.backup.as_mut().and_then(|it| it.metadata.take()).expect("there is one");
+        // What a broker told of its failed disk is lost with the metadata.
+        self.promises.witnessed = self.metadata.known_committed.end;
+        if !check.has(Weakness::KeepCommitBoundsAfterARestart) {
+            self.metadata.commit_bounds = Default::default();
+        }
         for broker in brokers() {
             self.forget_memory_of(broker);
             if self.replica_mut(broker).is_open() {
@@ -47,7 +52,7 @@ impl State {
 
     /// Only an adoption is sure to record later metadata on a follower's disk. A leader that learns of
     /// a release records it, before it commits without that holder.
-    pub fn note_writes_since(&mut self, check: &Check, before: &Self) {
+    pub fn note_writes_since(&mut self, before: &Self) {
         let Some(Backup { metadata: Some(saved), disks }) = &mut self.backup else { return };
         let states = saved
             .replica_states
@@ -55,8 +60,7 @@ impl State {
             .into_iter()
             .zip(self.metadata.replica_states.map(is_holder));
         let has_admitted = states.clone().any(|(then, now)| !then && now);
-        let has_released = states.clone().any(|(then, now)| then && !now)
-            && !check.has(Weakness::CommitBeforeRecordingARelease);
+        let has_released = states.clone().any(|(then, now)| then && !now);
         for ((since, old), new) in disks.iter_mut().zip(before.replicas).zip(self.replicas) {
             let has_recorded =
                 new.reign.is_some_and(|reign| has_admitted || (has_released && reign.is_current));

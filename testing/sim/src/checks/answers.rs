@@ -38,7 +38,7 @@ enum Subject {
     /// In the order of the request, which is that of the answer.
     Produce(Vec<Fingerprint>),
     Fetch {
-        may_be_of_a_follower: bool,
+        has_rack: bool,
     },
     Offsets(Vec<OffsetQuery>),
     Deletion,
@@ -90,7 +90,7 @@ impl Checks {
             ApiKey::Produce => self.produce_asked(&request(header, frame)),
             ApiKey::Fetch => {
                 let asked: FetchRequest = request(header, frame);
-                Subject::Fetch { may_be_of_a_follower: !asked.rack_id.is_empty() }
+                Subject::Fetch { has_rack: !asked.rack_id.is_empty() }
             }
             ApiKey::ListOffsets => self.offsets_asked(&request(header, frame)),
             ApiKey::DeleteRecords => self.deletion_asked(&request(header, frame)),
@@ -113,9 +113,11 @@ impl Checks {
                     &response::<ProduceRequest>(header, frame),
                 );
             }
-            Subject::Fetch { may_be_of_a_follower } => {
-                self.fetch_answered(response::<FetchRequest>(header, frame), may_be_of_a_follower)
-            }
+            Subject::Fetch { has_rack } => self.fetch_answered(
+                question.node,
+                response::<FetchRequest>(header, frame),
+                has_rack,
+            ),
             Subject::Offsets(queries) => {
                 self.offsets_answered(&queries, &response::<ListOffsetsRequest>(header, frame));
             }
@@ -238,7 +240,7 @@ impl Checks {
         history.told_start = history.told_start.max(start);
     }
 
-    fn fetch_answered(&mut self, response: FetchResponse, may_be_of_a_follower: bool) {
+    fn fetch_answered(&mut self, node: NodeId, response: FetchResponse, has_rack: bool) {
         for topic in response.responses {
             for result in topic.partitions {
                 let records = result.records.expect("null records break librdkafka");
@@ -280,6 +282,8 @@ impl Checks {
                     self.served(id, self.original(id, &batch));
                 }
                 self.told(id, high_watermark);
+                let leader = self.cluster().partition(id).and_then(|it| it.replica(it.leader?));
+                let may_be_of_a_follower = has_rack || leader.is_none_or(|it| it.node != node);
                 match Offset::from_wire(result.log_start_offset) {
                     // A follower may learn of a new start before its leader does.
                     Some(start) if may_be_of_a_follower => self.start_claimed(id, start),

@@ -5,8 +5,7 @@
 //! A disk reopens with all that it had called durable, followed by a prefix of the rest, and a restored
 //! image as the disk would have when that was taken. Corruption costs it no more than gaps and the
 //! uncommitted batches that are corrupt, unless a group commit is harmed in the journal and lacking
-//! in the outline too. Then it says so, if any bytes are left that could tell it. It serves exactly
-//! the committed history.
+//! in the outline too. Then it says so. It serves exactly the committed history.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -14,7 +13,10 @@ use std::ops::Range;
 use hawser_model::metadata::Position;
 use hawser_model::{DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, ReadId, Recovered, RecoveredReplica, Ticket};
+use hawser_storage::{
+    Change, Command, Completion, MetadataChange, MetadataOutcome, ReadId, Recovered,
+    RecoveredReplica, Ticket,
+};
 
 use super::shadow_log::{Log, apply, replica_of};
 use super::traces::{Traces, Written};
@@ -27,8 +29,6 @@ pub struct Shadow {
     /// With every change that the disk has been given.
     given: BTreeMap<ReplicaId, Log>,
     durable: BTreeMap<ReplicaId, Log>,
-    /// Without the last round that it called durable, and then that round's changes.
-    last_round: (BTreeMap<ReplicaId, Log>, Vec<Change>),
     writing: VecDeque<(Ticket, Position, Vec<Change>)>,
     reading: BTreeMap<ReadId, PartitionId>,
     deleted: Vec<ReplicaId>,
@@ -36,8 +36,11 @@ pub struct Shadow {
     witnessed: Position,
     /// The metadata on which its latest write was decided.
     decided_on: Position,
-    /// The latest of which it was given a copy, since it was last full or tampered with.
+    /// How far its copy of the metadata goes, unless it has been tampered with since the last save.
     copied: Position,
+    /// Its last save of the metadata, whatever has become of that.
+    ever_copied: Position,
+    had_no_space_for_copy: bool,
     is_tampered_with: bool,
     traces: Traces,
     /// What has been restored since the disk was last opened.
@@ -48,7 +51,6 @@ pub struct Shadow {
 #[derive(Clone)]
 pub struct ShadowImage {
     durable: BTreeMap<ReplicaId, Log>,
-    last_round: (BTreeMap<ReplicaId, Log>, Vec<Change>),
     writing: VecDeque<(Ticket, Position, Vec<Change>)>,
     is_tampered_with: bool,
     traces: Traces,
@@ -84,12 +86,7 @@ impl Shadow {
     }
 
     fn check_reopening(&self, found: &BTreeMap<ReplicaId, Log>, recovered: &Recovered) {
-        let (mut logs, last_round) = match self.traces.count_like_torn_writes() {
-            0 => (self.durable.clone(), Vec::new()),
-            1 if !self.last_round.1.is_empty() => self.last_round.clone(),
-            // The shadow goes no further back.
-            _ => return,
-        };
+        let mut logs = self.durable.clone();
         let cut = |id: &ReplicaId| {
             recovered.replicas.iter().find(|it| it.lost_tail && it.replica_id == *id)
         };
@@ -105,7 +102,7 @@ impl Shadow {
         };
         let mut unexplained: Vec<&ReplicaId> = self.durable.keys().chain(found.keys()).collect();
         unexplained.retain(|replica_id| !fits(&logs, replica_id));
-        for change in last_round.iter().chain(self.writing.iter().flat_map(|write| &write.2)) {
+        for change in self.writing.iter().flat_map(|write| &write.2) {
             apply(&mut logs, change);
             unexplained.retain(|replica_id| !fits(&logs, replica_id));
         }
@@ -133,7 +130,6 @@ impl Checks {
             Some(restored) => ShadowImage { is_tampered_with, traces, ..restored },
             None => ShadowImage {
                 durable: shadow.durable.clone(),
-                last_round: shadow.last_round.clone(),
                 writing: shadow.writing.clone(),
                 is_tampered_with,
                 traces,
@@ -152,7 +148,7 @@ impl Checks {
     }
 
     pub(crate) fn recovery_wrote(&mut self, disk: DiskId, written: &[Written]) {
-        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note_recovery(it));
+        written.iter().for_each(|it| self.disks.entry(disk).or_default().traces.note_outline(it));
     }
 
     /// Whether some disk of this broker has noted the latest metadata.
@@ -215,8 +211,8 @@ impl Checks {
             recovered.replicas.iter().map(|replica| (replica.replica_id, Log::recovered(replica)));
         let found: BTreeMap<ReplicaId, Log> = found.collect();
         let shadow = self.disks.entry(recovered.disk).or_default();
-        if let Some(ShadowImage { durable, last_round, writing, .. }) = shadow.restored.take() {
-            (shadow.durable, shadow.last_round, shadow.writing) = (durable, last_round, writing);
+        if let Some(ShadowImage { durable, writing, .. }) = shadow.restored.take() {
+            (shadow.durable, shadow.writing) = (durable, writing);
             self.coverage.count("disk: compared with its older image");
         }
         // A full disk removes a deleted replica's files before it can note the deletion.
@@ -231,20 +227,18 @@ impl Checks {
         assert!(!hurt || shadow.is_tampered_with, "a crash alone corrupt {recovered:?}");
         if !has_lost_end || !shadow.traces.any_is_lost() {
             shadow.check_reopening(&found, recovered);
-            self.coverage.count_if(has_lost_end, "disk: replayed a damaged end from its outline");
         }
+        self.coverage.count_if(recovered.rows.contains("mended"), "disk: mended from its outline");
         if !shadow.traces.any_is_lost() {
             shadow.check_hurt_replicas(&found, &hurt_replicas);
         } else if has_lost_end {
             // It has gone on in a new file, after a checkpoint.
             shadow.traces = Traces::default();
         }
-        shadow.traces.overwritten = 0;
-        shadow.last_round = (found.clone(), Vec::new());
         shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();
         self.coverage.count_if(hurt, "disk: reopened with damage");
         self.coverage.count_if(!shadow.writing.is_empty(), "disk: reopened with writes in doubt");
-        shadow.node = node;
+        (shadow.node, shadow.had_no_space_for_copy) = (node, false);
         shadow.openings.push(disk_session);
         (shadow.given, shadow.durable) = (found.clone(), found.clone());
         (shadow.writing, shadow.reading) = Default::default();
@@ -264,10 +258,27 @@ impl Checks {
             Command::Write { ticket, witness, changes } => {
                 shadow.decided_on = witness.position;
                 shadow.writing.push_back((*ticket, witness.position, changes.clone()));
+                let node = shadow.node;
+                let mut own = self.disks.values().filter(|it| it.node == node);
+                assert!(
+                    own.any(|it| it.ever_copied >= witness.position || it.had_no_space_for_copy),
+                    "broker {node} writes before it has a copy of the metadata that it acts on"
+                );
                 changes.iter().for_each(|change| self.change_given(disk, change));
             }
+            Command::Metadata(MetadataChange::Remove) => shadow.copied = Position::default(),
             Command::Read { id, replica_id, .. } => {
-                shadow.reading.extend(shadow.given.get(replica_id).map(|log| (*id, log.partition)));
+                let partition = shadow.given.get(replica_id).map(|log| log.partition);
+                // Such a replica is read only to copy aside what the partition has lost.
+                let is_passed_over = |id: &PartitionId| {
+                    self.histories.get(id).is_some_and(|it| it.given_up.is_some())
+                        && self
+                            .cluster()
+                            .partition(*id)
+                            .is_some_and(|it| it.replica(*replica_id).is_none())
+                };
+                let read = partition.filter(|it| !is_passed_over(it)).map(|it| (*id, it));
+                self.disks.entry(disk).or_default().reading.extend(read);
             }
             Command::Compact { order, .. } => {
                 self.coverage.count_if(order.purge_before > Offset::ZERO, "compaction: purged");
@@ -368,10 +379,13 @@ impl Checks {
             Completion::Compacted { done: Some(_), .. } => self.coverage.count("compaction: done"),
             Completion::Compacted { done: None, .. } => self.coverage.count("compaction: given up"),
             Completion::SaveDue { .. } => self.coverage.count("disk: asked for a save"),
-            Completion::Full(true) => {
-                shadow.copied = Position::default();
-                self.coverage.count("disk: reported full");
+            Completion::Metadata(MetadataOutcome::Saved(witness)) => {
+                shadow.copied = witness.position;
+                shadow.witnessed = shadow.witnessed.max(witness.position);
+                shadow.ever_copied = witness.position;
             }
+            Completion::Metadata(MetadataOutcome::NoSpace) => shadow.had_no_space_for_copy = true,
+            Completion::Full(true) => self.coverage.count("disk: reported full"),
             Completion::Failed { .. } => self.coverage.count("disk: retired"),
             _ => {}
         }
@@ -380,15 +394,8 @@ impl Checks {
     fn became_durable(&mut self, disk: DiskId, through: Ticket) {
         let shadow = self.disks.entry(disk).or_default();
         let mut changed = Vec::new();
-        for change in std::mem::take(&mut shadow.last_round.1) {
-            apply(&mut shadow.last_round.0, &change);
-        }
         while let Some((_, seen, changes)) = shadow.writing.pop_front_if(|it| it.0 <= through) {
-            shadow.witnessed = seen;
-            if changes.iter().any(|change| matches!(change, Change::SaveMetadata(_))) {
-                shadow.copied = seen;
-            }
-            shadow.last_round.1.extend(changes.iter().cloned());
+            shadow.witnessed = shadow.witnessed.max(seen);
             for change in &changes {
                 apply(&mut shadow.durable, change);
                 changed.extend(replica_of(change));

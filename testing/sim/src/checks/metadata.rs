@@ -12,7 +12,7 @@ use std::sync::Arc;
 use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
 };
-use hawser_model::{Map, NodeId, Nonce, Offset, PartitionId, Set};
+use hawser_model::{Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, Set};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
@@ -76,10 +76,9 @@ impl Metadata {
     }
 
     /// Beside a second cluster, the first one's active controller may still be at work.
-    fn is_of_a_stray(&self, change: Position) -> bool {
-        let ours = &self.cluster;
+    fn is_of_a_stray(&self, log_id: Option<MetadataLogId>, change: Position) -> bool {
         let has_taken_over = |stray: &Cluster| {
-            stray.metadata_log_id() == ours.metadata_log_id() || change.term != ours.position.term
+            log_id == stray.metadata_log_id() || log_id != self.cluster.metadata_log_id()
         };
         self.is_stray(change) || self.stray.as_ref().is_some_and(has_taken_over)
     }
@@ -198,10 +197,15 @@ impl Checks {
         self.end_policies_replaced_by(applied.iter().map(|it| it.index).min().unwrap_or_default());
     }
 
-    pub(super) fn changes_published(&mut self, mut after: u64, changes: &[Arc<Change>]) {
+    pub(super) fn changes_published(
+        &mut self,
+        log_id: Option<MetadataLogId>,
+        mut after: u64,
+        changes: &[Arc<Change>],
+    ) {
         for change in changes {
             let metadata = &mut self.metadata;
-            if metadata.is_of_a_stray(change.position) {
+            if metadata.is_of_a_stray(log_id, change.position) {
                 metadata.stray_terms.insert(change.position.term);
                 return metadata.follow_stray(after, changes);
             }
@@ -237,11 +241,14 @@ impl Checks {
         let index = snapshot.position.index;
         // A salvage leaps 2^20 entries beyond those that it has heard of, which may not be all.
         let ours = self.cluster();
-        let is_salvage =
-            index >= ours.position.index + (1 << 19) && snapshot.position > ours.position;
+        let is_of_another_log =
+            ours.metadata_log_id().is_some_and(|it| Some(it) != snapshot.metadata_log_id());
+        let is_salvage = !is_of_another_log
+            && index >= ours.position.index + (1 << 19)
+            && snapshot.position > ours.position;
         let is_apart = !ours.descends_from(snapshot.position)
             && !snapshot.descends_from(ours.position)
-            || ours.metadata_log_id().is_some_and(|it| Some(it) != snapshot.metadata_log_id());
+            || is_of_another_log;
         if self.metadata.has_lost_decisions && is_apart && !is_salvage {
             self.metadata.stray_terms.insert(snapshot.position.term);
             self.metadata.stray = Some(snapshot.clone());
@@ -283,6 +290,7 @@ impl Checks {
             self.note_removal(broker.id);
         }
         for (id, partition) in next.partitions() {
+            self.check_orders(id, partition);
             let due = self.min_isr_due(id, partition);
             let minimum = self.metadata.minimums.entry(id).or_insert(due);
             *minimum = due.min(*minimum);
@@ -357,6 +365,12 @@ impl Checks {
         for replica in holders.filter(|replica| Some(replica.id) != survivor) {
             let was_holder = before.replica(replica.id).is_some_and(|it| it.state.is_holder());
             let whole = self.reaches.get(&replica.id).map_or(Offset::ZERO, |reach| reach.whole);
+            // Its trim may still be waiting for the copy of the metadata.
+            let trimmed = self.durable_log(replica.disk, replica.id);
+            let trimmed = trimmed.filter(|log| {
+                log.missing.iter().all(|gap| gap.is_empty() || gap.end <= before.start.offset)
+            });
+            let whole = trimmed.map_or(whole, |log| whole.max(log.end()));
             let is_salvaged =
                 self.metadata.has_lost_decisions && replica.state == ReplicaState::Doubtful;
             assert!(

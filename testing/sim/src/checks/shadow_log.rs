@@ -81,7 +81,7 @@ pub fn replica_of(change: &Change) -> Option<ReplicaId> {
         | Change::Mark { replica_id, .. }
         | Change::Forget { replica_id, .. }
         | Change::Delete { replica_id } => Some(replica_id),
-        Change::SaveMetadata(_) | Change::Close { .. } => None,
+        Change::Close { .. } => None,
     }
 }
 
@@ -121,7 +121,6 @@ pub fn apply(logs: &mut BTreeMap<ReplicaId, Log>, change: &Change) -> Vec<Entry>
         Change::Create { .. }
         | Change::SavePage { .. }
         | Change::Mark { .. }
-        | Change::SaveMetadata(_)
         | Change::Close { .. } => {}
     }
     Vec::new()

@@ -7,10 +7,8 @@
 //!   come back intact. During a move it keeps one among the old replicas and one among the new.
 //! - A *silent* harm (a disk restored from an older image, or corruption) can pass for a sound
 //!   replica, and only a comparison with that holder shows it up. `controller.comparison_wait` is
-//!   consent to do without it. Only where that is set, the replicas on other brokers are spared while
-//!   a silent harm is outstanding, and it is done only when they are all unharmed. But an older image
-//!   may be restored while they have failed, if one of their brokers knew of a commit that it lacks, or
-//!   if it lacks nothing.
+//!   consent to do without it. Where that is set, it is the operator's word that no disk is restored, so
+//!   none is. Nor is a replica corrupted while one on another broker is harmed.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //!   For want of better, a new topic is also placed on failed disks. So those that are lost and
 //!   still listed, and older disks that have yet to be opened, are on at most two brokers.
@@ -95,23 +93,12 @@ impl Budget {
 
     /// Books the harm, if it can be afforded.
     pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm) -> bool {
-        self.spend_amid_failures(checks, disk, harm, &[])
-    }
-
-    /// In the `harmless` partitions, failed disks on other brokers do not stand in the way.
-    pub fn spend_amid_failures(
-        &mut self,
-        checks: &Checks,
-        disk: DiskId,
-        harm: Harm,
-        harmless: &[PartitionId],
-    ) -> bool {
         let cluster = checks.cluster();
         let (next_replica, openings) = (cluster.next_replica(), checks.openings(disk).len());
         self.debts.push(Debt { harm, disk, next_replica, openings });
         let mut partitions = cluster.partitions();
-        let affordable = partitions
-            .all(|(id, it)| self.covers(checks, id, it, harmless.contains(&id)))
+        let affordable = partitions.all(|(id, it)| self.covers(checks, id, it))
+            && !(self.is_impatient && harm == Harm::RestoreImage)
             && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap)
             && self.brokers_unfit_for_a_new_topic(checks) <= 2;
         if !affordable {
@@ -152,13 +139,7 @@ impl Budget {
         checks.cluster().brokers().filter(is_unfit).count()
     }
 
-    fn covers(
-        &self,
-        checks: &Checks,
-        id: PartitionId,
-        partition: &Partition,
-        may_have_failures: bool,
-    ) -> bool {
+    fn covers(&self, checks: &Checks, id: PartitionId, partition: &Partition) -> bool {
         let harms = |replica: Replica| {
             let debts = self.debts.iter().filter(move |debt| debt.weighs_on(&replica, checks));
             debts.map(move |debt| (replica.node, debt.harm))
@@ -167,9 +148,7 @@ impl Budget {
         let clashes = |&(node, harm): &(NodeId, Harm)| {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
             elsewhere.any(|&(_, other)| {
-                let is_excused =
-                    may_have_failures && (harm, other) == (Harm::RestoreImage, Harm::Failure);
-                self.is_impatient && harm.is_silent() && !is_excused
+                self.is_impatient && harm.is_silent()
                     || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
             })
         };

@@ -7,9 +7,9 @@ mod witnessed;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::metadata::{DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{DiskId, NodeId, PartitionId};
-use hawser_protocol::peer::admin::{Operation, Place, Request};
+use hawser_model::metadata::{DiskState, Replica};
+use hawser_model::{DiskId, NodeId};
+use hawser_protocol::peer::admin::{Operation, Place, Request, Resume};
 use hawser_storage::fs::Fault;
 use tracing::info;
 
@@ -250,6 +250,8 @@ impl Losses {
             sim.bays(node).for_each(|bay| self.mend(sim, bay));
             sim.start(node);
         }
+        resume_without_empty_disks(sim);
+        vouch_for_the_unharmed_holder(sim);
     }
 
     /// Undoes what can be undone, and replaces a disk that is too corrupt to open.
@@ -274,9 +276,8 @@ impl Losses {
     }
 }
 
-/// After a crash of all its holders, a partition waits for a dead disk until an operator says that
-/// it is gone. So it does after a restart of the quorum, if another broker has lost a disk too.
-/// In that case the status must name the command.
+/// A partition for which no running process can vouch waits for a dead disk, until an operator says
+/// that it is gone.
 /// A partition that has a holder which kept running must need no such help. But a disk
 /// whose opening hangs is rebuilt unasked only after `repair_grace`, which may outlast the run.
 fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
@@ -286,17 +287,7 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     let mut disks = sim.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
     let failed = disks.find(|(_, it)| it.path == bay.path() && it.state == state);
     let Some((&disk, _)) = failed else { return };
-    let is_lost_with_another = sim.is_lost_with_another_across_a_restart(Place { broker, disk });
-    let is_waiting = |(id, partition): (PartitionId, &Partition)| {
-        let (here, others): (Vec<&_>, Vec<&_>) =
-            partition.holders().partition(|it| it.disk == disk);
-        let is_doubtful = |it: &&Replica| it.state == ReplicaState::Doubtful;
-        let may_have_gone_on = is_lost_with_another && partition.min_isr > 1;
-        partition.leader.is_none()
-            && !here.is_empty()
-            && (others.iter().any(is_doubtful)
-                || may_have_gone_on && is_removal_advised(sim, id, bay))
-    };
+    let is_waiting = |(_, it)| sim.checks.may_need_an_operator(it, |holder| holder.disk == disk);
     if sim.is_ready(broker) && (is_hung || sim.cluster().partitions().any(is_waiting)) {
         sim.coverage().count("disk: declared gone, to end a comparison");
         let operations = vec![Operation::RemoveDisk(Place { broker, disk })];
@@ -304,14 +295,40 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
     }
 }
 
-fn is_removal_advised(sim: &Sim, id: PartitionId, bay: Bay) -> bool {
-    let (Some(status), Some(topic)) = (sim.status(), sim.cluster().topic(id.topic)) else {
-        return false;
+/// Likewise it waits for a disk that was emptied. The budget leaves it an unharmed holder, which is awaited.
+fn resume_without_empty_disks(sim: &mut Sim) {
+    let asked = Resume { empty_disks: true, ..Resume::default() };
+    let mut causes = sim.status().into_iter().flat_map(|it| it.offline_causes);
+    let bays = Vec::from_iter(sim.nodes().flat_map(|node| sim.bays(node)));
+    let is_emptied = |it: &Replica| bays.iter().all(|&bay| sim.disk_in(bay) != Some(it.disk));
+    if causes.any(|it| it.resume.is_some_and(|it| it.empty_disks))
+        && sim.cluster().partitions().any(|(_, it)| sim.checks.may_need_an_operator(it, is_emptied))
+        && let Some(broker) = sim.setup.brokers().find(|&it| sim.is_ready(it))
+    {
+        sim.coverage().count("disk: resumed without an emptied one");
+        let operations = vec![Operation::Resume(asked)];
+        sim.ask(broker, Request::Operate { operations, dry_run: false });
+    }
+}
+
+/// A salvage may have lost the proof that the budget has left each partition a holder.
+fn vouch_for_the_unharmed_holder(sim: &mut Sim) {
+    let cluster = sim.cluster();
+    let is_gone = |it: &&Replica| {
+        cluster.is_up(it.node) && cluster.disk_state(it).is_none_or(|state| !state.is_in_use())
     };
-    let command = format!("`hawser remove-disk {} {}`", bay.node(), bay.path());
-    let listed = status.under_replicated.iter();
-    let entry = listed.filter(|it| it.topic == topic.name && it.partition == id.index);
-    entry.flat_map(|it| &it.waiting_for).any(|line| line.contains(&command))
+    let lacks_an_isr = cluster.partitions().any(|(_, it)| {
+        it.evidence.may_list_former_holders
+            && it.replicas.iter().filter(is_gone).count() >= it.min_isr.into()
+    });
+    if lacks_an_isr && let Some(broker) = sim.setup.brokers().find(|&it| sim.is_ready(it)) {
+        sim.coverage().count("operator: vouched for a holder after a salvage");
+        let asked = Resume { empty_disks: true, in_sync: true, ..Resume::default() };
+        sim.ask(
+            broker,
+            Request::Operate { operations: vec![Operation::Resume(asked)], dry_run: false },
+        );
+    }
 }
 
 fn count(sim: &mut Sim, bay: Bay, on_broker: &'static str, on_controller: &'static str) {

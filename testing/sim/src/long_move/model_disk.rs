@@ -5,7 +5,9 @@ use std::time::Duration;
 use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, Builder, Submitted};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, RecoveredReplica, RecoveredState};
+use hawser_storage::{
+    Change, Command, Completion, MetadataChange, MetadataOutcome, RecoveredReplica, RecoveredState,
+};
 
 use super::BATCH_BYTES;
 use crate::agenda::Time;
@@ -76,6 +78,9 @@ impl Pattern {
                 });
                 let bytes = 2 * appended.sum::<usize>() as u64;
                 (Completion::Durable { ticket, position: 0 }, bytes)
+            }
+            Command::Metadata(MetadataChange::Replace(it) | MetadataChange::Append(it)) => {
+                (Completion::Metadata(MetadataOutcome::Saved(it.witness)), 0)
             }
             Command::Read { id, range, max_bytes, .. } => {
                 let first = range.start.get() / RECORDS_PER_BATCH;

@@ -167,15 +167,16 @@ impl Rig {
             witness: None,
             lossy: false,
             damaged_end: false,
-            cut: None,
+            rows: Default::default(),
             replicas,
-            metadata: Vec::new(),
+            metadata: None,
         };
         let found = Box::new(
             RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build"),
         );
         let opening = DiskEvent::Opening { path, disk_session, is_configured: true };
-        for event in [opening, DiskEvent::Opened(found)] {
+        let credit = DiskEvent::Completed(Completion::Credit(u64::MAX));
+        for event in [opening, DiskEvent::Opened(found), credit] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }
     }

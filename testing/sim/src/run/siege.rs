@@ -7,11 +7,11 @@
 //!
 //! With the lasting faults still in place, a deletion frees the disks, every partition takes a write,
 //! replicas move, and all clients finish their reads, offset commits and transactions. None of these
-//! may take longer than [`LONGEST_STALL`]. The one excuse is a partition that [`awaits`] the broker.
+//! may take longer than [`LONGEST_STALL`]. An operator helps only a partition for which no running process can vouch.
 
 use std::time::Duration;
 
-use hawser_model::metadata::{Broker, Partition, Replica, ReplicaState};
+use hawser_model::metadata::{Broker, Replica};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::batch::Builder;
 use hawser_protocol::peer::admin::{Operation, Place, Request};
@@ -48,8 +48,8 @@ pub fn run(mut dice: Dice) -> Sim {
     sim.run_for(LONGEST_FAULT * 2);
     sim.run_until(|sim| sim.nodes().all(|it| sim.is_running(it) || besieged.contains(&it)));
     let siege = Siege { broker: besieged[0] };
-    let has_held_out = siege.demand_progress(&mut sim, freight).is_some();
-    sim.coverage().count_if(has_held_out, "siege: everything went on");
+    siege.demand_progress(&mut sim, freight);
+    sim.coverage().count("siege: everything went on");
 
     info!("the siege is lifted");
     sim.clear_all();
@@ -70,7 +70,6 @@ fn draw_plan(dice: &mut Dice) -> Plan {
     setup.controllers = setup.controllers.max(3);
     setup.spare_controllers = 0;
     setup.storage.journal_file_bytes = dice.size(32 * KIB..=DISK_BYTES / 64);
-    setup.storage.reserve_bytes = DISK_BYTES / 32;
     for topic in &mut workload.topics {
         let fixed = [
             ("min.insync.replicas", "2".to_owned()),
@@ -145,29 +144,6 @@ fn besiege(sim: &mut Sim) -> Vec<NodeId> {
     nodes
 }
 
-/// Whether only the besieged broker can show that a partition's other holders lack nothing.
-fn awaits(sim: &Sim, partition: &Partition, broker: NodeId) -> bool {
-    let (here, others): (Vec<&_>, Vec<&_>) = partition.holders().partition(|it| it.node == broker);
-    let have_crashed = others.iter().all(|it| it.state == ReplicaState::Doubtful);
-    !here.is_empty()
-        && !others.is_empty()
-        && (have_crashed || is_taken_for_a_rival(sim, partition, broker))
-}
-
-/// A known bug: journal/bugs/restarted-quorum-waits-for-a-dead-holder.md. The quorum has restarted
-/// and not heard the broker since. And another replica has crashed, or has been released beside
-/// holders that have all restarted.
-fn is_taken_for_a_rival(sim: &Sim, partition: &Partition, broker: NodeId) -> bool {
-    let restarted = sim.setup.controllers().filter(|it| sim.life_of(*it) > 1).count() as u32;
-    let others = || partition.replicas.iter().filter(|it| it.node != broker);
-    let has = |state| others().any(|it| it.state == state);
-    let have_restarted = others().all(|it| !it.state.is_holder() || sim.life_of(it.node) > 1);
-    partition.leader.is_none()
-        && 2 * (restarted + 1) > sim.setup.controllers
-        && sim.is_unheard(broker)
-        && (has(ReplicaState::Doubtful) || has(ReplicaState::Behind) && have_restarted)
-}
-
 fn takes_a_write(sim: &mut Sim, id: PartitionId) -> bool {
     let value = format!("{id} at {:?}", sim.now());
     let batch = Builder::new().record(sim.true_wall_time(), Some(b"0"), Some(value.as_bytes()));
@@ -177,32 +153,22 @@ fn takes_a_write(sim: &mut Sim, id: PartitionId) -> bool {
     sim.run_at_most(seconds(3), |_| pending.is_answered()) && sim.receipt(&pending).is_ok()
 }
 
-/// Each of its demands returns `None` if the cluster has the one excuse.
 struct Siege {
     broker: NodeId,
 }
 
 impl Siege {
-    fn demand_progress(&self, sim: &mut Sim, freight: PartitionId) -> Option<()> {
-        self.demand(sim, "deletion", |sim| self.delete(sim, freight))?;
+    fn demand_progress(&self, sim: &mut Sim, freight: PartitionId) {
+        self.demand(sim, "deletion", |sim| self.delete(sim, freight));
         let partitions = sim.lasting_partitions();
         let mut unwritten = partitions.clone();
-        let written = self.demand(sim, "write", |sim| {
+        self.demand(sim, "write", |sim| {
             unwritten.retain(|&id| !takes_a_write(sim, id));
             let Some(&id) = unwritten.first() else { return Ok(()) };
             Err(format!("{id} is {}", describe(sim.partition(id))))
         });
-        for &id in &unwritten {
-            let partition = sim.partition(id);
-            assert!(
-                awaits(sim, partition, self.broker),
-                "no write to {id}: {}",
-                describe(partition)
-            );
-        }
-        written?;
         let moved = sim.dice.pick(partitions.clone()).expect("there is a partition");
-        self.demand_move(sim, moved)?;
+        self.demand_move(sim, moved);
         sim.tell_clients_to_finish();
         sim.clients.in_a_hurry = true;
         self.demand(sim, "end of the clients' work", |sim| {
@@ -216,20 +182,34 @@ impl Siege {
         sim: &mut Sim,
         what: &str,
         mut attempt: impl FnMut(&mut Sim) -> Result<(), String>,
-    ) -> Option<()> {
+    ) {
         info!("demand: {what}");
         let began = sim.now();
         while let Err(lack) = attempt(sim) {
-            if sim.now() - began > LONGEST_STALL {
-                let is_excused =
-                    sim.cluster().partitions().any(|(_, it)| awaits(sim, it, self.broker));
-                assert!(is_excused, "no {what} in {LONGEST_STALL:?} of a siege: {lack}");
-                sim.coverage().count("siege: a partition awaited the besieged holder");
-                return None;
-            }
+            assert!(
+                sim.now() - began <= LONGEST_STALL,
+                "no {what} in {LONGEST_STALL:?} of a siege: {lack}"
+            );
+            self.resume_if_awaited(sim);
             sim.run_for(millis(500));
         }
-        Some(())
+    }
+
+    fn resume_if_awaited(&self, sim: &mut Sim) {
+        let is_besieged = |it: &Replica| it.node == self.broker;
+        let mut partitions = sim.cluster().partitions();
+        let is_awaited = partitions.any(|(_, it)| sim.checks.may_need_an_operator(it, is_besieged));
+        drop(partitions);
+        let causes = sim.status().into_iter().flat_map(|it| it.offline_causes);
+        let advised =
+            causes.filter_map(|it| it.resume).find(|it| it.without == [self.broker].into());
+        if let Some(resume) = advised.filter(|_| is_awaited) {
+            sim.coverage().count("siege: resumed without the besieged holder");
+            self.ask(
+                sim,
+                Request::Operate { operations: vec![Operation::Resume(resume)], dry_run: false },
+            );
+        }
     }
 
     fn others(&self, sim: &Sim) -> Vec<NodeId> {
@@ -252,7 +232,7 @@ impl Siege {
     }
 
     /// Away from the besieged broker if there are brokers enough, and otherwise to another disk.
-    fn demand_move(&self, sim: &mut Sim, partition: PartitionId) -> Option<()> {
+    fn demand_move(&self, sim: &mut Sim, partition: PartitionId) {
         let mut brokers = self.others(sim);
         brokers = sim.dice.shuffled(brokers);
         brokers.retain(|&it| sim.cluster().broker(it).is_some_and(Broker::is_up));

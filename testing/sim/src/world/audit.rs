@@ -8,9 +8,7 @@ use hawser_model::metadata::{BrokerState, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_storage::fs::MemoryFileSystem;
-use hawser_storage::{
-    Command, Completion, Disk, METADATA_COPY, Priority, ReadId, RecoveredReplica, WorkQueue,
-};
+use hawser_storage::{Command, Completion, Disk, Priority, ReadId, RecoveredReplica, WorkQueue};
 
 use super::{Bay, Pace, Sim};
 use crate::checks::{Entry, History, describe};
@@ -66,8 +64,7 @@ fn audit_disk(sim: &mut Sim, bay: Bay) -> Result<(), String> {
     let (disk, recovered) = opened.map_err(|error| format!("the disk would not open: {error}"))?;
 
     let mut replicas = recovered.replicas;
-    let held: Vec<ReplicaId> =
-        replicas.iter().map(|found| found.replica_id).chain([METADATA_COPY]).collect();
+    let held: Vec<ReplicaId> = replicas.iter().map(|found| found.replica_id).collect();
     for (id, partition) in sim.cluster().partitions() {
         let here = |replica: &&Replica| (replica.node, replica.disk) == (node, recovered.disk);
         for replica in partition.replicas.iter().filter(here) {

@@ -53,7 +53,9 @@ impl Sim {
                 self.process(node).located.extend(controllers.iter().map(|it| it.id));
             }
             Effect::Disk { slot, command } => self.submit(node, slot, command),
+            Effect::Intakes(topics) => assert!(topics.is_empty(), "no simulated topic has one"),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
+            Effect::AwaitsOperator => {}
             Effect::Ready => {
                 info!("ready");
                 let was_ready = std::mem::replace(&mut self.broker(node).ready, true);

@@ -41,13 +41,6 @@ impl Sim {
         })
     }
 
-    /// Whether the active controller has been shown no disk of this broker since the quorum's restart.
-    pub fn is_unheard(&self, broker: NodeId) -> bool {
-        let mut roles =
-            self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
-        roles.any(|role| role.machine.is_active() && role.machine.is_unheard(broker))
-    }
-
     /// What `hawser status` would show. Nothing is sent, so the run is not changed.
     pub fn status(&self) -> Option<Status> {
         let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
@@ -60,13 +53,6 @@ impl Sim {
     pub fn awaited_controllers(&self) -> BTreeSet<NodeId> {
         let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
         roles.flat_map(|role| role.machine.awaited()).collect()
-    }
-
-    /// The `accept_loss` that a running controller's log asks for, and that controller.
-    pub fn awaited_consent(&self) -> Option<(NodeId, u64)> {
-        self.nodes.iter().find_map(|(&node, it)| {
-            Some((node, it.process.as_ref()?.controller.as_ref()?.machine.awaited_consent()?))
-        })
     }
 
     /// Whether a broker's process, or a disk that can still be read, has a copy of the metadata with
@@ -115,7 +101,6 @@ impl Sim {
             settings.topic_defaults.insert("retention.ms".to_owned(), "1".to_owned());
         }
         let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
-        self.quorum_restarts.note_controller_start();
         let (inbox, unwritten) = Default::default();
         self.process(node).controller =
             Some(ControllerRole { machine, inbox, store, unwritten, writing: false });
@@ -142,7 +127,6 @@ impl Sim {
                 Effect::Persist(write) => self.controller(node).unwritten.push_back(write),
             }
         }
-        self.quorum_restarts.follow(self.checks.cluster());
         self.write_on(node);
         Some(deadline)
     }

@@ -40,7 +40,7 @@ pub struct Drive {
     pub id: Option<DiskId>,
     /// It would not open when that was last tried, although it answered.
     pub is_unreadable: bool,
-    /// It opens without its copy of the metadata, like a disk of feature level 2.
+    /// It opens without its copy of the metadata.
     pub lacks_metadata: bool,
     pub(super) is_beyond_repair: bool,
 }

@@ -109,7 +109,7 @@ impl Sim {
         match result {
             Ok((disk, mut recovered)) => {
                 if self.drive(bay).lacks_metadata {
-                    recovered.metadata.clear();
+                    recovered.metadata = None;
                 }
                 info!(
                     "{} opens as {} at position {}",
@@ -144,6 +144,7 @@ impl Sim {
         self.checks.disk_given(id, &command);
         let work_queue = match command {
             Command::Write { .. } => WorkQueue::Journal,
+            Command::Metadata(_) => WorkQueue::Metadata,
             Command::Read { .. } | Command::ReadPage { .. } | Command::FindTime { .. } => {
                 WorkQueue::Reads
             }

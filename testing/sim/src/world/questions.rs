@@ -18,7 +18,8 @@ impl Sim {
         info!("ask node {node}: {request:?}");
         self.checks.operator_asked(&request);
         let id = self.dice.seed();
-        if self.is_ready(node) {
+        let is_recovery = matches!(request, admin::Request::Recover(_));
+        if self.is_ready(node) || is_recovery && self.broker_if_running(node).is_some() {
             let tell = move |sim: &mut Self| {
                 sim.tell_broker(node, Event::Ask { id, rights: Rights::UNLIMITED, request })
             };

@@ -84,7 +84,9 @@ impl Sim {
 
     fn create(&mut self, plan: TopicPlan) -> PartitionId {
         let topic = self.cluster().next_topic();
-        let response = self.request(plan.brokers[0], &plan.request(), 7).expect("an answer");
+        // A deleted topic's name may have to wait for a silent broker's lease.
+        let request = plan.request().with_timeout_ms(15_000);
+        let response = self.request(plan.brokers[0], &request, 7).expect("an answer");
         assert_eq!(response.topics[0].error_code, 0, "{response:?}");
         self.run_for(millis(100));
         PartitionId { topic, index: 0 }

@@ -159,7 +159,7 @@ impl Sim {
 
     fn pick_byte(&mut self, bay: Bay, kind: &str) -> Option<(String, usize)> {
         let files = self.drive(bay).files.clone();
-        let holds_data = |name: &str, size| size > 0 && !["standby", "emergency"].contains(&name);
+        let holds_data = |name: &str, size| size > 0 && name != "reserve";
         let named = files
             .files()
             .into_iter()

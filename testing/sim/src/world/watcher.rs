@@ -3,6 +3,7 @@
 
 use std::io;
 use std::mem::take;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -11,9 +12,6 @@ use hawser_storage::fs::{Access, Claim, File, FileSystem, MemoryFileSystem, Spac
 
 use crate::checks::Written;
 use crate::coverage::Coverage;
-
-/// Enough for the header of an outline's frame, and the place of its group commit.
-const FRONT_BYTES: usize = 48;
 
 pub struct Watcher {
     inner: Arc<dyn FileSystem>,
@@ -40,7 +38,7 @@ struct State {
 struct Piece {
     stall: Duration,
     opened: Vec<String>,
-    renamed: Option<String>,
+    renamed: Vec<String>,
     has_fsynced_folder: bool,
 }
 
@@ -61,10 +59,12 @@ impl Watcher {
         let has_read_journal = opened(".journal").is_some();
         match work_queue {
             WorkQueue::Reads => coverage.count_if(has_read_journal, "journal: read for the broker"),
-            WorkQueue::Journal => match piece.renamed.as_deref() {
-                Some("standby") => coverage.count("journal: went on in the standby file"),
-                renamed => coverage.count_if(renamed.is_some(), "journal: file recycled"),
-            },
+            WorkQueue::Metadata => {}
+            WorkQueue::Journal => {
+                let is_reused = |kind| piece.renamed.iter().any(|name| name.ends_with(kind));
+                coverage.count_if(is_reused(".journal"), "journal: file recycled");
+                coverage.count_if(is_reused(".outline"), "journal: outline recycled");
+            }
             WorkQueue::Maintenance => {
                 // Compaction also does this, though far less often than sorting.
                 let has_sorted = has_read_journal && opened(".segment").is_some();
@@ -90,7 +90,7 @@ impl Watcher {
     }
 
     fn watch(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
-        if !name.contains("journal") && !name.ends_with(".outline") && name != "durable" {
+        if !name.contains("journal") && !name.ends_with(".outline") {
             return inner;
         }
         Arc::new(WatchedFile { inner, name: name.to_owned(), written: self.written.clone() })
@@ -125,7 +125,7 @@ impl FileSystem for Watcher {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.inner.rename(from, to).inspect(|()| self.state().piece.renamed = Some(from.to_owned()))
+        self.inner.rename(from, to).inspect(|()| self.state().piece.renamed.push(from.to_owned()))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -157,9 +157,8 @@ impl File for WatchedFile {
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         self.inner.write_at(position, bytes)?;
-        let (name, front) = (self.name.clone(), bytes[..bytes.len().min(FRONT_BYTES)].to_vec());
-        let bytes = position..position + bytes.len() as u64;
-        lock(&self.written).push(Written { name, bytes, front, is_fsynced: false });
+        let (name, bytes) = (self.name.clone(), bytes.to_vec());
+        lock(&self.written).push(Written { name, position, bytes, is_fsynced: false });
         Ok(())
     }
 
@@ -173,6 +172,10 @@ impl File for WatchedFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.inner.allocate(size)
+    }
+
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(bytes)
     }
 
     fn sync(&self) -> io::Result<()> {

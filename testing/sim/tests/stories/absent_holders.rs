@@ -1,8 +1,8 @@
 //! Restored controllers start without a holder that has acknowledged records since their backup.
 
 use hawser_model::Offset;
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 
-use crate::clean_restarts::{GRACE, RESUMED_AT, end_of_only_skip};
 use crate::removed_holders::{give_up_on_a, wipe};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::retention::fill_every_disk;
@@ -23,7 +23,8 @@ fn restored_controllers_do_not_use_the_offsets_of_one_absent_holder_again() {
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::new(first));
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    give_up_on_a(&mut sim, scans);
     sim.run_for(seconds(20));
 
     let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
@@ -44,6 +45,7 @@ pub fn restored_beside_an_emptied_follower() -> (Sim, PartitionId) {
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(20));
     (sim, scans)
 }
@@ -52,19 +54,19 @@ pub fn restored_beside_an_emptied_follower() -> (Sim, PartitionId) {
 fn restored_controllers_wait_for_an_absent_holder_whose_follower_has_lost_its_disk() {
     let (mut sim, scans) = restored_beside_an_emptied_follower();
 
-    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-    assert!(String::from_iter(waits).contains("`hawser remove-broker 1`"));
+    assert_waits(&sim, scans, "`hawser remove-broker 1`");
     sim.start(A);
     sim.run_for(seconds(30));
+    resume_without(&mut sim, [C]);
     assert_eq!(sim.consume(scans), ["first"]);
 }
 
 #[test]
-fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again() {
+fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_given_up_unheard_again() {
     let (mut sim, scans) = restored_beside_an_emptied_follower();
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
 
-    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    give_up_on_a(&mut sim, scans);
     sim.run_for(seconds(20));
 
     let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
@@ -126,8 +128,7 @@ fn restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened() {
     sim.break_disk(disk, Fault::Eio);
     sim.start(A);
     sim.run_for(seconds(30));
-    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-    assert!(String::from_iter(waits).contains("`hawser remove-disk 1 "));
+    assert_waits(&sim, scans, "`hawser remove-disk 1 ");
 
     sim.kill(A, Crash);
     sim.heal_disk(disk);
@@ -137,7 +138,7 @@ fn restored_controllers_wait_for_the_disk_of_a_holder_that_cannot_be_opened() {
 }
 
 #[test]
-fn a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_operator() {
+fn a_disk_that_does_not_open_costs_a_restart_of_everything_one_command_and_no_skip() {
     let hang: fn(&mut Sim, Bay) = |sim, disk| sim.drive(disk).pace = Pace::Hung;
     for spoil in [hang, |sim: &mut Sim, disk| sim.break_disk(disk, Fault::Eio)] {
         let (mut sim, scans, _) = three_replicas();
@@ -149,11 +150,12 @@ fn a_disk_that_does_not_open_costs_a_restart_of_everything_one_skip_and_no_opera
 
         start(&mut sim, &CONTROLLERS);
         start(&mut sim, &[A, B, C]);
-        sim.run_for(seconds(8) + GRACE);
+        sim.run_for(seconds(60));
+        assert_waits(&sim, scans, "`hawser resume --without 3`");
 
-        let parcel = Parcel::plain(scans, "second");
-        let second = [A, B].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
-        assert_eq!(second, Some(end_of_only_skip(&sim, scans, RESUMED_AT)));
+        resume_without(&mut sim, [C]);
+
+        assert_eq!(sim.write(&Parcel::plain(scans, "second")), 1);
         sim.drive(disk).pace = Pace::Normal;
         sim.heal_disk(disk);
     }
@@ -179,7 +181,9 @@ fn forget(sim: &mut Sim, node: NodeId) {
 fn move_to_d(sim: &mut Sim, scans: PartitionId) {
     sim.start(D);
     sim.run_for(seconds(3));
-    reassign(sim, scans, [A, B, D]);
+    let (partition, brokers) = (scans, vec![A, B, D]);
+    let to_d = Operation::Reassign { partition, brokers, may_change_replication_factor: false };
+    sim.ask(A, Request::Operate { operations: vec![to_d], dry_run: false });
     sim.run_for(seconds(20));
 }
 
@@ -189,7 +193,9 @@ fn offsets_on_both_branches(
     (mut sim, scans): (Sim, PartitionId),
     go_on: impl FnOnce(&mut Sim, PartitionId),
 ) -> (Option<u64>, u64) {
-    (restore_without_a(&mut sim, scans, go_on), write_without_a(&mut sim, scans))
+    let first = restore_without_a(&mut sim, scans, go_on);
+    give_up_on_a(&mut sim, scans);
+    (first, write_without_a(&mut sim, scans))
 }
 
 fn restore_without_a(
@@ -219,6 +225,7 @@ fn write_without_a(sim: &mut Sim, scans: PartitionId) -> u64 {
 fn restored_controllers_do_not_use_the_offsets_of_an_absent_holder_and_its_new_replica_again() {
     let (mut sim, scans) = two_of_three_replicas_stopped(true);
     let first = restore_without_a(&mut sim, scans, move_to_d);
+    assert!(sim.recover_controllers(None));
 
     give_up_on_a(&mut sim, scans);
 
@@ -232,10 +239,15 @@ fn restored_controllers_do_not_use_offsets_again_that_a_broker_unknown_to_them_h
 }
 
 #[test]
-fn nor_those_that_were_committed_after_min_isr_was_lowered() {
-    let lower = |sim: &mut Sim, scans| configure(sim, A, scans, "min.insync.replicas", "1");
-    let (first, second) = offsets_on_both_branches(two_of_three_replicas_stopped(false), lower);
-    assert!(first != Some(second), "an offset was used again");
+fn one_broker_of_three_cannot_lower_min_isr_behind_the_back_of_a_backup() {
+    let lower = |sim: &mut Sim, scans: PartitionId| {
+        let edits = vec![("min.insync.replicas".to_owned(), Edit::Set("1".to_owned()))];
+        let topics = vec![ConfigChange { topic: scans.topic, replace_all: false, edits }];
+        sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+        sim.run_for(seconds(20));
+    };
+    let (first, _) = offsets_on_both_branches(two_of_three_replicas_stopped(false), lower);
+    assert_eq!(first, None);
 }
 
 /// Restarts the controllers, and only these brokers, after all have stopped cleanly.
@@ -255,13 +267,12 @@ fn offsets_after_a_restart_on_each_branch(
     scans: PartitionId,
     meanwhile: fn(&mut Sim, PartitionId),
 ) -> [u64; 2] {
-    let write = |sim: &mut Sim, value| {
-        sim.write_at(sim.leader(scans).unwrap(), &Parcel::plain(scans, value)).unwrap()
-    };
+    let write = |sim: &mut Sim, value| sim.write(&Parcel::plain(scans, value));
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
     let backups = back_up_controllers(&mut sim);
     restart_with(&mut sim, &[A, B]);
+    resume_without(&mut sim, [C]);
     meanwhile(&mut sim, scans);
     let first = write(&mut sim, "first");
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
@@ -272,6 +283,8 @@ fn offsets_after_a_restart_on_each_branch(
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[A, B, C]);
     sim.run_for(seconds(90));
+    assert_waits(&sim, scans, "empty disks have taken the place of");
+    resume_as_restored(&mut sim);
 
     [first, write(&mut sim, "second")]
 }
@@ -285,7 +298,7 @@ fn restart_the_leader(sim: &mut Sim, scans: PartitionId) {
 }
 
 #[test]
-fn restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_broker_had_skipped()
+fn restored_controllers_skip_past_the_offsets_that_were_used_after_a_restart_with_one_dead_broker()
 {
     let (sim, scans, _) = three_replicas();
     let [first, second] = offsets_after_a_restart_on_each_branch(sim, scans, restart_the_leader);
@@ -293,7 +306,7 @@ fn restored_controllers_skip_past_the_offsets_to_which_a_restart_with_one_dead_b
 }
 
 #[test]
-fn nor_do_they_skip_to_the_offset_to_which_an_absent_holder_had_skipped_alone() {
+fn nor_do_they_use_the_offset_at_which_an_absent_holder_had_resumed_alone() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
     let [first, second] = offsets_after_a_restart_on_each_branch(sim, scans, restart_the_leader);
@@ -307,7 +320,7 @@ fn nor_do_they_elect_a_leader_in_an_epoch_of_the_lost_branch() {
 }
 
 #[test]
-fn a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_batch() {
+fn a_clean_restart_with_one_dead_broker_resumes_behind_an_uncommitted_batch() {
     let (mut sim, scans, _) = three_replicas();
     let withheld = sim.lose(is_feed);
     sim.send(A, &Parcel::plain(scans, "stranded"));
@@ -318,25 +331,11 @@ fn a_clean_restart_with_one_dead_broker_needs_no_operator_for_an_uncommitted_bat
 
     restart_with(&mut sim, &[A, B]);
 
-    let offset = sim.write_at(A, &Parcel::plain(scans, "scan"));
-    assert_eq!(offset, Ok(end_of_only_skip(&sim, scans, RESUMED_AT)));
+    assert_waits(&sim, scans, "`hawser resume --without 3`");
+    resume_without(&mut sim, [C]);
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 1);
     assert_eq!(sim.consume(scans), ["stranded", "scan"]);
-}
-
-#[test]
-fn a_broker_that_two_replicas_have_missed_takes_writes_once_one_is_back_or_removed() {
-    let remove: fn(&mut Sim) = |sim| sim.operate(Operation::RemoveBroker(C)).unwrap();
-    for end_the_wait in [|sim: &mut Sim| sim.start(C), remove] {
-        let (mut sim, scans) = two_of_three_replicas_stopped(false);
-        move_to_d(&mut sim, scans);
-        let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-        assert!(String::from_iter(waits).contains("`hawser remove-broker 3`"));
-
-        end_the_wait(&mut sim);
-
-        sim.run_until(|sim| sim.state(scans, D) == Some(InSync));
-        sim.write(&Parcel::plain(scans, "first"));
-    }
 }
 
 #[test]
@@ -389,7 +388,9 @@ fn a_failed_disk_that_comes_back_has_missed_an_added_broker_like_any_other() {
         sim.break_disk(Bay::Data(B, 0), Fault::Eio);
         sim.start(B);
         sim.run_for(seconds(20));
-        move_to_d(sim, scans);
+        sim.start(D);
+        sim.run_for(seconds(60));
+        assert_eq!(sim.state(scans, D), Some(Behind));
         sim.kill(B, Crash);
         sim.heal_disk(Bay::Data(B, 0));
     });
@@ -437,18 +438,15 @@ fn restored_controllers_suspect_an_added_broker_although_its_witness_has_lost_it
 }
 
 #[test]
-fn a_partition_that_waits_for_absent_holders_is_counted_as_refusing_writes() {
-    let mut sim = Sim::with_brokers(4);
+fn holders_that_kept_running_go_on_unaided_without_those_that_died_with_the_controllers() {
+    let mut sim = Sim::with_brokers(5);
     let scans = sim.create_partition([A, B, C, D]);
     sim.write(&Parcel::plain(scans, "first"));
     CONTROLLERS.into_iter().chain([C, D]).for_each(|node| sim.kill(node, Crash));
     start(&mut sim, &CONTROLLERS);
     sim.run_for(seconds(20));
 
-    let status = status(&mut sim, A);
-    let refusing = status.under_replicated.iter().filter(|it| !it.writable);
-    assert!(refusing.clone().any(|it| it.in_sync == 2), "{status:?}");
-    assert_eq!(status.totals.under_min_isr + status.totals.offline, refusing.count() as u32);
+    assert_eq!(sim.write(&Parcel::plain(scans, "second")), 1);
 }
 
 /// [`A`] acknowledges a record with a disk of [`D`]'s that was empty in the controllers' backup, and had
@@ -480,9 +478,6 @@ fn is_served_after_a_move_to_an_empty_disk(was_open: bool) -> bool {
     sim.write(&Parcel::plain(scans, "first"));
     [A, D].into_iter().for_each(|node| sim.kill(node, PowerLoss));
     restore_controllers(&mut sim, &backups);
-    if !was_open {
-        sim.checks.expect_loss_from(scans, Offset::ZERO);
-    }
 
     sim.drive(other).pace = Pace::Normal;
     start(&mut sim, &CONTROLLERS);
@@ -502,9 +497,7 @@ fn restored_controllers_wait_for_a_late_holder_beside_a_late_disk_that_their_bac
     assert!(is_served_after_a_move_to_an_empty_disk(true));
 }
 
-// A known bug: journal/bugs/idle-disk-of-a-backup-is-not-awaited.md
 #[test]
-#[should_panic(expected = "an acknowledged record is not served")]
 fn they_also_wait_if_the_backup_shows_that_disk_as_not_open() {
     assert!(is_served_after_a_move_to_an_empty_disk(false), "an acknowledged record is not served");
 }

@@ -9,15 +9,13 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::FromBroker;
 use hawser_sim::clients::TopicPlan;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
-use hawser_storage::fs::FileSystem;
 
-use crate::clean_restarts::end_of_only_skip;
 use crate::stage::*;
 use crate::unclean::elect_unclean;
 use crate::witnesses::back_up_unnoticed;
 
 /// "first" and "second" are acknowledged, the power fails, and the disks of `old` lose the second.
-fn after_a_blackout(setup: Setup, old: &[NodeId]) -> (Sim, PartitionId, [Bay; 3]) {
+pub fn after_a_blackout(setup: Setup, old: &[NodeId]) -> (Sim, PartitionId, [Bay; 3]) {
     let (mut sim, scans, _) = three_replicas_in(setup);
     let disks = [A, B, C].map(|node| sim.disk_holding(scans, node));
     sim.write(&Parcel::plain(scans, "first"));
@@ -31,12 +29,12 @@ fn after_a_blackout(setup: Setup, old: &[NodeId]) -> (Sim, PartitionId, [Bay; 3]
     (sim, scans, disks)
 }
 
-fn start_all_but(sim: &mut Sim, absent: NodeId) {
+pub fn start_all_but(sim: &mut Sim, absent: NodeId) {
     sim.nodes().filter(|&node| node != absent).for_each(|node| sim.start(node));
 }
 
 fn advice(sim: &mut Sim) -> String {
-    status(sim, A).under_replicated[0].waiting_for.concat()
+    status(sim, A).offline_causes.into_iter().map(|it| it.text).collect()
 }
 
 #[test]
@@ -76,6 +74,7 @@ fn the_status_names_the_removal_that_ends_a_wait_and_offers_no_loss() {
     let (mut sim, scans, disks) = after_a_blackout(Setup { brokers: 4, ..Setup::default() }, &[]);
     sim.destroy_disk(disks[1]);
     start_all_but(&mut sim, C);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(60));
 
     let advice = advice(&mut sim);
@@ -86,14 +85,16 @@ fn the_status_names_the_removal_that_ends_a_wait_and_offers_no_loss() {
     sim.operate(Operation::RemoveBroker(C)).unwrap();
 
     assert_eq!(sim.consume(scans), ["first", "second"]);
+    assert_eq!(sim.write(&Parcel::plain(scans, "third")), 2);
 }
 
 #[test]
-fn a_lone_survivor_leads_unaided_and_uses_no_offset_that_it_may_have_lost() {
+fn a_lone_survivor_that_is_said_to_be_restored_uses_no_offset_that_it_may_have_lost() {
     let (mut sim, scans, disks) = after_a_blackout(short_memory(3), &[A]);
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
     sim.checks.expect_loss_from(scans, Offset::new(1));
     start_all(&mut sim);
+    resume_as_restored(&mut sim);
     sim.run_until_settled();
 
     let end = sim.end_offset_at(A, scans).unwrap();
@@ -129,6 +130,7 @@ fn skipped_offsets_are_sent_as_an_empty_batch_only_at_the_end_and_never_to_kafka
         disks[1..].iter().for_each(|&disk| sim.wipe(disk));
         sim.checks.expect_loss_from(scans, Offset::new(1));
         start_all(&mut sim);
+        resume_as_restored(&mut sim);
         sim.run_until_settled();
 
         let end = sim.end_offset_at(A, scans).unwrap();
@@ -147,6 +149,7 @@ fn a_survivor_that_loses_its_skip_does_not_use_the_offsets_after_that_again() {
     let backup = sim.back_up(disks[0]);
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
     start_all(&mut sim);
+    resume_as_restored(&mut sim);
     let used = sim.write(&Parcel::plain(scans, "third"));
 
     let others = [B, C].map(|node| sim.bays(node).collect::<Vec<_>>()).concat();
@@ -214,6 +217,7 @@ fn a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_seque
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
     sim.checks.expect_loss_from(scans, Offset::new(1));
     start_all(&mut sim);
+    resume_as_restored(&mut sim);
     sim.run_for(seconds(15));
 
     for other_records in ["a", "b", "c", "d"] {
@@ -227,7 +231,7 @@ fn a_producer_whose_last_batches_were_skipped_goes_on_but_one_that_skips_a_seque
     assert_eq!(sim.consume(scans), ["first", "next", "next too"]);
 }
 
-/// After a blackout only [`C`] has the records, and an election need not wait for it.
+/// After a blackout only [`C`] has the records.
 fn restore_all_but_c(setup: Setup) -> (Sim, PartitionId) {
     let (mut sim, scans, _) = three_replicas_in(setup);
     let backups = [A, B].map(|node| back_up_unnoticed(&mut sim, scans, node));
@@ -235,7 +239,6 @@ fn restore_all_but_c(setup: Setup) -> (Sim, PartitionId) {
     for value in ["only", "on", "C"] {
         sim.write(&Parcel::plain(scans, value));
     }
-    sim.controller_settings().comparison_wait = Some(seconds(1));
     sim.kill(A, Blackout);
     sim.clear_all();
     for (node, backup) in [A, B].into_iter().zip(&backups) {
@@ -244,42 +247,20 @@ fn restore_all_but_c(setup: Setup) -> (Sim, PartitionId) {
     (sim, scans)
 }
 
-/// A and B have lost three records, and go on without C, as the operator has agreed that they may.
+/// A and B have lost three records, and go on without C, since the operator accepts that.
 fn with_records_only_on_c(setup: Setup) -> (Sim, PartitionId) {
     let (mut sim, scans) = restore_all_but_c(setup);
     sim.checks.expect_loss_from(scans, Offset::ZERO);
     start_all_but(&mut sim, C);
+    resume_as_restored(&mut sim);
     sim.write(&Parcel::plain(scans, "after the skip"));
     (sim, scans)
 }
 
 #[test]
-fn a_replica_that_returns_with_a_skipped_commit_is_kept_and_reported_until_it_is_given_up() {
-    for is_replaced in [false, true] {
-        let (mut sim, scans) = with_records_only_on_c(Setup { brokers: 4, ..Setup::default() });
-        let intact = sim.replica_on(scans, C).unwrap();
-        if is_replaced {
-            reassign(&mut sim, scans, [A, B, D]);
-            sim.run_until_settled();
-        }
-
-        sim.start(C);
-        sim.run_for(seconds(5));
-        assert_eq!(sim.checks.durable_end(intact.disk, intact.id), Some(Offset::new(3)));
-        assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, [C]);
-
-        let last = end_of_only_skip(&sim, scans, 10_000_000_000) - 1;
-        assert!(elect_unclean(&mut sim, scans).contains(&format!("offsets 0 to {last} are lost")));
-        sim.audit();
-        assert_eq!(status(&mut sim, A).skipped_offsets[0].kept_on, []);
-    }
-}
-
-#[test]
-fn an_unclean_election_names_the_offsets_that_it_skips_and_those_of_an_earlier_skip() {
+fn an_unclean_election_names_the_offsets_that_it_skips_after_an_earlier_skip() {
     let (mut sim, scans) = with_records_only_on_c(Setup::default());
-    let first = end_of_only_skip(&sim, scans, 10_000_000_000);
-    sim.controller_settings().comparison_wait = None;
+    let first = resumed_at(&sim, scans);
     sim.run_for(seconds(2));
     sim.kill(A, Blackout);
     start_all_but(&mut sim, B);
@@ -290,42 +271,20 @@ fn an_unclean_election_names_the_offsets_that_it_skips_and_those_of_an_earlier_s
 
     let second = sim.write(&Parcel::plain(scans, "after the second skip"));
     assert_eq!(second / 1_000_000_000, 21);
-    let lost = format!("records at the skipped offsets 0 to {} are lost", first - 1);
     let skipped = format!("offsets {} to {} are skipped", first + 1, second - 1);
-    assert!(told.contains(&lost) && told.contains(&skipped), "{told}");
-}
-
-#[test]
-fn skipped_records_that_a_returning_replica_did_not_know_to_be_committed_are_set_aside() {
-    for is_replaced in [false, true] {
-        let setup = Setup { brokers: 4, ..Setup::default() };
-        let (mut sim, scans, disks) = after_a_blackout(setup, &[A, B]);
-        sim.controller_settings().comparison_wait = Some(seconds(1));
-        sim.checks.expect_loss_from(scans, Offset::new(1));
-        start_all_but(&mut sim, C);
-        sim.write(&Parcel::plain(scans, "after the skip"));
-        if is_replaced {
-            reassign(&mut sim, scans, [A, B, D]);
-            sim.run_until_settled();
-        }
-
-        sim.start(C);
-        sim.run_for(seconds(5));
-        sim.kill(C, PowerLoss);
-
-        let files = &sim.drive(disks[2]).files;
-        let name = files.list().unwrap().into_iter().find(|name| name.ends_with(".aside"));
-        let bytes = files.read(&name.expect("nothing was set aside")).unwrap();
-        let batches = Batch::parse_all(bytes.into()).unwrap();
-        assert!(batches.last().unwrap().body.windows(6).any(|it| it == b"second"));
-        sim.start(C);
-        sim.audit();
-    }
+    assert!(told.contains(&skipped), "{told}");
 }
 
 #[test]
 fn no_replica_is_backfilled_with_the_records_of_one_that_was_passed_over() {
     let (mut sim, scans) = with_records_only_on_c(short_memory(4));
+    // The controller would have C's replica rebuilt, if it heard of its conflict.
+    sim.lose(|packet| match &packet.message {
+        Some(Message::ToController(FromBroker::Heartbeat(it))) => {
+            it.replicas.iter().any(|it| it.in_conflict)
+        }
+        _ => false,
+    });
     sim.start(C);
     sim.run_for(seconds(2));
 
@@ -365,7 +324,7 @@ fn a_replica_that_was_passed_over_is_copied_once_it_leads() {
     let (mut sim, scans) = restore_all_but_c(Setup::default());
     let uncommitted = sim.lose(is_feed);
     start_all_but(&mut sim, C);
-    sim.run_until(|sim| !sim.partition(scans).skips.is_empty());
+    resume_as_restored(&mut sim);
     for node in [A, B] {
         let disk = sim.disk_holding(scans, node);
         sim.kill(node, PowerLoss);
@@ -374,7 +333,7 @@ fn a_replica_that_was_passed_over_is_copied_once_it_leads() {
     sim.clear(uncommitted);
 
     start_all(&mut sim);
-    sim.run_for(seconds(5));
+    resume_without_empty_disks(&mut sim);
     sim.run_until_settled();
 
     assert_eq!(sim.consume(scans), ["only", "on", "C"]);
@@ -398,12 +357,13 @@ fn a_replica_that_is_no_holder_is_not_cut_back_to_an_older_one_that_is() {
     sim.restore_image(disks[1], &backup);
     sim.wipe(disks[2]);
     start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
 
     assert_eq!(sim.consume(scans), ["kept"]);
 }
 
 #[test]
-fn the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged() {
+fn the_only_replica_waits_for_an_operator_if_the_end_of_its_journal_is_damaged() {
     let mut sim = Sim::with(never_sorting(Setup::default()));
     let scans = sim.create_partition([A]);
     let disk = sim.disk_holding(scans, A);
@@ -414,6 +374,9 @@ fn the_only_replica_skips_offsets_if_the_end_of_its_journal_is_damaged() {
     sim.corrupt_within(disk, ".journal", b"damaged");
     sim.checks.expect_loss_from(scans, Offset::new(1));
     sim.start(A);
+    sim.run_for(seconds(60));
+    assert_waits(&sim, scans, "`hawser elect-unclean ");
+    elect_unclean(&mut sim, scans);
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > 1 << 32);
     assert_eq!(sim.consume(scans), ["kept", "new"]);
@@ -476,9 +439,7 @@ fn a_disk_is_not_gone_while_it_may_be_at_a_path_that_has_not_opened() {
     }
 }
 
-// A known bug: journal/bugs/empty-disk-beside-a-path-that-cannot-be-opened.md
 #[test]
-#[should_panic(expected = "an intact disk counts as gone")]
 fn nor_is_a_disk_gone_that_cannot_be_opened_at_another_path_while_an_empty_one_is_at_its_own() {
     let (mut sim, scans, disks) = after_a_blackout(Setup::default(), &[]);
     let intact = sim.bays(C).find(|&it| it != disks[2]).unwrap();
@@ -511,4 +472,28 @@ fn nor_is_a_disk_gone_when_the_one_that_it_replaced_is_mounted_at_its_path() {
     sim.run_for(seconds(60));
 
     assert_eq!(sim.leader(scans), None, "an intact disk counts as gone");
+}
+
+#[test]
+fn an_emptied_disk_that_was_also_swapped_is_called_empty_whichever_opens_first() {
+    for late in [0, 1].map(|index| Bay::Data(C, index)) {
+        let (mut sim, scans, _) = three_replicas();
+        let other = sim.create_partition([A, B, C]);
+        let emptied = sim.disk_holding(scans, C);
+        assert_ne!(sim.disk_holding(other, C), emptied);
+        sim.write(&Parcel::plain(scans, "first"));
+        sim.write(&Parcel::plain(scans, "second"));
+        sim.kill(A, Blackout);
+        sim.wipe(emptied);
+        sim.swap_disks(C);
+        sim.drive(late).pace = Pace::Hung;
+        start_all(&mut sim);
+        sim.run_for(seconds(10));
+        sim.drive(late).pace = Pace::Normal;
+        sim.run_for(seconds(10));
+
+        assert_waits(&sim, scans, "`hawser resume --empty-disks`");
+        resume_without_empty_disks(&mut sim);
+        assert_eq!(sim.consume(scans), ["first", "second"]);
+    }
 }

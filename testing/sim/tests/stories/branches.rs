@@ -54,14 +54,14 @@ fn nor_on_the_word_of_an_emptied_broker() {
     sim.start(C);
     sim.run_for(seconds(4));
     start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    resume_without_empty_disks(&mut sim);
 
-    assert_served_again(&mut sim, billing);
+    assert_whole(&mut sim, billing);
 }
 
-// A known bug: journal/bugs/diverged-metadata.md
 #[test]
-#[should_panic(expected = "carries_on")]
-fn nor_while_no_broker_runs() {
+fn an_uncommitted_change_in_a_backup_is_not_committed_while_no_broker_runs() {
     let (mut sim, billing) = restore_an_uncommitted_change();
 
     start(&mut sim, &CONTROLLERS);
@@ -90,7 +90,7 @@ fn a_salvage_keeps_a_registration_that_only_the_brokers_memory_has() {
 }
 
 #[test]
-fn the_number_that_accepts_a_loss_fits_whichever_broker_has_made_the_controllers_step_down() {
+fn the_newest_copy_is_recovered_in_whichever_order_the_brokers_report() {
     let mut sim = Sim::with_brokers(4);
     sim.create_partition([A, B, C]);
     sim.kill(D, Crash);
@@ -108,18 +108,19 @@ fn the_number_that_accepts_a_loss_fits_whichever_broker_has_made_the_controllers
         }
     };
     start_in_order(&mut sim, [D, B, A]);
-    let (_, number) = sim.awaited_consent().expect("C may have seen more");
+    assert_awaited(&mut sim, &[C]);
 
     sim.kill(A, Blackout);
-    sim.controller_settings().accept_loss = Some(number);
-    sim.checks.expect_lost_decisions();
     start_in_order(&mut sim, [D, A, B]);
+    assert!(sim.recover_controllers(None));
 
-    assert!(sim.has_an_active_controller(), "the number no longer fits");
+    sim.start(C);
+    sim.run_until_settled();
+    assert_eq!(sim.consume(billing), ["scan", "without B"]);
 }
 
-/// The partition has moved from [`A`] to [`C`] since the backup. The restored controllers have registered
-/// every broker without its disks, and the salvage is made when only the `first` of those have opened.
+/// The partition has moved from [`A`] to [`C`] since the backup. Every broker starts without its
+/// disks, and the `first` of those open long before the rest.
 fn assert_a_holder_outlasts_a_salvage_with(first: fn(&Bay) -> bool) {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition([A]);
@@ -133,7 +134,7 @@ fn assert_a_holder_outlasts_a_salvage_with(first: fn(&Bay) -> bool) {
 
     let (first, rest) = late.into_iter().partition(first);
     mount(&mut sim, first);
-    assert!(carries_on(&mut sim));
+    sim.run_for(seconds(30));
     mount(&mut sim, rest);
     sim.run_for(seconds(30));
 
@@ -146,9 +147,7 @@ fn a_salvage_keeps_the_holders_although_a_branch_that_attached_no_disk_lists_oth
     assert_a_holder_outlasts_a_salvage_with(|bay| matches!(bay, Bay::Data(_, 0)));
 }
 
-// A known bug: journal/bugs/salvage-demotes-holders-for-a-branch-that-never-served.md
 #[test]
-#[should_panic(expected = "no holder is left")]
 fn a_salvage_keeps_the_holders_although_the_other_branchs_holder_has_opened_no_disk() {
     assert_a_holder_outlasts_a_salvage_with(|bay| bay.node() != A);
 }

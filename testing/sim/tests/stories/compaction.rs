@@ -1,11 +1,13 @@
 //! Compaction keeps each key's last value on every replica, and never lets a deleted key come back.
 
 use hawser_model::metadata::DiskState;
+use hawser_protocol::batch::Batch;
 use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::overdue;
 
 use crate::stage::*;
+use crate::torn_transactions::{CORRUPT_BODY, LOST_HEADER};
 use crate::transactions::truck_with;
 use crate::write_offs::corrupt;
 
@@ -192,8 +194,8 @@ fn so_does_one_whose_replaced_records_all_lie_after_its_gap() {
     let disk = sim.disk_holding(parcels, C);
     let files = sim.drive(disk).files.clone();
     // A full disk first gives up its spare journal files. The compacted gap needs far less than is left.
-    let reserve_bytes = short_memory(4).storage.reserve_bytes;
-    for free_bytes in [0, 0, 0, 0, 3 * reserve_bytes / 2] {
+    let file_bytes = short_memory(4).storage.journal_file_bytes;
+    for free_bytes in [0, 0, 0, 0, 3 * file_bytes / 8] {
         files.set_capacity(Some(files.used_bytes() + free_bytes));
         sim.run_for(seconds(2));
     }
@@ -251,7 +253,9 @@ const ROLLING: [(&str, &str); 3] = [EAGER[0], EAGER[2], ("segment.bytes", "1024"
 #[test]
 fn replicas_that_are_cut_off_together_compact_nothing_by_settings_that_have_changed() {
     for (name, value) in [("cleanup.policy", "delete"), ("min.compaction.lag.ms", "86400000")] {
-        let (mut sim, parcels, mut depot) = compacted(&ROLLING);
+        let mut sim = Sim::with(short_memory(6));
+        let parcels = sim.create_partition_with([A, B, C], &ROLLING);
+        let mut depot = sim.sender(parcels);
         write(&mut sim, &mut depot, &["b=1"]);
         let is_replica = |node| [A, B, C].contains(&node);
         sim.lose(move |packet| is_replica(packet.from) != is_replica(packet.to));
@@ -284,11 +288,16 @@ fn compaction_waits_for_the_controllers_and_resumes_without_another_write() {
     sim.audit();
 }
 
-// A known bug: journal/bugs/stale-and-purged-replicas-do-not-repair-one-another.md
-#[test]
-#[should_panic(expected = "neither replica repairs the other")]
-fn a_replica_from_before_a_purge_and_a_purged_one_repair_one_another() {
-    let mut sim = Sim::with(crate::groups::setup());
+/// [`A`] has purged a tombstone and lost the first batch. [`B`] was never compacted, and has lost another.
+fn purged_and_stale(damage: &[usize]) -> (Sim, PartitionId) {
+    let (mut sim, parcels, batches) = purge_all_but_b(crate::groups::setup());
+    corrupt(&mut sim, parcels, A, &batches[0], damage);
+    corrupt(&mut sim, parcels, B, &batches[3], damage);
+    (sim, parcels)
+}
+
+fn purge_all_but_b(setup: Setup) -> (Sim, PartitionId, Vec<Batch>) {
+    let mut sim = Sim::with(setup);
     let settings = [EAGER[1], EAGER[2], EAGER[3], ("min.insync.replicas", "1")];
     let parcels = sim.create_partition_with([A, B], &settings);
     let mut depot = sim.sender(parcels);
@@ -308,13 +317,79 @@ fn a_replica_from_before_a_purge_and_a_purged_one_repair_one_another() {
     sim.start(B);
     sim.run_until_settled();
     sim.run_for(seconds(5));
+    (sim, parcels, batches)
+}
 
-    corrupt(&mut sim, parcels, A, &batches[0], &[0]);
-    corrupt(&mut sim, parcels, B, &batches[3], &[0]);
+/// [`B`], which was never compacted, leads, and has lost a header. Only reads find damage.
+fn stale_leader_without_a_header() -> (Sim, PartitionId, Vec<Batch>) {
+    let mut setup = crate::groups::setup();
+    setup.storage.scrub_bytes_per_second = 0;
+    let (mut sim, parcels, batches) = purge_all_but_b(setup);
+    reassign(&mut sim, parcels, [B, A]);
+    lead_again(&mut sim, parcels, B);
+    corrupt(&mut sim, parcels, B, &batches[3], LOST_HEADER);
+    (sim, parcels, batches)
+}
+
+#[test]
+fn a_stale_replica_discards_nothing_for_a_source_with_unread_damage() {
+    let (mut sim, parcels, batches) = stale_leader_without_a_header();
+    corrupt(&mut sim, parcels, A, &batches[0], CORRUPT_BODY);
+
+    _ = sim.fetch_at(B, parcels, 3);
+    sim.run_for(seconds(30));
+
+    assert!(sim.fetch_at(B, parcels, 0).is_ok(), "the only intact copy was discarded");
+    assert_eq!(contents(&mut sim, parcels), ["a=first", "b=second", "z=1"]);
+}
+
+#[test]
+#[should_panic(expected = "the last copy was discarded")]
+fn nor_for_one_that_is_lost_before_it_has_replaced_them() {
+    let (mut sim, parcels, _) = stale_leader_without_a_header();
+    // The first request from the start of the log only tests the source.
+    let asked = std::cell::Cell::new(0);
+    sim.lose(move |packet| {
+        matches!(&packet.message, Some(Message::RangeRequest(it)) if it.range.start.get() == 0)
+            && asked.replace(asked.get() + 1) > 0
+    });
+    _ = sim.fetch_at(B, parcels, 3);
+    sim.run_for(seconds(3));
+
+    let lost = sim.disk_holding(parcels, A);
+    sim.kill(A, PowerLoss);
+    sim.wipe(lost);
+    sim.run_for(seconds(3));
+
+    assert!(sim.fetch_at(B, parcels, 0).is_ok(), "the last copy was discarded");
+}
+
+#[test]
+fn a_replica_from_before_a_purge_and_a_purged_one_repair_one_another() {
+    let (mut sim, parcels) = purged_and_stale(CORRUPT_BODY);
     sim.run_for(seconds(30));
 
     assert!(sim.fetch_at(A, parcels, 0).is_ok(), "neither replica repairs the other");
-    assert_eq!(contents(&mut sim, parcels), live);
+    assert_eq!(contents(&mut sim, parcels), ["a=first", "b=second", "z=1"]);
+}
+
+#[test]
+fn a_gap_that_only_a_stale_replica_could_fill_shows_in_the_status_and_can_be_given_up() {
+    let (mut sim, parcels) = purged_and_stale(LOST_HEADER);
+    assert!(sim.fetch_at(A, parcels, 0).is_err());
+    sim.run_for(seconds(30));
+    let listed = status(&mut sim, A).under_replicated;
+    assert!(listed[0].waiting_for[0].contains("elect-unclean"), "{listed:?}");
+
+    sim.checks.expect_loss_before(parcels, hawser_model::Offset::new(3));
+    crate::unclean::elect_unclean(&mut sim, parcels);
+    sim.run_for(seconds(10));
+
+    assert_eq!(status(&mut sim, A).under_replicated, []);
+    assert_eq!(contents(&mut sim, parcels), ["b=second", "z=1"]);
+    reassign(&mut sim, parcels, [B, A]);
+    lead_again(&mut sim, parcels, B);
+    assert_eq!(contents(&mut sim, parcels), ["b=second", "z=1"]);
 }
 
 #[test]
@@ -359,5 +434,26 @@ fn a_compacted_replica_moves_while_keys_are_deleted_and_still_knows_its_producer
 
     assert_eq!(sim.write_at(D, &replaced), Ok(0));
     assert_eq!(contents(&mut sim, parcels), ["a=1", "c=2"]);
+    sim.audit();
+}
+
+#[test]
+fn a_follower_takes_no_batch_that_would_keep_its_disk_from_being_compacted() {
+    let (mut sim, parcels, mut depot) =
+        compacted(&[EAGER[0], EAGER[1], EAGER[2], ("min.compaction.lag.ms", "3600000")]);
+    write(&mut sim, &mut depot, &[format!("a={:8000}", "").as_str(); 600]);
+    sim.run_for(seconds(10));
+    let files = sim.drive(sim.disk_holding(parcels, C)).files.clone();
+    files.set_capacity(Some(files.used_bytes() + 100_000));
+    sim.run_for(seconds(1));
+    assert!(!has_a_full_disk(&sim, parcels));
+
+    write(&mut sim, &mut depot, &[&format!("a={}", ".".repeat(600_000)), "a=1", "b=1"]);
+    sim.run_until(|sim| has_a_full_disk(sim, parcels));
+    configure(&mut sim, A, parcels, "min.compaction.lag.ms", "0");
+    sim.run_for(seconds(60));
+
+    assert!(!has_a_full_disk(&sim, parcels), "the disk is still full");
+    assert_eq!(sim.state(parcels, C), Some(InSync));
     sim.audit();
 }

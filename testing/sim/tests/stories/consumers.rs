@@ -136,6 +136,23 @@ fn kafkajs_reads_from_the_leader_whatever_its_rack() {
 }
 
 #[test]
+fn an_in_sync_follower_serves_a_consumer_without_a_rack_from_version_11_on() {
+    let (mut sim, scans) = in_three_racks();
+    sim.run_for(seconds(1));
+    let fetch = requests::fetch(&[(&sim.target(scans), from(0, 1000))], millis(100));
+    let ask = |sim: &mut Sim, version| {
+        sim.request(B, &fetch, version).unwrap().responses.remove(0).partitions.remove(0)
+    };
+    let refusal = ErrorCode::NotLeaderOrFollower.code();
+
+    assert!(ask(&mut sim, 11).records.is_some_and(|bytes| !bytes.is_empty()));
+    assert_eq!(ask(&mut sim, 10).error_code, refusal);
+    cut_off(&mut sim, B);
+    sim.run_for(seconds(3));
+    assert_eq!(ask(&mut sim, 11).error_code, refusal);
+}
+
+#[test]
 fn a_consumer_is_not_sent_to_a_follower_that_does_not_follow() {
     let (mut sim, scans) = in_three_racks();
     sim.kill(A, Crash);

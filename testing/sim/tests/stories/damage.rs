@@ -102,3 +102,26 @@ fn damage_to_all_three_disks_costs_no_batch_that_is_intact_on_one() {
     }
     assert!(failures.is_empty(), "{} cases failed:\n{}", failures.len(), failures.join("\n"));
 }
+
+// A known bug: journal/bugs/status-learns-of-a-gap-seconds-late.md
+#[test]
+#[should_panic(expected = "the status was late")]
+fn the_status_shows_a_gap_of_the_only_replica_as_soon_as_a_new_controller_gives_one() {
+    let mut sim = Sim::with(never_sorting(short_memory(3)));
+    let scans = sim.create_partition([A]);
+    for value in ["first", "the corrupt parcel", "last"] {
+        sim.write(&Parcel::plain(scans, value));
+    }
+    sim.run_for(seconds(5));
+    sim.corrupt_within(sim.disk_holding(scans, A), ".journal", b"the corrupt parcel");
+    sim.run_for(seconds(120));
+    let is_shown = |sim: &mut Sim| status(sim, A).totals.under_replicated == 1;
+    assert!(is_shown(&mut sim), "the gap was not found");
+
+    sim.kill(sim.active_controller().unwrap(), Crash);
+    let was_shown_at_once = is_shown(&mut sim);
+
+    sim.run_for(seconds(5));
+    assert!(is_shown(&mut sim), "the gap was forgotten");
+    assert!(was_shown_at_once, "the status was late");
+}

@@ -251,10 +251,12 @@ fn an_emptied_disk_gets_new_replicas_that_must_catch_up() {
     sim.kill(A, Blackout);
     sim.wipe(disk);
     sim.nodes().filter(|node| ![B, C].contains(node)).for_each(|node| sim.start(node));
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(60));
     assert_eq!(sim.leader(scans), None);
 
     start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
     sim.audit();
     assert_ne!(sim.replica_on(scans, A).unwrap().id, old.id);
     assert_eq!(sim.consume(scans), ["kept"]);

@@ -13,6 +13,7 @@ use hawser_protocol::kafka::messages::{
     OffsetFetchRequest, SyncGroupRequest, TopicName,
 };
 use hawser_protocol::peer::admin;
+use hawser_sim::Stalls;
 use hawser_sim::agenda::micros;
 use hawser_sim::clients::requests;
 use hawser_storage::WorkQueue;
@@ -277,7 +278,14 @@ fn a_heartbeat_waits_for_a_loading_coordinator_and_is_never_told_what_may_be_fal
 
     sim.clear(split);
     sim.run_until(|sim| sim.partition(offsets).meets_min_isr());
-    let code = sim.request(heir, &beat, 3).unwrap().error_code;
+    // The others may report their broken links once more, and take the leadership back.
+    let leader = sim.leader(offsets).unwrap();
+    if leader != heir {
+        sim.run_for(seconds(1));
+        let code = sim.request(heir, &beat, 3).unwrap().error_code;
+        assert_eq!(code, ErrorCode::NotCoordinator.code());
+    }
+    let code = sim.request(leader, &beat, 3).unwrap().error_code;
     assert_eq!(code, ErrorCode::UnknownMemberId.code());
 }
 
@@ -296,6 +304,25 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
     sim.clear(split);
     let last = successor(&mut sim, offsets, heir);
     assert_eq!(fetch_offset(&mut sim, last, scans), Ok(20));
+}
+
+// A known bug: journal/bugs/coordinator-loads-slowly-from-a-slow-disk.md
+#[test]
+#[should_panic(expected = "Err(CoordinatorLoadInProgress)")]
+fn a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s() {
+    let stalls = Some(Stalls { chance: 1.0, longest: millis(160) });
+    let (mut sim, scans, _) = three_replicas_in(Setup { stalls, ..never_sorting(setup()) });
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    configure(&mut sim, A, offsets, "min.compaction.lag.ms", "3600000");
+    sim.run_for(seconds(3));
+    let old = sim.leader(offsets).unwrap();
+    (1..=1500).for_each(|offset| commit_offset(&mut sim, old, scans, offset).unwrap());
+
+    sim.stop(old);
+    let new = successor(&mut sim, offsets, old);
+    sim.run_for(seconds(30));
+
+    assert_eq!(fetch_offset(&mut sim, new, scans), Ok(1500));
 }
 
 #[test]

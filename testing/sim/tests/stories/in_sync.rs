@@ -105,7 +105,7 @@ fn the_last_in_sync_replica_does_not_win_with_a_shortened_log() {
 
 #[test]
 fn lowering_the_minimum_takes_the_claim_from_a_replica_that_is_left_behind() {
-    let (mut sim, scans, mut truck) = three_replicas();
+    let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
     lose_follower(&mut sim, scans, C);
     sim.kill(B, Crash);
     sim.run_until(|sim| sim.state(scans, B) == Some(Eligible));
@@ -150,6 +150,7 @@ fn the_third_replica_wins_when_two_are_wiped() {
         sim.wipe(disk);
     }
     start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
 
     assert_eq!(sim.consume(scans), ["kept"]);
     sim.audit();
@@ -240,6 +241,7 @@ fn a_suspect_replica_is_not_let_go_on_the_word_of_one_that_has_died_silently() {
     }
     sim.clear_all();
     start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
 
     assert_eq!(sim.consume(scans), ["kept"]);
     sim.audit();

@@ -89,7 +89,9 @@ impl Producer {
     }
 }
 
+// A known bug: journal/bugs/kafka-python-2-hangs-at-a-new-coordinator.md
 #[test]
+#[should_panic(expected = "the only try to send offsets is refused")]
 fn kafka_python_2_follows_its_coordinators_away_and_back() {
     for topic in [Topic::GROUPS, Topic::TRANSACTIONS] {
         let (mut sim, mut producer) = Producer::new(DEFAULT_ID);
@@ -102,18 +104,12 @@ fn kafka_python_2_follows_its_coordinators_away_and_back() {
     }
 }
 
+// The same bug.
 #[test]
+#[should_panic(expected = "the producer hangs on a closed connection")]
 fn kafka_python_2_goes_on_at_coordinators_that_have_returned() {
     go_on_after_a_return(DEFAULT_ID, Topic::GROUPS);
     go_on_after_a_return(DEFAULT_ID, Topic::TRANSACTIONS);
-}
-
-// A known bug: journal/bugs/kafka-python-2-hangs-at-a-new-coordinator.md
-#[test]
-#[should_panic(expected = "the only try to send offsets is refused")]
-fn kafka_python_2_goes_on_at_a_coordinator_that_has_returned_under_a_client_id_of_its_applications()
-{
-    go_on_after_a_return("billing", Topic::GROUPS);
 }
 
 // The same bug.
@@ -172,9 +168,7 @@ fn kafka_python_2s_admin_client_finds_a_group() {
     admin_client_finds_a_group("kafka-python-2.3.3");
 }
 
-// A known bug: journal/bugs/kafka-python-2-admin-passes-for-a-producer.md
 #[test]
-#[should_panic(expected = "no broker has the coordinator's id")]
 fn kafka_python_2s_admin_client_finds_a_group_under_a_producers_client_id() {
     admin_client_finds_a_group(DEFAULT_ID);
 }

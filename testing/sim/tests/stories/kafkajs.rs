@@ -1,12 +1,15 @@
 //! KafkaJS can lose and double records when it retries a `send`, so a sound broker does not make it.
 
-use hawser_protocol::batch::Outcome::Abort;
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
+use hawser_sim::story::Connection;
 
+use crate::groups::coordinate;
 use crate::retries::{outlast_expiry, producers_in_memory, quick_expiry};
 use crate::stage::*;
-use crate::transactions::truck;
+use crate::transactions::{Truck, truck};
 
 const PRODUCE_VERSION: i16 = 7;
 
@@ -28,18 +31,31 @@ fn its_first_write_after_an_abort_is_taken() {
     assert_eq!(["first", "second"].map(write_and_abort), [Ok(0), Ok(2)]);
 }
 
-// A known bug: journal/bugs/kafkajs-sends-at-once-after-an-abort.md
-#[test]
-#[should_panic(expected = "its next request may cross the closure")]
-fn the_connection_that_brought_its_abort_stays_open() {
-    let (mut sim, mut truck) = truck(Protocol::V1);
-    let coordinator = sim.leader(truck.log).unwrap();
+fn lead_at(sim: &mut Sim, partition: PartitionId, node: NodeId) {
     let mut brokers = [A, B, C];
-    brokers.sort_by_key(|it| *it != coordinator);
-    reassign(&mut sim, truck.scans, brokers);
-    _ = sim.operate(Operation::ElectPreferred(truck.scans));
-    sim.run_until(|sim| sim.leader(truck.scans) == Some(coordinator));
-    sim.run_for(millis(500));
+    brokers.sort_by_key(|it| *it != node);
+    reassign(sim, partition, brokers);
+    _ = sim.operate(Operation::ElectPreferred(partition));
+    sim.run_until(|sim| sim.leader(partition) == Some(node));
+    sim.run_for(millis(300));
+}
+
+/// Its coordinator leads its partition too.
+fn truck_of_one_broker() -> (Sim, Truck, NodeId) {
+    let (mut sim, truck) = truck(Protocol::V1);
+    let coordinator = sim.leader(truck.log).unwrap();
+    lead_at(&mut sim, truck.scans, coordinator);
+    (sim, truck, coordinator)
+}
+
+fn send(sim: &mut Sim, on: &Connection, truck: &mut Truck, value: &str) -> Result<u64, ErrorCode> {
+    let pending = sim.begin_on(on, &truck.write_request(sim, value), PRODUCE_VERSION);
+    sim.receipt(&pending)
+}
+
+#[test]
+fn the_connection_that_brought_its_abort_stays_open() {
+    let (mut sim, mut truck, coordinator) = truck_of_one_broker();
     truck.begin(&mut sim);
     let (kept, request) = (sim.open(coordinator), truck.write_request(&sim, "aborted"));
     let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
@@ -49,6 +65,59 @@ fn the_connection_that_brought_its_abort_stays_open() {
     sim.run_for(millis(100));
 
     assert!(sim.is_open(&kept), "its next request may cross the closure");
+    sim.request_on(&kept, &truck.add_request(&sim), 1).unwrap();
+    assert_eq!(send(&mut sim, &kept, &mut truck, "second"), Ok(2));
+}
+
+#[test]
+fn a_write_that_came_ahead_of_the_next_transactions_first_request_is_not_part_of_it() {
+    let (mut sim, mut truck, coordinator) = truck_of_one_broker();
+    let kept = sim.open(coordinator);
+    sim.request_on(&kept, &truck.add_request(&sim), 1).unwrap();
+    sim.request_on(&kept, &truck.end_request(Abort), 1).unwrap();
+    truck.begin(&mut sim);
+
+    sim.begin_on(&kept, &truck.write_request(&sim, "aborted"), PRODUCE_VERSION);
+    sim.begin_on(&kept, &truck.add_request(&sim), 1);
+    sim.run_for(seconds(1));
+
+    assert_eq!(truck.bounds(&mut sim), [1, 1], "the aborted write is in the next transaction");
+}
+
+#[test]
+fn a_new_leader_takes_its_first_write_unless_it_has_ever_aborted_there() {
+    for (first, due) in [(Commit, Ok(4)), (Abort, Err(ErrorCode::NetworkException))] {
+        let (mut sim, mut truck) = truck(Protocol::V1);
+        let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
+        let kept = sim.open(heir);
+        for outcome in [first, Commit] {
+            truck.begin(&mut sim);
+            truck.write(&mut sim, "earlier").unwrap();
+            truck.end(&mut sim, outcome).unwrap();
+        }
+        truck.begin(&mut sim);
+        lead_at(&mut sim, truck.scans, heir);
+
+        assert_eq!(send(&mut sim, &kept, &mut truck, "third"), due);
+    }
+}
+
+#[test]
+fn a_new_group_coordinator_takes_offsets_that_follow_their_transactions_records() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let offsets = coordinate(&mut sim, Topic::GROUPS);
+    let heir = if sim.leader(offsets) == Some(A) { B } else { A };
+    lead_at(&mut sim, truck.scans, heir);
+    let kept = sim.open(heir);
+    truck.begin(&mut sim);
+    send(&mut sim, &kept, &mut truck, "first").unwrap();
+
+    lead_at(&mut sim, offsets, heir);
+
+    assert!(sim.is_open(&kept), "a write may cross the closure");
+    sim.request(sim.leader(truck.log).unwrap(), &truck.add_offsets_request(), 1).unwrap();
+    let stored = sim.request_on(&kept, &truck.offset_request(&sim, 73), 1);
+    assert_eq!(stored.map(|it| it.topics[0].partitions[0].error_code), Ok(0));
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! One replica has every acknowledged record, and the other disks are lost. Nothing may have
-//! dropped that replica meanwhile, and it leads with no operator.
+//! dropped that replica meanwhile, and it leads with no loss to accept.
 
 use crate::stage::*;
 use crate::witnesses::back_up_unnoticed;
@@ -13,6 +13,7 @@ fn outlive_the_others(sim: &mut Sim, id: PartitionId, first: NodeId, lost: [Node
     sim.nodes().filter(|node| *node > E || *node == first).for_each(|node| sim.start(node));
     sim.run_for(seconds(10));
     start_all(sim);
+    resume_without_empty_disks(sim);
 }
 
 /// A, B and D are in sync, C is down, and a move waits for C before it drops `leaving`.

@@ -1,6 +1,8 @@
 //! Two disks are lost, and the last replica is corrupt. An operator who does what `hawser status`
 //! says loses only the corrupt batches, and no reader is shown an aborted record.
 
+mod in_doubt;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -75,8 +77,6 @@ struct Story {
     given_up: BTreeSet<u64>,
     /// The offsets of the committed records of transactions that the operator has been told are torn.
     torn: BTreeSet<u64>,
-    /// Whether the operator has been told that some transactions of unknown outcome are hidden.
-    hides_transactions: bool,
     /// All that the operator has been told.
     told: String,
 }
@@ -95,8 +95,8 @@ impl Story {
         let scans =
             sim.create_partition(if case.role == Role::Leader { [C, A, B] } else { [A, B, C] });
         let trucks = start_trucks(&mut sim, scans);
-        let (committed, given_up, torn, hides_transactions, told) = Default::default();
-        Self { sim, scans, trucks, committed, given_up, torn, hides_transactions, told }
+        let (committed, given_up, torn, told) = Default::default();
+        Self { sim, scans, trucks, committed, given_up, torn, told }
     }
 
     /// Enough producers that their state does not fit into the checkpoint.
@@ -143,11 +143,7 @@ impl Story {
                     files.filter(|(name, _)| name.ends_with(".state") || name.ends_with(".twin"));
                 let copies = Vec::from_iter(copies);
                 assert!(!copies.is_empty(), "there is no state");
-                // The hidden log that holds the metadata is left alone.
-                let is_own =
-                    |name: &str| !name.starts_with(&hawser_storage::METADATA_COPY.to_string());
-                let own = copies.iter().filter(|(name, _)| is_own(name));
-                return own.for_each(|(name, size)| {
+                return copies.iter().for_each(|(name, size)| {
                     self.sim.corrupt_byte(disk, name, *size as usize / 2)
                 });
             }
@@ -192,7 +188,7 @@ impl Story {
         self.sim.answer_to(id)?.clone()
     }
 
-    /// Runs `elect-unclean` whenever the status says to, until all replicas are in sync.
+    /// Runs `resume` or `elect-unclean` whenever the status says to, until all replicas are in sync.
     fn do_as_the_status_says(&mut self) {
         let name = self.sim.target(self.scans).topic.to_string();
         let command = format!("`hawser elect-unclean {name} 0 --accept-loss`");
@@ -201,14 +197,23 @@ impl Story {
             self.sim.run_for(seconds(1));
             let Some(Reply::Status(status)) = self.ask(Request::Status) else { continue };
             let Some(ours) = status.under_replicated.iter().find(|it| it.topic == name) else {
-                return;
+                return self.show_what_is_in_doubt();
             };
             advice = ours.waiting_for.concat();
             if advice.contains(&command) {
                 self.elect_unclean();
+            } else if advice.contains("`hawser resume --empty-disks`") {
+                let asked = Resume { empty_disks: true, ..Resume::default() };
+                _ = self.sim.operate(Operation::Resume(asked));
             }
         }
         panic!("the partition is still waiting for {advice}");
+    }
+
+    /// Not even this may expose an aborted record. Where the list has no outcome, the application knows.
+    fn show_what_is_in_doubt(&mut self) {
+        let truth = |at: Offset| if self.committed.contains(&at.get()) { Commit } else { Abort };
+        self.sim.decide_transactions(|it| it.decided.unwrap_or(truth(it.first_offset)));
     }
 
     fn elect_unclean(&mut self) {
@@ -216,13 +221,12 @@ impl Story {
         let reply = self.ask(Request::Operate { operations, dry_run: false });
         let Some(Reply::Plans(plans)) = reply else { panic!("no plan: {reply:?}") };
         let told = plans[0].as_ref().expect("the status advised it").remarks.concat();
-        self.hides_transactions |= told.contains("are not shown");
         self.given_up.extend(told.split("between offsets ").skip(1).flat_map(range_at_start_of));
         self.told += &told;
     }
 
-    /// The operator must have been told of each committed transaction that has lost a batch whose
-    /// header survives, and of none that is whole.
+    /// The operator must have been told of each committed transaction that has lost a batch, and none
+    /// that is whole may be hidden. It may be in doubt only if a header is lost.
     fn check_naming(&mut self, batches: &[Batch], is_header_lost: bool) {
         let by = |batch: &Batch| batch.header.contents.producer.map(|stamp| stamp.id);
         let is_marker = |batch: &&Batch| matches!(batch.header.contents.kind, Kind::Marker { .. });
@@ -235,10 +239,17 @@ impl Story {
             let records = own().filter(|it| !is_marker(it)).map(|it| it.header.base.get());
             let records = BTreeSet::from_iter(records.filter(|it| span.contains(it)));
             let name = format!("producer id {} from offset ", by(batch).unwrap());
-            let mut named = self.told.split(&name).skip(1).map(range_at_start_of);
-            let is_named = named.any(|it| it.contains(&base));
+            let names = |fate: &str| {
+                let lists = self.told.split("; ").filter(|it| it.contains(fate));
+                let mut named = lists.flat_map(|it| it.split(&name).skip(1)).map(range_at_start_of);
+                named.any(|it| it.contains(&base))
+            };
+            let (is_named, is_in_doubt) = (names("only read_uncommitted"), names("are in doubt"));
             let is_torn = self.committed.contains(&base) && !records.is_disjoint(&self.given_up);
-            let is_right = is_named == is_torn || (is_header_lost && is_torn);
+            let is_right = match is_header_lost {
+                true => !is_named && (!is_torn || is_in_doubt || self.given_up.contains(&base)),
+                false => is_named == is_torn && !is_in_doubt,
+            };
             assert!(is_right, "offset {base}: {}", self.told);
             self.torn.extend((is_named && !self.given_up.contains(&base)).then_some(base));
         }
@@ -251,9 +262,7 @@ impl Story {
             assert!(aborted.is_empty(), "the aborted records at {aborted:?} were served");
             let surviving: BTreeSet<_> = &(&self.committed - &self.given_up) - &self.torn;
             let lacking: Vec<_> = surviving.difference(&shown).collect();
-            // Each producer's transaction has at most two records.
-            let most = if self.hides_transactions { 2 } else { 0 };
-            assert!(lacking.len() <= most, "{lacking:?} are gone, besides {:?}", self.given_up);
+            assert!(lacking.is_empty(), "{lacking:?} are gone, besides {:?}", self.given_up);
             assert!(shown.is_disjoint(&self.given_up), "the loss was overstated");
             assert!(shown.is_disjoint(&self.torn), "a torn transaction is shown");
         }
@@ -356,7 +365,7 @@ fn tell(case: &Case, seed: u64) {
     assert!(story.given_up.len() <= allowed, "{:?} were given up", story.given_up);
     let is_outcome_unknown = matches!(case.flips[0], Flip::BeyondRecognition(_));
     story.check_naming(&batches, is_outcome_unknown);
-    assert!(is_outcome_unknown || !story.hides_transactions, "a known outcome was hidden");
+    assert!(!story.told.contains("lost their markers"), "a known outcome is in doubt");
     story.sim.run_until_settled();
     story.check_what_readers_see();
     story.restart_every_broker(seed.is_multiple_of(2));
@@ -424,26 +433,6 @@ fn a_transaction_whose_outcome_cannot_be_known_is_hidden_and_the_operator_is_tol
     tell_all((0..BATCHES).map(|place| vec![Flip::BeyondRecognition(place)]), false);
 }
 
-#[test]
-fn a_transaction_that_is_open_when_the_producer_state_is_lost_can_still_be_committed() {
-    let (role, discovery) = (Role::Leader, Discovery::CleanRestart);
-    let case = Case { role, flips: vec![], discovery, has_state_file: true, is_sorted: true };
-    let mut story = Story::new(&case, 0);
-    story.write_from_many_producers();
-    let open = story.trucks[1].write(&mut story.sim, "open").unwrap();
-    story.sim.run_for(seconds(5));
-    story.lose_the_other_disks();
-    story.stop(C, true);
-    story.flip(Flip::State, &[]);
-    start_all(&mut story.sim);
-
-    story.do_as_the_status_says();
-    story.trucks[1].end(&mut story.sim, Commit).unwrap();
-
-    story.committed.insert(open);
-    story.check_what_readers_see();
-}
-
 /// [`C`] has lost its producer state and one batch, and has scanned its log. [`B`] lacks the last
 /// record but has that batch, and the obstacle holds its answers back.
 fn scanned_before_a_repair(place: usize) -> (Story, ObstacleId) {
@@ -482,7 +471,11 @@ fn a_batch_that_is_repaired_behind_the_scan_counts_in_the_rebuilt_producer_state
         story.do_as_the_status_says();
 
         story.check_what_readers_see();
-        assert!(story.given_up.is_empty() && !story.hides_transactions, "{}", story.told);
+        assert!(
+            story.given_up.is_empty() && !story.told.contains("lost their markers"),
+            "{}",
+            story.told
+        );
     }
 }
 
@@ -505,11 +498,7 @@ fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
         }
 
         story.sim.run_until_settled();
-        if let Some(gap) = gap.filter(|_| place == commit_marker) {
-            let stored = story.sim.consume_batches(story.scans);
-            let mut markers = stored.iter().filter(|it| it.header.contents.producer.is_some());
-            story.hides_transactions = !markers.any(|it| it.header.base == gap.start);
-        }
+        story.show_what_is_in_doubt();
         story.check_what_readers_see();
     }
 }
@@ -543,9 +532,10 @@ fn scanned_before_a_sector_healed() -> Story {
 fn an_aborted_batch_that_is_read_again_just_after_the_unclean_election_stays_hidden() {
     let Story { mut sim, scans, .. } = scanned_before_a_sector_healed();
     let files = sim.drive(sim.disk_holding(scans, C)).files.clone();
-    let segments = || files.files().iter().filter(|(name, _)| name.ends_with(".segment")).count();
-    let (healed_at, before) = (sim.now(), segments());
-    sim.run_until(|_| segments() > before);
+    // The disk takes a checkpoint as soon as it has read the batch.
+    let checkpoint = || hawser_storage::fs::FileSystem::read(&files, "a.checkpoint").unwrap();
+    let (healed_at, before) = (sim.now(), checkpoint());
+    sim.run_until(|_| checkpoint() != before);
     let until_read_again = sim.now() - healed_at;
 
     for earlier in [5, 10, 20, 40, 80].map(millis) {

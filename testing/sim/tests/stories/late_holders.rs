@@ -1,8 +1,9 @@
-//! Restored controllers skip offsets without a holder that went on after their backup. Then it returns,
-//! and its metadata is salvaged.
+//! Restored controllers start without a holder that went on after their backup. They wait for it,
+//! and once it is back its partitions serve all that it had acknowledged. If an operator has gone on
+//! without it, it is refused and keeps its records.
 
 use hawser_model::Offset;
-use hawser_model::metadata::{OffsetSkip, Topic};
+use hawser_model::metadata::Topic;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromBroker;
 use hawser_sim::clients::requests;
@@ -11,25 +12,26 @@ use hawser_sim::world::Backup;
 use crate::absent_holders::stop;
 use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
-use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::salvage::{CONTROLLERS, assert_awaited, black_out_brokers};
 use crate::stage::*;
 use crate::unclean::elect_unclean;
 
 /// [`A`] acknowledges `first` at offset 1, alone and after the controllers' backup. Those are restored,
-/// and [`B`] and [`C`] skip from there.
-fn skipped_without_a(min_isr: &str) -> (Sim, PartitionId) {
-    skipped_without_a_after(min_isr, |_, _| {})
+/// and start with only [`B`] and [`C`].
+fn restored_without_a(min_isr: &str) -> (Sim, PartitionId) {
+    restored_without_a_after(min_isr, |_, _| {})
 }
 
 /// The same, but [`A`] goes on in this way before the restore.
-fn skipped_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (Sim, PartitionId) {
-    let mut sim = Sim::with(setup());
-    // With a minimum of 1 a third replica would be released and rejoin, which no salvage can allow for.
+fn restored_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (Sim, PartitionId) {
+    let mut sim = Sim::with(Setup { brokers: 4, ..setup() });
+    stop(&mut sim, D);
     let scans = match min_isr {
         "1" => sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]),
         _ => sim.create_partition([A, B, C]),
     };
     coordinate(&mut sim, Topic::GROUPS);
+    sim.start(D);
     commit(&mut sim, scans, 17);
     sim.write(&Parcel::plain(scans, "shared"));
     let first = sim.sender(scans).pack("first");
@@ -39,7 +41,7 @@ fn skipped_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (
     let backups = back_up_controllers(&mut sim);
     configure(&mut sim, A, scans, "min.insync.replicas", "1");
     configure(&mut sim, A, scans, "retention.ms", "-1");
-    // Its leader epoch passes the one in which the others will skip.
+    // Its leader epoch passes any that the restored controllers would choose.
     for _ in 0..2 {
         stop(&mut sim, A);
         sim.start(A);
@@ -48,7 +50,7 @@ fn skipped_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (
     assert_eq!(sim.write(&first), 1);
     go_on(&mut sim, scans);
     restore_without_a(&mut sim, scans, &backups);
-    // It is committed a second time if that holder is elected.
+    // It is committed a second time if its history is chosen after a skip.
     sim.checks.expect_again(scans, first.stamp());
     (sim, scans)
 }
@@ -56,43 +58,45 @@ fn skipped_without_a_after(min_isr: &str, go_on: fn(&mut Sim, PartitionId)) -> (
 fn restore_without_a(sim: &mut Sim, scans: PartitionId, backups: &[Backup; 3]) {
     sim.run_for(seconds(3));
     black_out_brokers(sim);
+    sim.kill(D, PowerLoss);
     restore_controllers(sim, backups);
     start(sim, &CONTROLLERS);
     start(sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-    sim.run_for(seconds(30));
+    assert_awaited(sim, &[A, D]);
+    for node in [B, C] {
+        assert!(sim.write_at(node, &Parcel::plain(scans, "too early")).is_err());
+        assert!(sim.fetch_at(node, scans, 1).is_err(), "a consumer may pass the record's offset");
+    }
 }
 
 fn commit(sim: &mut Sim, scans: PartitionId, offset: i64) {
     assert!([B, C, A].into_iter().any(|node| commit_offset(sim, node, scans, offset).is_ok()));
 }
 
-fn write_without_a(sim: &mut Sim, scans: PartitionId) -> u64 {
-    let parcel = Parcel::plain(scans, "second");
-    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap()
-}
-
 fn bring_back_a(sim: &mut Sim) {
-    sim.start(A);
+    start(sim, &[A, D]);
     sim.run_for(seconds(30));
 }
 
 #[test]
-fn an_unclean_election_after_a_salvage_names_what_the_restored_controllers_had_skipped() {
-    let (mut sim, scans) = skipped_without_a("2");
-    write_without_a(&mut sim, scans);
-    bring_back_a(&mut sim);
+fn the_record_of_a_late_holder_that_went_on_alone_is_served_unaided_and_with_no_skip() {
+    for min_isr in ["1", "2"] {
+        let (mut sim, scans) = restored_without_a(min_isr);
 
-    let told = elect_unclean(&mut sim, scans);
+        bring_back_a(&mut sim);
 
-    assert!(told.contains("records at the skipped offsets 1 to "), "{told}");
-    sim.run_until_settled();
-    assert_eq!(sim.consume(scans), ["shared", "second"]);
+        assert_eq!(sim.write(&Parcel::plain(scans, "second")), 2);
+        assert_eq!(sim.consume(scans), ["shared", "first", "second"]);
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        let coordinator = sim.leader(offsets).unwrap();
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(17));
+        assert_eq!(status(&mut sim, A).skipped_offsets, []);
+    }
 }
 
 #[test]
-fn it_also_names_the_records_before_a_skip_if_the_late_holder_may_have_replaced_them() {
-    let mut sim = Sim::with_brokers(3);
+fn an_uncommitted_batch_does_not_take_the_place_of_a_late_holders_record() {
+    let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([B, A, C]);
     sim.write(&Parcel::plain(scans, "shared"));
     sim.run_for(seconds(1));
@@ -106,136 +110,37 @@ fn it_also_names_the_records_before_a_skip_if_the_late_holder_may_have_replaced_
     configure(&mut sim, A, scans, "min.insync.replicas", "1");
     assert_eq!(sim.write(&Parcel::plain(scans, "first")), 1);
     restore_without_a(&mut sim, scans, &backups);
-    write_without_a(&mut sim, scans);
     bring_back_a(&mut sim);
 
-    let told = elect_unclean(&mut sim, scans);
-
-    assert!(told.contains("records before offset 2 may be lost too"), "{told}");
+    assert_eq!(sim.consume(scans), ["shared", "first"]);
 }
 
-#[test]
-fn a_late_holder_loses_no_record_to_replicas_that_have_written_only_a_skip() {
-    let (mut sim, scans) = skipped_without_a("2");
-    bring_back_a(&mut sim);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-
-    let told = elect_unclean(&mut sim, scans);
-
-    assert!(
-        told.contains("goes to broker 1, and any acknowledged records from offset 2 on"),
-        "{told}"
-    );
-    sim.run_until_settled();
-    sim.write(&Parcel::plain(scans, "second"));
-    assert_eq!(sim.consume(scans), ["shared", "first", "second"]);
-    assert_eq!(sim.partition(scans).skips.len(), 1, "a record lies amid a skip");
-}
-
-#[test]
-fn a_late_holder_that_is_elected_skips_past_what_the_restored_controllers_had_used() {
-    let (mut sim, scans) = skipped_without_a("1");
-    let second = write_without_a(&mut sim, scans);
-    bring_back_a(&mut sim);
-    [B, C].into_iter().for_each(|node| stop(&mut sim, node));
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-
-    sim.run_for(seconds(10));
-    sim.operate(Operation::ElectUnclean(scans)).unwrap();
-    sim.run_for(seconds(5));
-
-    let third = sim.write(&Parcel::plain(scans, "third"));
-    assert!(third > second + OffsetSkip::BATCH_OFFSETS, "{third} is not well beyond {second}");
-}
-
-#[test]
-fn a_salvage_keeps_the_skips_in_the_internal_topics() {
-    let (mut sim, scans) = skipped_without_a("2");
-    commit(&mut sim, scans, 18);
-    let skipped = status(&mut sim, B).skipped_offsets;
-    let to = skipped.iter().find(|it| it.topic == Topic::GROUPS).unwrap().to;
-
-    bring_back_a(&mut sim);
-
-    let offsets = coordinate(&mut sim, Topic::GROUPS);
-    let skips = &sim.partition(offsets).skips;
-    assert!(skips.iter().any(|it| it.to.get() == to), "the skip was forgotten");
-    let coordinator = sim.leader(offsets).unwrap();
-    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(18));
-    assert_eq!(sim.partition(offsets).in_sync().count(), 3);
-}
-
-// A known bug: journal/bugs/late-holder-stops-a-partition-that-skipped.md
-#[test]
-#[should_panic(expected = "the partition waits for an operator")]
-fn a_late_holder_leads_unaided_if_the_others_have_written_only_a_skip() {
-    let (mut sim, scans) = skipped_without_a("2");
-    bring_back_a(&mut sim);
-    assert!(sim.leader(scans).is_some(), "the partition waits for an operator");
-}
-
-// A known bug: journal/bugs/skip-gives-up-a-lone-holders-records.md
-#[test]
-#[should_panic(expected = "an acknowledged record is not served")]
-fn the_record_of_a_late_holder_that_went_on_alone_is_served_though_clients_write_meanwhile() {
-    let (mut sim, scans) = skipped_without_a("1");
-    // A partition that waited would refuse this.
-    _ = sim.write_at(B, &Parcel::plain(scans, "second"));
-
-    bring_back_a(&mut sim);
-
-    let served = sim.leader(scans).map(|_| sim.consume(scans)).unwrap_or_default();
-    assert!(served.contains(&"first".into()), "an acknowledged record is not served");
-}
-
-#[test]
-fn the_status_blames_no_disk_for_a_partition_that_its_late_holder_has_stopped() {
-    let (mut sim, scans) = skipped_without_a("2");
-    bring_back_a(&mut sim);
-    let replicas = &sim.partition(scans).replicas;
-    assert!(replicas.iter().all(|it| sim.cluster().is_healthy(it)));
-
-    let waits = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-
-    for wait in waits {
-        assert!(!wait.contains("lost disk"), "no disk is lost, but the status waits for {wait}");
-    }
-}
-
-/// [`A`]'s last write is damaged, and it skips from offset 2.
+/// [`A`]'s last write is damaged, and an operator accepts that.
 fn skip_on_a(sim: &mut Sim, scans: PartitionId) {
     let disk = sim.disk_holding(scans, A);
     sim.write(&Parcel::plain(scans, "damaged"));
     sim.kill(A, PowerLoss);
-    sim.corrupt_within(disk, ".journal", b"damaged");
+    crate::skips::damage_both_ends(sim, disk, Some(hawser_storage::fs::Damage::Deletion));
     sim.checks.expect_loss_from(scans, Offset::new(2));
     sim.start(A);
     sim.run_for(seconds(15));
-    assert_eq!(sim.partition(scans).skips[0].from.end, Offset::new(2));
+    elect_unclean(sim, scans);
 }
 
 #[test]
-fn a_lost_record_is_counted_although_another_branch_had_skipped_its_offset() {
-    let (mut sim, scans) = skipped_without_a_after("2", skip_on_a);
+fn no_replica_is_said_to_keep_records_after_a_late_holder_had_skipped() {
+    let (mut sim, scans) = restored_without_a_after("2", skip_on_a);
+
     bring_back_a(&mut sim);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-    elect_unclean(&mut sim, scans);
-    sim.run_until_settled();
+
     assert_eq!(sim.consume(scans), ["shared", "first"]);
-
-    sim.run_for(seconds(5));
-    sim.checks.expect_loss_before(scans, Offset::new(2));
-    for node in [A, B, C] {
-        sim.corrupt_within(sim.disk_holding(scans, node), ".segment", b"first");
-    }
-    sim.run_for(seconds(8));
-    let told = elect_unclean(&mut sim, scans);
-
-    assert!(told.contains("and 1 records between offsets 1 and 2 are lost"), "{told}");
+    assert!(sim.write(&Parcel::plain(scans, "second")) > 1 << 32);
+    let status = status(&mut sim, A);
+    assert_eq!((status.totals.under_replicated, status.set_aside), (0, Vec::new()));
 }
 
 #[test]
-fn a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones() {
+fn a_batch_that_a_resumed_leader_has_committed_outweighs_a_later_leaders_uncommitted_ones() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition([B, C, A]);
     sim.write(&Parcel::plain(scans, "shared"));
@@ -256,7 +161,7 @@ fn a_batch_that_a_skip_has_committed_outweighs_a_later_leaders_uncommitted_ones(
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, A]);
-    sim.run_for(seconds(30));
+    resume_without(&mut sim, [C]);
     assert_eq!(sim.write(&retried), 1);
     [B, A].into_iter().for_each(|node| sim.kill(node, Crash));
     start(&mut sim, &[C, B]);
@@ -274,10 +179,10 @@ fn proposes(packet: &Packet) -> bool {
 }
 
 /// [`B`] has an uncommitted batch at offset 1 when the controllers are backed up. [`A`] acknowledges two
-/// records from there on alone, and crashes before it has noted that. The restored controllers skip from
-/// offset 2, and [`A`] returns. Returns what the unclean election says.
-fn elect_beside_a_late_holder_that_noted_no_commit() -> String {
-    let mut sim = Sim::with_brokers(3);
+/// records from there on alone, and crashes before it has noted that.
+#[test]
+fn a_late_holder_that_had_noted_no_commit_loses_no_record() {
+    let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([B, A, C]);
     sim.write(&Parcel::plain(scans, "shared"));
     sim.run_for(seconds(3));
@@ -295,84 +200,84 @@ fn elect_beside_a_late_holder_that_noted_no_commit() -> String {
     sim.run_for(millis(100));
     assert_eq!(sim.on_disk(scans, A), 3);
     sim.clear(unreleased);
-    pending.iter().for_each(|it| _ = sim.receipt(it).unwrap());
+    let offsets = pending.map(|it| sim.receipt(&it).unwrap() as usize);
     sim.kill(A, PowerLoss);
     restore_without_a(&mut sim, scans, &backups);
     bring_back_a(&mut sim);
+
+    let served = sim.consume(scans);
+    assert_eq!((served.len(), offsets.map(|it| &*served[it])), (3, ["first", "second"]));
+}
+
+/// The operator recovers the controllers without [`A`], and accepts the loss of what only that has.
+fn skipped_without_a(min_isr: &str) -> (Sim, PartitionId) {
+    let (mut sim, scans) = restored_without_a(min_isr);
+    assert!(sim.recover_controllers(None));
+    sim.run_for(seconds(60));
+    assert_waits(&sim, scans, "broker 1");
     sim.checks.expect_loss_from(scans, Offset::new(1));
-    elect_unclean(&mut sim, scans)
+    resume_as_restored(&mut sim);
+    sim.run_for(seconds(10));
+    (sim, scans)
+}
+
+fn write_without_a(sim: &mut Sim, scans: PartitionId, value: &str) -> u64 {
+    let parcel = Parcel::plain(scans, value);
+    [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok()).unwrap()
+}
+
+fn is_a_refused(sim: &Sim) -> bool {
+    sim.status().unwrap().metadata_wait.is_some_and(|it| it.histories.iter().any(|it| it.0 == A))
 }
 
 #[test]
-fn the_records_before_a_skip_are_named_although_the_late_holder_had_noted_no_commit() {
-    let told = elect_beside_a_late_holder_that_noted_no_commit();
-    assert!(told.contains("records before offset 2 may be lost too"), "{told}");
+fn a_late_holder_undoes_nothing_that_was_acknowledged_after_a_skip_without_it() {
+    for (min_isr, is_deleted) in [("1", false), ("1", true), ("2", false), ("2", true)] {
+        let (mut sim, scans) = skipped_without_a(min_isr);
+        let second = write_without_a(&mut sim, scans, "second");
+        assert!(second > 1 << 32, "an offset was used again");
+        commit(&mut sim, scans, 18);
+        if is_deleted {
+            let request = requests::delete_records(&sim.target(scans), Offset::new(second))
+                .with_timeout_ms(10_000);
+            let answers = [B, C].map(|node| sim.request(node, &request, 2).unwrap());
+            let starts = answers.map(|it| it.topics[0].partitions[0].low_watermark);
+            assert!(starts.contains(&(second as i64)), "{starts:?}");
+        }
+
+        bring_back_a(&mut sim);
+
+        assert!(is_a_refused(&sim));
+        assert_eq!(sim.on_disk(scans, A), 2);
+        assert_eq!(write_without_a(&mut sim, scans, "third"), second + 1);
+        let told = [B, C].into_iter().find_map(|node| fetch_offset(&mut sim, node, scans).ok());
+        assert_eq!(told, Some(18));
+    }
 }
 
-// A known bug: journal/bugs/late-holder-passes-for-a-released-replica.md
 #[test]
-#[should_panic(expected = "acknowledged records gave way to an unacknowledged one")]
-fn a_late_holder_that_had_noted_no_commit_is_elected_over_a_bare_skip() {
-    let told = elect_beside_a_late_holder_that_noted_no_commit();
-    let is_elected = told.contains("goes to broker 1");
-    assert!(is_elected, "acknowledged records gave way to an unacknowledged one: {told}");
-}
+fn a_late_holders_record_is_served_if_its_history_is_chosen_after_a_skip_without_it() {
+    for (min_isr, is_written) in [("1", false), ("1", true), ("2", false), ("2", true)] {
+        let (mut sim, scans) = skipped_without_a(min_isr);
+        if is_written {
+            write_without_a(&mut sim, scans, "second");
+        }
+        bring_back_a(&mut sim);
+        assert!(is_a_refused(&sim));
+        let (on_b, end) = (sim.replica_on(scans, B).unwrap(), sim.on_disk(scans, B));
+        sim.checks.expect_loss_from(scans, Offset::new(1));
 
-#[test]
-fn a_salvage_keeps_a_skip_that_the_other_branchs_log_start_has_passed() {
-    let (mut sim, scans) = skipped_without_a("1");
-    let second = write_without_a(&mut sim, scans);
-    let request = requests::delete_records(&sim.target(scans), Offset::new(second));
-    let deleted = sim.request(B, &request.with_timeout_ms(10_000), 2).unwrap();
-    assert_eq!(deleted.topics[0].partitions[0].low_watermark as u64, second);
-    sim.run_for(seconds(5));
-    stop(&mut sim, B);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
+        // They would exit, since they have acted on the other history.
+        [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+        start_all(&mut sim);
+        assert!(sim.recover_controllers(Some(A)));
+        sim.run_for(seconds(30));
+        // The refused replicas were enough to commit, and a lost decision may have let them.
+        assert_waits(&sim, scans, "hawser resume --in-sync");
+        resume(&mut sim, &Resume { in_sync: true, ..Resume::default() });
+        sim.run_for(seconds(1));
 
-    bring_back_a(&mut sim);
-
-    let third = sim.write(&Parcel::plain(scans, "third"));
-    let least = OffsetSkip::target(Offset::new(second)).get();
-    assert!(third >= least, "{third} is not a whole skip beyond {second}");
-}
-
-// A known bug: journal/bugs/bare-skip-passes-for-records.md
-#[test]
-#[should_panic(expected = "a replica with only a skip is said to keep records")]
-fn the_status_calls_no_bare_skip_acknowledged_records() {
-    let (mut sim, scans) = skipped_without_a_after("2", skip_on_a);
-    bring_back_a(&mut sim);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-    elect_unclean(&mut sim, scans);
-    sim.run_until_settled();
-    sim.run_for(seconds(5));
-    assert_eq!(sim.consume(scans), ["shared", "first"]);
-
-    let skips = status(&mut sim, A).skipped_offsets;
-
-    assert!(
-        skips.iter().all(|it| it.topic.starts_with("__") || it.kept_on.is_empty()),
-        "a replica with only a skip is said to keep records: {skips:?}"
-    );
-}
-
-// A known bug: journal/bugs/consumer-has-passed-a-late-holders-records.md
-#[test]
-#[should_panic(expected = "a consumer misses a record")]
-fn a_consumer_that_has_passed_a_bare_skip_is_given_the_records_of_the_late_holder() {
-    let (mut sim, scans) = skipped_without_a("2");
-    let read = [B, C].into_iter().find_map(|node| sim.fetch_at(node, scans, 1).ok()).unwrap();
-    let position = read.last().unwrap().header.end();
-    bring_back_a(&mut sim);
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-
-    elect_unclean(&mut sim, scans);
-
-    sim.run_until_settled();
-    assert_eq!(sim.consume(scans), ["shared", "first"]);
-    let batches = sim.fetch_at(A, scans, position.get()).unwrap();
-    assert!(
-        batches.iter().any(|it| it.header.end() == Offset::new(2)),
-        "a consumer misses a record"
-    );
+        assert_eq!(sim.consume(scans), ["shared", "first"]);
+        assert_eq!(sim.checks.durable_end(on_b.disk, on_b.id), Some(Offset::new(end)));
+    }
 }

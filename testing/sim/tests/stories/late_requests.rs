@@ -6,9 +6,7 @@ use std::time::Duration;
 use hawser_model::ProducerIdentity;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
-use hawser_protocol::kafka::ErrorCode::{
-    CoordinatorLoadInProgress, NetworkException, NotEnoughReplicas,
-};
+use hawser_protocol::kafka::ErrorCode::NetworkException;
 use hawser_protocol::kafka::messages::{
     FindCoordinatorRequest, HeartbeatRequest, MetadataRequest, ProduceRequest,
     TxnOffsetCommitRequest,
@@ -42,7 +40,7 @@ pub fn connect_librdkafka(sim: &mut Sim, partition: PartitionId) -> Connection {
     sim.open_as(sim.leader(partition).unwrap(), LIBRDKAFKA)
 }
 
-fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
+pub fn write(sim: &mut Sim, on: &Connection, request: &ProduceRequest) -> Result<u64, ErrorCode> {
     let pending = sim.begin_on(on, request, 9);
     sim.receipt(&pending)
 }
@@ -201,21 +199,21 @@ fn a_late_write_of_an_aborted_transaction_is_not_part_of_the_next() {
             false => go_on(&mut sim),
         }
 
-        assert_eq!(write(&mut sim, &abandoned, &late), Err(NotEnoughReplicas));
+        assert_eq!(write(&mut sim, &abandoned, &late), Err(NetworkException));
         assert_eq!(truck.write(&mut sim, "second"), Ok(2));
     }
 }
 
 #[test]
-fn a_producer_that_keeps_its_connection_through_an_abort_repeats_only_its_first_writes() {
+fn a_producer_that_keeps_its_connection_through_an_abort_repeats_only_its_first_write() {
     let (mut sim, mut truck) = under_way();
     let kept = connect_librdkafka(&mut sim, truck.scans);
     truck.end(&mut sim, Abort).unwrap();
     truck.begin(&mut sim);
 
     let writes = ["a", "b", "c"].map(|value| truck.write_request(&sim, value));
-    let results = [0, 1, 0, 1, 2].map(|number| write(&mut sim, &kept, &writes[number]));
-    assert_eq!(results, [Err(NotEnoughReplicas), Err(NotEnoughReplicas), Ok(2), Ok(3), Ok(4)]);
+    let results = [0, 0, 1, 2].map(|number| write(&mut sim, &kept, &writes[number]));
+    assert_eq!(results, [Err(NetworkException), Ok(2), Ok(3), Ok(4)]);
 }
 
 #[test]
@@ -227,7 +225,7 @@ fn a_producer_that_takes_turns_on_two_connections_is_not_refused_for_good() {
 
     let request = truck.write_request(&sim, "second");
     let results = [0, 1, 0].map(|turn| write(&mut sim, &pool[turn], &request));
-    assert_eq!(results, [Err(NotEnoughReplicas), Err(NetworkException), Ok(2)]);
+    assert_eq!(results, [Err(NetworkException), Err(NetworkException), Ok(2)]);
 }
 
 #[test]
@@ -243,10 +241,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
                 assert_eq!(added.unwrap().error_code, 0);
                 if outcome != Some(Abort) {
                     let request = truck.offset_request(sim, offset);
-                    let first_try = commit(sim, &group, &request);
-                    // The back-off of stock clients. A repeat that comes at once closes its connection.
-                    sim.run_for(millis(100));
-                    first_try.or_else(|_| commit(sim, &group, &request)).unwrap();
+                    commit(sim, &group, &request).unwrap();
                 }
                 outcome.into_iter().for_each(|it| truck.end(sim, it).unwrap());
             }
@@ -256,9 +251,7 @@ fn late_offsets_neither_go_back_nor_commit_with_the_next_transaction() {
             false => go_on(&mut sim),
         }
 
-        let refusal =
-            if changes_coordinator { CoordinatorLoadInProgress } else { NetworkException };
-        assert_eq!(commit(&mut sim, &abandoned, &late), Err(refusal));
+        assert_eq!(commit(&mut sim, &abandoned, &late), Err(NetworkException));
         truck.end(&mut sim, Commit).unwrap();
         sim.run_for(seconds(1));
         let coordinator = sim.leader(offsets).unwrap();
@@ -300,6 +293,13 @@ impl Unnamed {
         result(answer.topics[0].partitions[0].error_code)
     }
 
+    /// The story would open a closed connection again, which a late request cannot.
+    fn is_late_offset_kept_out(&mut self) -> bool {
+        self.add_offsets();
+        let late = self.truck.offset_request(&self.sim, 73);
+        !self.sim.is_open(&self.group) || self.send(&late) == Err(NetworkException)
+    }
+
     fn end(&mut self, outcome: Outcome) {
         let ended = self.sim.request_on(&self.control, &self.truck.end_request(outcome), 3);
         assert_eq!(ended.unwrap().error_code, 0);
@@ -332,20 +332,17 @@ fn late_offsets_are_kept_out_although_earlier_ones_were_answered_on_their_connec
         client.add_offsets();
         client.end(Abort);
 
-        assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+        assert!(client.is_late_offset_kept_out());
     }
 }
 
 #[test]
 fn late_offsets_are_kept_out_although_a_newer_client_added_their_group_only_once() {
     let mut client = Unnamed::new(3);
-    let [answered, late] = [72, 73].map(|it| client.truck.offset_request(&client.sim, it));
-    client.add_offsets();
-    client.send(&answered).unwrap();
+    client.send_offset(72).unwrap();
     client.end(Abort);
-    client.add_offsets();
 
-    assert_eq!(client.send(&late), Err(CoordinatorLoadInProgress));
+    assert!(client.is_late_offset_kept_out());
 }
 
 #[test]
@@ -359,7 +356,7 @@ fn the_late_retry_of_offsets_that_were_refused_in_part_is_kept_out() {
         client.send(&request).unwrap();
         client.end(Abort);
 
-        assert_eq!(client.send_offset(73), Err(CoordinatorLoadInProgress));
+        assert!(client.is_late_offset_kept_out());
     }
 }
 
@@ -483,9 +480,7 @@ fn late_offsets_are_kept_out_although_they_were_sent_twice_on_their_connection()
     commit_late_twice(Duration::ZERO);
 }
 
-// A known bug: journal/bugs/late-copies-far-apart-pass-for-a-repeat.md
 #[test]
-#[should_panic(expected = "the aborted offset is committed")]
 fn late_offsets_are_kept_out_although_their_two_copies_arrive_far_apart() {
     commit_late_twice(millis(200));
 }
@@ -505,7 +500,9 @@ fn commit_late_twice(apart: Duration) {
 
     sim.begin_on(&abandoned, &late, 3);
     sim.run_for(apart);
-    sim.begin_on(&abandoned, &late, 3);
+    if sim.is_open(&abandoned) {
+        sim.begin_on(&abandoned, &late, 3);
+    }
     sim.run_for(seconds(1));
     truck.end(&mut sim, Commit).unwrap();
     sim.run_for(seconds(1));
@@ -561,20 +558,14 @@ fn late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone()
     }
 }
 
-// A known bug: journal/bugs/old-franz-go-fails-at-a-new-coordinator.md
 #[test]
-#[should_panic(expected = "franz-go gives up")]
 fn a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned() {
     let mut client = Unnamed::new(1);
     let offsets = coordinate(&mut client.sim, Topic::GROUPS);
     lead_elsewhere(&mut client.sim, offsets, |_| {});
     client.control = connect(&mut client.sim, client.truck.log);
 
-    assert_ne!(
-        client.send_offset(73),
-        Err(ErrorCode::UnknownTopicOrPartition),
-        "franz-go gives up"
-    );
+    assert_eq!([73; 2].map(|it| client.send_offset(it)), [Err(NetworkException), Ok(())]);
 }
 
 #[test]

@@ -63,17 +63,20 @@ fn so_does_a_broker_that_leads_nothing() {
 
 #[test]
 fn so_do_a_leader_and_its_follower_that_are_cut_off_together() {
-    let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
-    let scans = sim.create_partition([A, B, C]);
-    sim.run_for(seconds(1));
-    sim.lose(|packet| {
-        let ends = [packet.from, packet.to];
-        let is_outside = |it| [C, D].contains(&it) || setup().controllers().any(|id| id == it);
-        ends.iter().any(|it| [A, B].contains(it)) && ends.into_iter().any(is_outside)
-    });
-    sim.run_until(|sim| sim.leader(scans) == Some(C));
+    // Each is asked before its lease has run out, after which it answers nobody.
+    for asked in [A, B] {
+        let mut sim = Sim::with(Setup { brokers: 4, ..Setup::default() });
+        let scans = sim.create_partition([A, B, C]);
+        sim.run_for(seconds(1));
+        sim.lose(|packet| {
+            let ends = [packet.from, packet.to];
+            let is_outside = |it| [C, D].contains(&it) || setup().controllers().any(|id| id == it);
+            ends.iter().any(|it| [A, B].contains(it)) && ends.into_iter().any(is_outside)
+        });
+        sim.run_until(|sim| sim.leader(scans) == Some(C));
 
-    assert_eq!([A, B].map(|it| sends_clients_elsewhere(&mut sim, it)), [true; 2]);
+        assert!(sends_clients_elsewhere(&mut sim, asked));
+    }
 }
 
 /// A transaction's write, for one, is refused with a code that makes no client look for a leader.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::Offset;
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::admin::{Removal, Request};
 use hawser_storage::fs::Damage;
 
 use crate::absent_holders::stop;
@@ -35,7 +35,8 @@ fn replicas_that_each_have_another_uncommitted_batch_corrupt_repair_one_another(
             start_all(&mut sim);
             sim.run_for(seconds(10));
 
-            let leader = sim.leader(scans).expect("the partition stays offline");
+            let leader =
+                sim.leader(scans).unwrap_or_else(|| panic!("it waits for {}", advice(&mut sim, A)));
             assert_eq!(sim.write_at(leader, &parcels[1]), Ok(1), "a retry is recognised");
             assert_eq!(sim.consume(scans), PARCELS);
             sim.audit();
@@ -146,6 +147,7 @@ fn a_broker_is_not_removed_while_it_may_have_a_batch_that_every_running_replica_
         assert!(sim.cluster().broker(A).is_some(), "a new active controller removed it");
 
         start_all(&mut sim);
+        resume_without_empty_disks(&mut sim);
         sim.run_until_settled();
         assert_eq!(sim.consume(scans), PARCELS);
     }
@@ -306,7 +308,7 @@ fn one_of_three_dead_holders_is_removed_once_another_has_reported_that_it_lacks_
 }
 
 #[test]
-fn the_status_says_that_another_partition_can_hold_up_the_removal_that_it_advises() {
+fn a_partition_resumes_without_a_broker_whose_removal_another_partition_holds_up() {
     let (mut sim, scans, mut truck) = three_replicas_in(Setup { brokers: 4, ..Setup::default() });
     sim.create_partition([A]);
     sim.write(&truck.pack("parcel"));
@@ -320,7 +322,9 @@ fn the_status_says_that_another_partition_can_hold_up_the_removal_that_it_advise
     let advice = advice(&mut sim, D);
 
     assert!(!is_a_removed(&mut sim));
-    assert!(advice.contains("no known loss, once no other partition may need"), "{advice}");
+    assert!(advice.contains("`hawser resume --without 1`, with no known loss"), "{advice}");
+    resume_without(&mut sim, [A]);
+    assert_eq!(sim.consume(scans), ["parcel"]);
 }
 
 fn advice(sim: &mut Sim, node: NodeId) -> String {
@@ -385,4 +389,35 @@ fn bad_sectors_in_three_journals_without_outlines_cost_no_record() {
     sim.run_until_settled();
 
     assert_eq!(sim.consume(scans), values, "{told}");
+}
+
+#[test]
+fn the_removal_of_a_broker_does_not_end_while_it_has_a_record_that_no_other_can_read() {
+    let mut setup = short_memory(4);
+    setup.storage.scrub_bytes_per_second = 0;
+    let mut sim = Sim::with(setup);
+    let scans = sim.create_partition([B, A]);
+    let mut truck = sim.sender(scans);
+    let written = write_history(&mut sim, &mut truck, 20);
+    let batch = sim.consume_batches(scans).remove(3);
+    sim.run_for(seconds(5));
+    stop(&mut sim, A);
+    corrupt(&mut sim, scans, B, &batch, &[0]);
+    sim.run_for(seconds(3));
+
+    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    sim.run_for(seconds(10));
+
+    let waiting = status(&mut sim, B);
+    assert_eq!(waiting.removals, [Removal { broker: A, replicas: 1, held_up: 1 }]);
+    let advice = &waiting.under_replicated[0].waiting_for;
+    assert!(
+        advice.iter().any(|it| it.starts_with("the removed broker 1 to be started")),
+        "{advice:?}"
+    );
+
+    sim.start(A);
+    sim.run_until_settled();
+    assert_eq!(status(&mut sim, B).removals, []);
+    assert_eq!(sim.consume(scans), written);
 }

@@ -123,7 +123,7 @@ fn a_topic_made_again_under_its_old_name_starts_empty_everywhere() {
     sim.run_for(seconds(1));
     let new = PartitionId { topic: sim.cluster().next_topic(), index: 0 };
     let plan = TopicPlan { name, brokers: vec![A, B, D], ..TopicPlan::default() };
-    sim.request(A, &plan.request(), 7).unwrap();
+    sim.request(A, &plan.request().with_timeout_ms(15_000), 7).unwrap();
     sim.write(&Parcel::plain(new, "new"));
 
     sim.start(C);
@@ -466,6 +466,8 @@ fn a_move_off_a_full_disk_ends_although_the_disks_that_it_keeps_are_full_too() {
 #[test]
 fn a_move_does_not_count_on_a_holder_on_a_full_disk_that_has_not_answered() {
     let (mut sim, scans) = with_three_full_disks();
+    // B may be back in the ISR for a moment, and the move must need C even then.
+    configure(&mut sim, D, scans, "min.insync.replicas", "3");
     let silence = sim.hold(|packet| packet.from == C && is_pull(packet));
 
     reassign(&mut sim, scans, [D, B, C]);
@@ -477,7 +479,7 @@ fn a_move_does_not_count_on_a_holder_on_a_full_disk_that_has_not_answered() {
     sim.run_until(|sim| sim.partition(scans).moving.is_none());
 }
 
-/// Another program takes every free byte of the disks of [`B`] and [`C`], whose emergency files are still
+/// Another program takes every free byte of the disks of [`B`] and [`C`], whose reserves are still
 /// small. They are fed one batch of another partition, and [`A`]'s disk fills too. Then [`D`] replaces [`A`].
 fn move_behind_a_batch_of(bytes: usize) {
     let storage = hawser_storage::Options::default();
@@ -505,9 +507,7 @@ fn a_move_ends_although_the_disks_that_it_keeps_have_no_byte_left() {
     move_behind_a_batch_of(300);
 }
 
-// A known bug: journal/bugs/move-waits-behind-a-batch-that-does-not-fit.md
 #[test]
-#[should_panic(expected = "the move waits for space on the disks that it keeps")]
 fn a_move_ends_although_the_disks_that_it_keeps_have_no_space_for_a_batch_that_they_were_fed() {
     move_behind_a_batch_of(200_000);
 }

@@ -57,6 +57,7 @@ fn nor_if_the_brokers_have_gone_back_with_them() {
     bays.into_iter().zip(&images).for_each(|(bay, image)| sim.restore_image(bay, image));
     start(&mut sim, &CONTROLLERS);
     sim.start(C);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(10));
 
     draw_ids(&mut sim);

@@ -1,11 +1,9 @@
 //! A holder is removed, or comes back with empty disks, before a restarted quorum has heard it.
 
 use hawser_model::{NodeId, Offset};
-use hawser_protocol::peer::admin::Place;
 use hawser_storage::fs::Fault;
 
 use crate::absent_holders::{restored_beside_an_emptied_follower, stop};
-use crate::clean_restarts::{EMPTY_RESUMED_AT, end_of_only_skip};
 use crate::restored_controllers::{back_up_controllers, restore_controllers, start};
 use crate::salvage::{CONTROLLERS, black_out_brokers};
 use crate::stage::*;
@@ -14,7 +12,12 @@ pub fn wipe(sim: &mut Sim, node: NodeId) {
     Vec::from_iter(sim.bays(node)).into_iter().for_each(|bay| sim.wipe(bay));
 }
 
+/// The partition waits, and goes on beyond offset 0 once an operator says that the controllers were restored.
 fn assert_that_offset_0_is_not_used_again(sim: &mut Sim, scans: PartitionId) {
+    sim.run_for(seconds(30));
+    assert_waits(sim, scans, "broker 1");
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    resume_as_restored(sim);
     sim.run_for(seconds(30));
     let parcel = Parcel::plain(scans, "second");
     let second = [B, C].into_iter().find_map(|node| sim.write_at(node, &parcel).ok());
@@ -22,19 +25,16 @@ fn assert_that_offset_0_is_not_used_again(sim: &mut Sim, scans: PartitionId) {
 }
 
 fn assert_that_it_waits_for_a(sim: &mut Sim, scans: PartitionId) {
-    let waits = status(sim, B).under_replicated.into_iter().filter(|it| !it.writable);
-    let advice = String::from_iter(waits.flat_map(|it| it.waiting_for));
-    assert!(advice.contains("`hawser remove-broker 1`"), "it goes on without its holder: {advice}");
+    assert_waits(sim, scans, "`hawser remove-broker 1`");
     let parcel = Parcel::plain(scans, "early");
     assert!([B, C].into_iter().all(|node| sim.write_at(node, &parcel).is_err()));
 }
 
-/// The partition waits for [`A`], until an operator does what the status says.
+/// The partition waits for [`A`], until an operator says that the controllers were restored.
 pub fn give_up_on_a(sim: &mut Sim, scans: PartitionId) {
     sim.run_for(seconds(30));
     assert_that_it_waits_for_a(sim, scans);
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
-    sim.operate(Operation::RemoveBroker(A)).unwrap();
+    resume_as_restored(sim);
 }
 
 /// [`A`] acknowledges a record alone after the controllers' backup. All but [`A`] start again.
@@ -64,17 +64,13 @@ fn restored_controllers_do_not_use_the_offsets_of_a_holder_that_is_back_with_emp
 }
 
 #[test]
-fn nor_those_of_a_holder_whose_disk_is_removed() {
+fn nor_those_of_a_holder_whose_disk_cannot_be_opened() {
     let (mut sim, scans) = restored_beside_an_emptied_follower();
     sim.checks.expect_loss_from(scans, Offset::ZERO);
-    let replica = sim.replica_on(scans, A).unwrap();
     Vec::from_iter(sim.bays(A)).into_iter().for_each(|bay| sim.break_disk(bay, Fault::Eio));
     sim.start(A);
     sim.run_for(seconds(20));
-    let waits = status(&mut sim, B).under_replicated.into_iter().flat_map(|it| it.waiting_for);
-    assert!(String::from_iter(waits).contains("`hawser remove-disk 1 "));
-
-    sim.operate(Operation::RemoveDisk(Place { broker: A, disk: replica.disk })).unwrap();
+    assert_waits(&sim, scans, "`hawser remove-disk 1 ");
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -107,11 +103,10 @@ fn nor_those_of_a_holder_whose_new_follower_is_removed_before_it() {
     let (mut sim, scans) = restored_without_a_new_follower();
     sim.checks.expect_loss_from(scans, Offset::ZERO);
     sim.start(B);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(40));
 
-    for node in [D, A] {
-        sim.operate(Operation::RemoveBroker(node)).unwrap();
-    }
+    sim.operate(Operation::RemoveBroker(D)).unwrap();
     sim.start(C);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
@@ -124,10 +119,10 @@ fn nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(1));
 
     sim.operate(Operation::RemoveBroker(D)).unwrap();
-    give_up_on_a(&mut sim, scans);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -136,10 +131,10 @@ fn nor_those_of_a_holder_whose_new_follower_is_removed_while_it_still_passes_for
 fn nor_those_of_an_absent_holder_whose_new_follower_is_removed() {
     let (mut sim, scans) = restored_without_a_new_follower();
     start(&mut sim, &[B, C]);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(4));
 
     sim.operate(Operation::RemoveBroker(D)).unwrap();
-    give_up_on_a(&mut sim, scans);
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -200,7 +195,7 @@ fn nor_those_of_a_holder_whose_new_follower_is_back_with_empty_disks() {
 
     wipe(&mut sim, D);
     start(&mut sim, &[B, C, D]);
-    give_up_on_a(&mut sim, scans);
+    assert!(sim.recover_controllers(None));
 
     assert_that_offset_0_is_not_used_again(&mut sim, scans);
 }
@@ -210,10 +205,25 @@ fn the_late_holders_record_is_served(spoil: fn(&mut Sim)) {
     let (mut sim, scans) = restored_without_a_new_follower();
     spoil(&mut sim);
     start(&mut sim, &[B, C]);
-    sim.run_for(seconds(60));
-    assert_that_it_waits_for_a(&mut sim, scans);
+    assert_that_the_controllers_await_a(&mut sim, scans);
+}
 
-    start_all(&mut sim);
+fn assert_that_the_controllers_await_a(sim: &mut Sim, scans: PartitionId) {
+    sim.run_for(seconds(60));
+    assert!(sim.metadata_wait().unwrap().recovery.unwrap().without.contains(&A));
+
+    start_all(sim);
+    sim.run_for(seconds(30));
+    resume_without_empty_disks(sim);
+
+    assert_eq!(sim.consume(scans), ["first"]);
+}
+
+fn assert_that_a_is_awaited_and_served(sim: &mut Sim, scans: PartitionId) {
+    sim.run_for(seconds(60));
+    assert_that_it_waits_for_a(sim, scans);
+
+    start_all(sim);
     sim.run_for(seconds(30));
 
     assert_eq!(sim.consume(scans), ["first"]);
@@ -256,8 +266,9 @@ fn a_disk_that_was_out_of_service_before_a_restart_does_not_make_one_dead_broker
 
         restart(&mut sim, &[B, C, D]);
 
-        assert!(sim.leader(scans).is_some(), "it waits for an operator");
-        sim.write(&Parcel::plain(scans, "scan"));
+        assert_waits(&sim, scans, "`hawser resume --without 1`");
+        resume_without(&mut sim, [A]);
+        assert_eq!(sim.write(&Parcel::plain(scans, "scan")), 0);
     }
 }
 
@@ -273,8 +284,10 @@ fn late_holder_beside_an_emptied_follower() -> (Sim, PartitionId) {
 }
 
 #[test]
-fn the_late_holders_partition_does_not_wait_for_the_old_disk_of_its_emptied_follower() {
+fn the_late_holders_partition_resumes_without_the_old_disk_of_its_emptied_follower() {
     let (mut sim, scans) = late_holder_beside_an_emptied_follower();
+    resume_without(&mut sim, [D]);
+    sim.run_for(seconds(10));
 
     let parcel = Parcel::plain(scans, "second");
     let is_written = [A, B, C, D].into_iter().any(|node| sim.write_at(node, &parcel).is_ok());
@@ -291,12 +304,13 @@ fn restarted_with_one_broker(brokers: u32) -> (Sim, PartitionId) {
     sim.kill(A, Blackout);
     start(&mut sim, &CONTROLLERS);
     sim.start(B);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(20));
     (sim, scans)
 }
 
 #[test]
-fn the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to_start() {
+fn the_removal_of_one_dead_broker_skips_no_offset_though_another_has_yet_to_start() {
     let (mut sim, scans) = restarted_with_one_broker(3);
 
     sim.operate(Operation::RemoveBroker(A)).unwrap();
@@ -304,7 +318,7 @@ fn the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to
     sim.start(C);
 
     let offset = sim.write(&Parcel::plain(scans, "scan"));
-    assert_eq!(offset, end_of_only_skip(&sim, scans, EMPTY_RESUMED_AT));
+    assert_eq!(offset, 0);
 
     [B, C].into_iter().for_each(|node| stop(&mut sim, node));
     sim.kill(B, Blackout);
@@ -312,24 +326,25 @@ fn the_removal_of_one_dead_broker_costs_one_short_skip_though_another_has_yet_to
     start(&mut sim, &[B, C]);
     sim.run_for(seconds(3));
 
-    assert!(sim.leader(scans).is_some() && sim.partition(scans).skips.len() == 1);
+    assert!(sim.leader(scans).is_some() && sim.partition(scans).skips.is_empty());
 }
 
 #[test]
-fn so_does_one_broker_with_empty_disks_though_another_is_a_little_late() {
+fn one_broker_with_empty_disks_skips_no_offset_though_another_is_a_little_late() {
     let (mut sim, scans) = restarted_with_one_broker(4);
 
     wipe(&mut sim, A);
     start(&mut sim, &[A, C]);
     sim.run_for(seconds(5));
     sim.start(D);
+    resume_without_empty_disks(&mut sim);
 
     let offset = sim.write(&Parcel::plain(scans, "scan"));
-    assert_eq!(offset, end_of_only_skip(&sim, scans, EMPTY_RESUMED_AT));
+    assert_eq!(offset, 0);
 }
 
 #[test]
-fn the_removal_of_two_holders_costs_one_skip_however_often_the_rest_restarts() {
+fn the_removal_of_two_holders_skips_no_offset_however_often_the_rest_restarts() {
     let (mut sim, scans) = restarted_with_one_broker(3);
     for node in [A, C] {
         sim.operate(Operation::RemoveBroker(node)).unwrap();
@@ -338,7 +353,7 @@ fn the_removal_of_two_holders_costs_one_skip_however_often_the_rest_restarts() {
     for _ in 0..3 {
         sim.run_until(|sim| sim.leader(scans).is_some());
         sim.run_for(seconds(3));
-        assert_eq!(sim.partition(scans).skips.len(), 1);
+        assert_eq!(sim.partition(scans).skips, []);
 
         stop(&mut sim, B);
         sim.kill(B, Blackout);
@@ -347,10 +362,8 @@ fn the_removal_of_two_holders_costs_one_skip_however_often_the_rest_restarts() {
     }
 }
 
-// A known bug: journal/bugs/removed-rival-replaced-uncommitted-batches.md
 #[test]
-#[should_panic(expected = "an offset was used again")]
-fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
+fn restored_controllers_commit_no_batch_that_an_absent_holder_had_replaced() {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([B, A], &[("min.insync.replicas", "1")]);
     strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
@@ -358,27 +371,20 @@ fn restored_controllers_commit_no_batch_that_a_removed_holder_had_replaced() {
     stop(&mut sim, B);
     sim.clear(apart);
     sim.run_until(|sim| sim.leader(scans) == Some(A));
+    stop(&mut sim, C);
     let backups = back_up_controllers(&mut sim);
     assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
     black_out_brokers(&mut sim);
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
-    sim.run_for(seconds(20));
 
-    sim.operate(Operation::RemoveBroker(A)).unwrap();
-    sim.run_for(seconds(20));
-
-    let batches = sim.fetch_at(B, scans, 0).unwrap();
-    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
+    assert_that_a_is_awaited_and_served(&mut sim, scans);
 }
 
-// The same bug.
 #[test]
-#[should_panic(expected = "an offset was used again")]
 fn nor_one_that_an_absent_holder_had_replaced_after_min_isr_was_lowered() {
-    let mut sim = Sim::with_brokers(3);
+    let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([B, A, C]);
     stop(&mut sim, C);
     strand(&mut sim, B, &Parcel::plain(scans, "stranded"));
@@ -390,18 +396,15 @@ fn nor_one_that_an_absent_holder_had_replaced_after_min_isr_was_lowered() {
     configure(&mut sim, A, scans, "min.insync.replicas", "1");
     assert_eq!(sim.write(&Parcel::plain(scans, "first")), 0);
     black_out_brokers(&mut sim);
+    sim.kill(D, PowerLoss);
     restore_controllers(&mut sim, &backups);
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[B, C]);
-    sim.checks.expect_loss_from(scans, Offset::ZERO);
-    sim.run_for(seconds(30));
 
-    let batches = sim.fetch_at(B, scans, 0).unwrap();
-    assert!(batches.iter().all(|it| it.header.base > Offset::ZERO), "an offset was used again");
+    assert_that_the_controllers_await_a(&mut sim, scans);
 }
 
-/// The last replica cannot tell this from the known bug above.
 #[test]
 fn a_removal_keeps_an_acknowledged_batch_that_the_last_replica_does_not_know_to_be_committed() {
     let mut sim = Sim::with_brokers(3);

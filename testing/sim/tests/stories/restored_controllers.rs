@@ -3,7 +3,6 @@
 
 use std::cmp::Ordering;
 
-use hawser_controller::loss_number;
 use hawser_model::TopicId;
 use hawser_protocol::peer::admin::{Reply, Request};
 use hawser_protocol::peer::control::FromController;
@@ -37,6 +36,10 @@ pub fn create_billing(sim: &mut Sim) -> PartitionId {
 
 pub fn assert_served_again(sim: &mut Sim, billing: PartitionId) {
     assert!(carries_on(sim));
+    assert_whole(sim, billing);
+}
+
+pub fn assert_whole(sim: &mut Sim, billing: PartitionId) {
     sim.run_until_settled();
     sim.write(&Parcel::plain(billing, "next"));
     assert_eq!(sim.consume(billing), ["scan", "next"]);
@@ -189,7 +192,8 @@ fn follow_again_after_lost_restarts(restarts: u32) -> Ordering {
     epoch_of_c(&sim).cmp(&lost_epoch)
 }
 
-/// C's disks would tell the controllers that they have gone back, and so would A and B.
+/// C's disks would tell the controllers that they have gone back, and so would A and B. An operator
+/// has them go on without all three.
 pub fn register_c_with_restored_controllers(
     sim: &mut Sim,
     backups: &[Backup; 3],
@@ -200,6 +204,7 @@ pub fn register_c_with_restored_controllers(
     let bays: Vec<_> = sim.bays(C).collect();
     bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
     start_all(sim);
+    assert!(sim.recover_controllers(None));
     sim.run_until(|sim| sim.is_ready(C));
     (apart, bays)
 }
@@ -216,14 +221,12 @@ pub fn with_an_old_witness() -> (Sim, PartitionId, [Backup; 3]) {
 }
 
 #[test]
-fn restored_controllers_that_have_gone_on_with_an_old_broker_give_way_to_the_later_metadata() {
+fn restored_controllers_do_not_go_on_with_one_old_broker() {
     let (mut sim, billing, backups) = with_an_old_witness();
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
     sim.start(D);
-    sim.run_for(seconds(40));
-    assert!(sim.is_ready(D));
-    // That would be a structural change, after which they could not give way.
+    assert_awaited(&mut sim, &[A, B, C]);
     sim.ask(D, Request::DeleteTopics(vec![TopicId::new(1)]));
     sim.run_for(seconds(2));
 
@@ -254,23 +257,22 @@ fn nor_does_an_operator_begin_a_second_history_while_they_have_only_that_broker(
 }
 
 #[test]
-fn the_number_that_accepts_a_loss_still_fits_although_the_restart_brings_an_election() {
-    let (mut sim, _, backups) = with_an_old_witness();
-    let seen = sim.cluster().witness().unwrap();
+fn one_command_recovers_from_the_newest_copy_at_hand_also_after_a_restart() {
+    let (mut sim, billing, backups) = with_an_old_witness();
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
     sim.start(D);
     sim.run_for(seconds(40));
     sim.start(A);
-    sim.run_for(seconds(40));
-    assert!(!sim.has_an_active_controller(), "the others may have seen more");
+    assert_awaited(&mut sim, &[B, C]);
 
-    sim.controller_settings().accept_loss = Some(loss_number(seen.last_structural, seen));
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start(&mut sim, &CONTROLLERS);
-    sim.run_for(seconds(40));
+    assert!(sim.recover_controllers(None));
 
-    assert!(sim.has_an_active_controller(), "the number no longer fits");
+    start_all(&mut sim);
+    sim.run_until_settled();
+    assert_eq!(sim.consume(billing), ["scan"]);
 }
 
 #[test]
@@ -409,7 +411,7 @@ fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_
     assert!([A, B].iter().all(|&it| sim.write_at(it, &Parcel::plain(split, "early")).is_err()));
 
     for node in [D, C] {
-        let advice = status(&mut sim, A).under_replicated.into_iter().flat_map(|it| it.waiting_for);
+        let advice = status(&mut sim, A).offline_causes.into_iter().map(|it| it.text);
         assert!(String::from_iter(advice).contains(&format!("`hawser remove-broker {node}`")));
         sim.operate(Operation::RemoveBroker(node)).unwrap();
         sim.run_for(seconds(1));
@@ -465,32 +467,6 @@ fn a_failover_of_the_controller_makes_no_partition_wait_for_dead_brokers() {
     sim.run_for(seconds(10));
 
     assert!(sim.write_at(sim.leader(scans).unwrap(), &Parcel::plain(scans, "scan")).is_ok());
-}
-
-// A known bug: journal/bugs/diverged-metadata.md
-#[test]
-#[should_panic(expected = "this broker's disks have seen metadata that the controllers lack")]
-fn a_topic_is_served_again_although_restored_controllers_have_created_another_meanwhile() {
-    let mut sim = Sim::with_brokers(4);
-    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
-    let backups = back_up_controllers(&mut sim);
-    let billing = sim.create_partition([A, B]);
-    sim.write(&Parcel::plain(billing, "scan"));
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
-    start(&mut sim, &CONTROLLERS);
-    start(&mut sim, &[C, D]);
-    sim.run_for(seconds(10));
-    sim.create_partition([C, D]);
-
-    // A broker that registers before its disks have opened is let in, and only the disks are refused.
-    let unheard = sim.lose(|packet| [A, B].contains(&packet.from));
-    start_all(&mut sim);
-    sim.run_for(seconds(1));
-    sim.clear(unheard);
-    sim.run_for(seconds(60));
-
-    assert_eq!(sim.consume(billing), ["scan"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use hawser_model::{Offset, TopicId};
 use hawser_protocol::peer::admin::Request;
 
 use crate::restored_controllers::*;
-use crate::salvage::{CONTROLLERS, black_out_brokers};
+use crate::salvage::{CONTROLLERS, assert_awaited, black_out_brokers};
 use crate::stage::*;
 
 /// Nothing that it has yet to get to the others arrives.
@@ -40,21 +40,24 @@ fn fail_over_without_a_holder(after: Duration) {
     sim.checks.expect_loss_from(scans, Offset::new(first));
     lose_the_active_controller(&mut sim, after);
     sim.run_for(seconds(20));
+    assert_waits(&sim, scans, "broker 1 is down");
+    resume_as_restored(&mut sim);
+    sim.run_for(seconds(5));
 
     let second = sim.write_at(B, &Parcel::plain(scans, "second")).unwrap();
     assert!(second > first, "two records were acknowledged at one offset");
 }
 
 #[test]
-fn changes_still_wait_for_half_of_the_brokers_after_a_failover() {
+fn two_restored_controllers_still_wait_for_most_brokers_when_the_third_dies() {
     let (mut sim, billing, backups) = with_an_old_witness();
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
     sim.start(D);
     sim.run_for(seconds(40));
 
-    lose_the_active_controller(&mut sim, Duration::ZERO);
-    sim.run_for(seconds(5));
+    sim.kill(CONTROLLERS[0], PowerLoss);
+    assert_awaited(&mut sim, &[A, B, C]);
     sim.ask(D, Request::DeleteTopics(vec![TopicId::new(1)]));
     sim.run_for(seconds(10));
 

@@ -1,8 +1,7 @@
 //! Controllers that have lost decisions for good, and carry on from what is left.
 
-use hawser_controller::loss_number;
-use hawser_model::MetadataLogId;
-use hawser_model::metadata::{BrokerState, Position, Witness};
+use hawser_model::metadata::BrokerState;
+use hawser_protocol::peer::admin::{Recovery, Request};
 
 use crate::restored_controllers::*;
 use crate::stage::*;
@@ -19,9 +18,12 @@ pub fn leave_one_behind(sim: &mut Sim) -> [NodeId; 2] {
     [first, second]
 }
 
-/// The number that consents to losing all that has been decided since.
-pub fn loss_since(sim: &Sim, kept: Witness) -> u64 {
-    loss_number(kept.last_structural, sim.cluster().witness().unwrap())
+/// Asserts that no controller goes on by itself, and that the status names these nodes and the command.
+pub fn assert_awaited(sim: &mut Sim, nodes: &[NodeId]) {
+    assert!(!sim.run_at_most(seconds(40), Sim::has_an_active_controller), "they did not wait");
+    let wait = sim.metadata_wait().expect("the status names no command");
+    assert!(wait.text.contains("`hawser controller recover`"));
+    assert_eq!(wait.recovery.unwrap().without, nodes);
 }
 
 pub fn lose(sim: &mut Sim, controllers: &[NodeId]) {
@@ -226,7 +228,7 @@ fn a_broker_that_may_know_more_is_waited_for() {
 }
 
 #[test]
-fn but_not_one_that_was_already_known_to_be_dead() {
+fn emptied_controllers_go_on_without_a_dead_broker_when_an_operator_says_so() {
     let (mut sim, ..) = three_replicas();
     sim.kill(C, PowerLoss);
     sim.run_until(|sim| sim.cluster().broker(C).unwrap().state == BrokerState::Fenced);
@@ -234,7 +236,8 @@ fn but_not_one_that_was_already_known_to_be_dead() {
 
     lose(&mut sim, &CONTROLLERS);
     CONTROLLERS.into_iter().for_each(|node| sim.start(node));
-    assert!(carries_on(&mut sim));
+    assert_awaited(&mut sim, &[C]);
+    assert!(sim.recover_controllers(None));
 
     sim.start(C);
     sim.audit();
@@ -256,6 +259,28 @@ fn a_controller_that_is_gone_for_good_is_given_an_empty_disk_to_free_an_emptied_
 }
 
 #[test]
+fn one_command_lets_controllers_go_on_without_one_that_is_gone() {
+    for emptied in [&CONTROLLERS[..1], &CONTROLLERS[..2]] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        sim.write(&truck.pack("before"));
+        sim.kill(CONTROLLERS[2], PowerLoss);
+        lose(&mut sim, emptied);
+        sim.run_for(seconds(2));
+        start(&mut sim, emptied);
+        assert_awaited(&mut sim, &CONTROLLERS[2..]);
+
+        assert!(sim.recover_controllers(None));
+
+        sim.run_for(seconds(1));
+        sim.run_until_settled();
+        sim.write(&truck.pack("after"));
+        sim.start(CONTROLLERS[2]);
+        sim.run_until(|sim| sim.has_recovered(CONTROLLERS[2]));
+        assert_eq!(sim.consume(scans), ["before", "after"]);
+    }
+}
+
+#[test]
 fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very_loss() {
     let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("kept"));
@@ -263,27 +288,21 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     let kept = sim.cluster().witness().unwrap();
     let forgotten = sim.create_partition([A, B, C]);
     sim.write(&Parcel::plain(forgotten, "set aside"));
-    let (loss, replica) = (loss_since(&sim, kept), sim.replica_on(forgotten, A).unwrap());
-    let (kept, seen) = (kept.last_structural, sim.cluster().witness().unwrap());
-    let in_another_term = Position { term: seen.last_structural.term + 1, ..seen.last_structural };
-    let earlier = Position { index: seen.position.index - 1, ..seen.position };
-    let other_losses = [
-        seen.position.index,
-        loss_number(kept, Witness { metadata_log_id: MetadataLogId::new(7), ..seen }),
-        loss_number(seen.position, seen),
-        loss_number(kept, Witness { last_structural: in_another_term, ..seen }),
-        loss_number(kept, Witness { position: earlier, ..seen }),
-    ];
+    let replica = sim.replica_on(forgotten, A).unwrap();
     drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
     lose(&mut sim, &pair);
 
-    for accepted in other_losses.map(Some).into_iter().chain([None, Some(loss)]) {
-        sim.controller_settings().accept_loss = accepted;
-        sim.kill(CONTROLLERS[2], Crash);
-        start_all(&mut sim);
-        assert_eq!(carries_on(&mut sim), accepted == Some(loss));
+    start_all(&mut sim);
+    assert_awaited(&mut sim, &[]);
+    for undone in [None, Some(kept.last_structural)] {
+        sim.ask(
+            A,
+            Request::Recover(Recovery { without: vec![A, B, C], undone, from: None }.into()),
+        );
+        assert!(!carries_on(&mut sim));
     }
+    assert!(sim.recover_controllers(None));
 
     sim.run_until_settled();
     assert_eq!(sim.consume(scans), ["kept"]);
@@ -304,21 +323,20 @@ fn a_backup_of_one_controllers_disk_is_good_for_its_very_last_decision() {
     let mut sim = Sim::with_brokers(3);
     let [copied, _] = leave_one_behind(&mut sim);
     let scans = sim.create_partition([A, B, C]);
-    let (backup, kept) = (sim.back_up(Bay::Store(copied)), sim.cluster().witness().unwrap());
+    let backup = sim.back_up(Bay::Store(copied));
     CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
     start_all(&mut sim);
     assert!(carries_on(&mut sim));
     let mut truck = sim.sender(scans);
     sim.write(&truck.pack("kept"));
     sim.create_partition([A, B, C]);
-    sim.controller_settings().accept_loss = Some(loss_since(&sim, kept));
 
     drop_metadata_copies(&mut sim);
     black_out_brokers(&mut sim);
     lose(&mut sim, &CONTROLLERS);
     sim.restore_image(Bay::Store(copied), &backup);
     start_all(&mut sim);
-    assert!(carries_on(&mut sim));
+    assert!(sim.recover_controllers(None));
     assert_eq!(sim.consume(scans), ["kept"]);
 }
 
@@ -458,8 +476,7 @@ fn a_salvage_names_a_missing_controller_that_only_the_brokers_know_of() {
     assert_served_again(&mut sim, billing);
 }
 
-/// The controllers are lost. The brokers' memories are of a later term than their disks, which have
-/// yet to open, and which alone have a topic and a voter.
+/// The controllers are lost. The brokers' disks have yet to open, and alone have a topic and a voter.
 fn with_the_latest_on_closed_disks() -> (Sim, PartitionId, Vec<Bay>) {
     let (mut sim, spare) = with_a_spare_controller();
     let backups = back_up_controllers(&mut sim);
@@ -477,20 +494,19 @@ fn with_the_latest_on_closed_disks() -> (Sim, PartitionId, Vec<Bay>) {
 #[test]
 fn a_salvage_hears_a_voter_that_only_the_brokers_disks_know_of() {
     let (mut sim, billing, bays) = with_the_latest_on_closed_disks();
-    // A is asked first, and has only its memory to offer. The others have only their disks.
     let (late, early) = bays.into_iter().partition(|bay| bay.node() == A);
 
     mount(&mut sim, early);
     [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
     start_all(&mut sim);
-    assert!(carries_on(&mut sim));
+    assert_awaited(&mut sim, &[A]);
 
     mount(&mut sim, late);
-    assert_eq!(sim.consume(billing), ["scan"]);
+    assert_served_again(&mut sim, billing);
 }
 
 #[test]
-fn and_gives_way_to_those_disks_if_they_open_after_it() {
+fn emptied_controllers_wait_for_the_disks_of_brokers_that_run_without_them() {
     let (mut sim, billing, bays) = with_the_latest_on_closed_disks();
 
     start_all(&mut sim);

@@ -23,8 +23,8 @@ fn a_log_that_ends_soon_after_a_salvage_can_be_salvaged_again() {
     sim.audit();
 }
 
-/// Only C, which is now down, has seen the first of two salvages.
-fn salvage_twice() -> (Sim, PartitionId) {
+/// Only C, which is now down, has seen a salvage. The controllers are lost again, and wait for it.
+fn lose_the_controllers_after_a_salvage() -> (Sim, PartitionId) {
     let (mut sim, scans, _) = three_replicas();
     sim.kill(C, PowerLoss);
     sim.write(&Parcel::plain(scans, "before"));
@@ -43,33 +43,27 @@ fn salvage_twice() -> (Sim, PartitionId) {
     lose(&mut sim, &CONTROLLERS);
     sim.clear(unheard);
     start(&mut sim, &CONTROLLERS);
-    sim.run_for(seconds(20));
-    // The checks go by the first salvage, and so do not know who leads.
-    let writes = [A, B].map(|node| sim.send(node, &Parcel::plain(scans, "without C")));
-    assert_eq!(writes.iter().filter(|it| sim.receipt(it).is_ok()).count(), 1);
+    assert_awaited(&mut sim, &[C]);
     (sim, scans)
 }
 
 #[test]
 fn a_broker_that_alone_has_seen_a_salvage_is_taken_back_after_the_next_one() {
-    let (mut sim, scans) = salvage_twice();
+    let (mut sim, scans) = lose_the_controllers_after_a_salvage();
 
     sim.start(C);
     sim.run_for(seconds(60));
 
     sim.run_until_settled();
-    assert_eq!(sim.consume(scans), ["before", "without C"]);
+    sim.write(&Parcel::plain(scans, "after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
     sim.audit();
 }
 
-// A known bug: journal/bugs/diverged-metadata.md
 #[test]
-#[should_panic(expected = "its disks are refused")]
-fn even_if_a_topic_has_been_created_since() {
-    let (mut sim, scans) = salvage_twice();
-    sim.create_partition([A, B]);
+fn a_broker_that_alone_has_seen_a_salvage_is_taken_back_although_its_disks_open_late() {
+    let (mut sim, scans) = lose_the_controllers_after_a_salvage();
 
-    // It would exit if its disks opened before it has registered.
     let bays: Vec<_> = sim.bays(C).collect();
     bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
     sim.start(C);
@@ -82,13 +76,11 @@ fn even_if_a_topic_has_been_created_since() {
 
 /// Two salvages from the same state give out the same epochs, so they must not both take writes.
 #[test]
-fn salvages_that_each_have_half_of_the_holders_take_no_writes_until_they_are_joined() {
+fn emptied_controllers_take_no_writes_with_one_half_of_the_holders_and_then_the_other() {
     let mut sim = Sim::with_brokers(4);
     let scans = sim.create_partition([A, B, C, D]);
     sim.write(&Parcel::plain(scans, "before"));
     sim.run_for(seconds(5));
-    let kept = sim.cluster().witness().unwrap();
-    sim.controller_settings().accept_loss = Some(loss_since(&sim, kept));
     sim.controller_settings().comparison_wait = Some(seconds(1));
 
     for (present, absent) in [([C, D], [A, B]), ([A, B], [C, D])] {
@@ -97,7 +89,7 @@ fn salvages_that_each_have_half_of_the_holders_take_no_writes_until_they_are_joi
         start(&mut sim, &present);
         start(&mut sim, &CONTROLLERS);
         sim.run_for(seconds(90));
-        assert!(sim.has_an_active_controller());
+        assert_awaited(&mut sim, &absent);
         let writes = present.map(|node| sim.send(node, &Parcel::plain(scans, "astray")));
         assert!(writes.iter().all(|it| sim.receipt(it).is_err()));
     }
@@ -108,4 +100,27 @@ fn salvages_that_each_have_half_of_the_holders_take_no_writes_until_they_are_joi
     sim.write(&Parcel::plain(scans, "after"));
     assert_eq!(sim.consume(scans), ["before", "after"]);
     sim.audit();
+}
+
+#[test]
+fn one_command_gives_up_a_cluster_that_emptied_controllers_founded_with_an_emptied_broker() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B]);
+    sim.write(&Parcel::plain(scans, "before"));
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    sim.bays(C).for_each(|bay| sim.wipe(bay));
+    start(&mut sim, &CONTROLLERS);
+    sim.start(C);
+    sim.run_until(|sim| sim.is_ready(C));
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    let text = status(&mut sim, C).metadata_wait.unwrap().text;
+    assert!(text.contains("brokers 1, 2") && text.ends_with("`hawser controller recover`"));
+    assert!(sim.recover_controllers(None));
+
+    sim.run_for(seconds(5));
+    sim.write(&Parcel::plain(scans, "after"));
+    assert_eq!(sim.consume(scans), ["before", "after"]);
 }

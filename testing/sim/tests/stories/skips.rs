@@ -1,4 +1,4 @@
-//! A log goes on working across the offsets that an election has skipped.
+//! A log goes on working across the offsets that were skipped after a loss.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -11,6 +11,7 @@ use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
 use hawser_storage::fs::Damage;
 
+use crate::blackouts::start_all_but;
 use crate::compaction::EAGER;
 use crate::groups::{commit_offset, coordinate, fetch_offset, setup};
 use crate::stage::*;
@@ -18,13 +19,13 @@ use crate::transactions::Truck;
 use crate::unclean::elect_unclean;
 use crate::witnesses::back_up_unnoticed;
 
-/// After a blackout, only [`A`] still has the partition.
+/// After a blackout, only [`A`] still has the partition, and the operator says that it may be old.
 fn leave_one_survivor(sim: &mut Sim, id: PartitionId) {
     let disks = [B, C].map(|node| sim.disk_holding(id, node));
     sim.kill(A, Blackout);
     disks.into_iter().for_each(|disk| sim.wipe(disk));
     start_all(sim);
-    sim.run_for(seconds(2));
+    resume_as_restored(sim);
     sim.run_until_settled();
 }
 
@@ -57,8 +58,9 @@ fn a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead(
     sim.audit();
 }
 
-#[test]
-fn a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of() {
+/// Every holder has lost these records unnoticed. [`D`] has them: the new replica of a move, which was a
+/// holder once, and now has a gap. Returns the last of their offsets. No node runs.
+fn behind_a_former_holder(values: &[&str]) -> (Sim, PartitionId, u64) {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(5));
     sim.kill(E, Crash);
     reassign(&mut sim, scans, [B, D, E]);
@@ -68,14 +70,44 @@ fn a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of
     sim.lose(is_backfill);
     sim.start(D);
     sim.run_for(seconds(2));
-    let backups = [A, B, C].map(|node| back_up_unnoticed(&mut sim, scans, node));
-    let used = sim.write(&Parcel::plain(scans, "only on D"));
-    sim.run_until(|sim| sim.on_disk(scans, D) == 9);
+    let used = restore_every_holder_to_before(&mut sim, scans, values);
+    (sim, scans, used[used.len() - 1])
+}
+
+/// Writes the records, and leaves them only on [`D`] in a blackout. Returns their offsets.
+fn restore_every_holder_to_before(sim: &mut Sim, scans: PartitionId, values: &[&str]) -> Vec<u64> {
+    let backups = [A, B, C].map(|node| back_up_unnoticed(sim, scans, node));
+    let used = Vec::from_iter(values.iter().map(|value| sim.write(&Parcel::plain(scans, value))));
+    sim.run_until(|sim| sim.on_disk(scans, D) == used[0] + values.len() as u64);
     sim.kill(A, Blackout);
     sim.clear_all();
     for (node, backup) in [A, B, C].into_iter().zip(&backups) {
         sim.restore_image(sim.disk_holding(scans, node), backup);
     }
+    used
+}
+
+#[test]
+fn a_new_replica_that_has_been_a_holder_shows_up_those_that_lack_a_commit_which_it_knows_of() {
+    let (mut sim, scans, used) = behind_a_former_holder(&["only", "on", "D"]);
+    sim.start(D);
+    sim.run_for(seconds(1));
+    start_all(&mut sim);
+    sim.run_for(seconds(30));
+
+    assert_waits(&sim, scans, "`hawser elect-unclean ");
+    sim.checks.expect_loss_from(scans, Offset::new(used + 1));
+    elect_unclean(&mut sim, scans);
+
+    assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
+    assert_eq!(sim.consume(scans)[8..], ["only", "on", "D", "new"]);
+}
+
+// journal/bugs/incomplete-replica-is-cut-beside-restored-holders.md
+#[test]
+#[should_panic(expected = "an offset was used twice")]
+fn a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of() {
+    let (mut sim, scans, used) = behind_a_former_holder(&["only on D"]);
     sim.checks.expect_loss_from(scans, Offset::new(used));
     start_all(&mut sim);
 
@@ -109,22 +141,45 @@ fn a_comparison_ends_when_the_move_whose_new_replica_it_awaits_is_called_off() {
 }
 
 /// Every holder has lost three records unnoticed, whose offsets are returned. [`D`], the new replica
-/// of a move, has them, and so the partition is offline. The `absent` brokers have not started yet.
-fn offline_on_a_new_replicas_word(absent: &[NodeId]) -> (Sim, PartitionId, [u64; 3]) {
+/// of a move, has them. No node runs.
+fn behind_a_new_replica() -> (Sim, PartitionId, Vec<u64>) {
     let (mut sim, scans, mut truck) = three_replicas_in(short_memory(4));
     write_history(&mut sim, &mut truck, 8);
     sim.lose(is_backfill);
     reassign(&mut sim, scans, [D, B, C]);
     sim.run_for(seconds(2));
-    let backups = [A, B, C].map(|node| back_up_unnoticed(&mut sim, scans, node));
-    let used = ["only", "on", "D"].map(|value| sim.write(&Parcel::plain(scans, value)));
-    sim.run_until(|sim| sim.on_disk(scans, D) == 11);
-    sim.kill(A, Blackout);
-    sim.clear_all();
-    for (node, backup) in [A, B, C].into_iter().zip(&backups) {
-        sim.restore_image(sim.disk_holding(scans, node), backup);
+    let used = restore_every_holder_to_before(&mut sim, scans, &["only", "on", "D"]);
+    (sim, scans, used)
+}
+
+#[test]
+fn a_new_replica_that_tells_of_a_commit_after_the_election_keeps_its_records_and_is_reported() {
+    for writes in [0, 1, 5] {
+        let (mut sim, scans, used) = behind_a_new_replica();
+        let witness = sim.replica_on(scans, D).unwrap();
+        sim.checks.expect_loss_from(scans, Offset::new(used[0]));
+        start_all_but(&mut sim, D);
+        sim.run_for(seconds(5));
+        (0..writes).for_each(|it| _ = sim.write(&Parcel::plain(scans, &format!("new {it}"))));
+
+        sim.start(D);
+        sim.run_for(seconds(60));
+
+        let kept = sim.checks.durable_end(witness.disk, witness.id);
+        assert_eq!(kept, Some(Offset::new(used[2] + 1)), "after {writes} writes");
+        let told = status(&mut sim, A).moves.remove(0).stalled.unwrap();
+        assert!(told.contains("committed records that its leader lacks"), "{told}");
     }
+}
+
+/// [`D`] is heard in time, and so the partition is offline. The `absent` brokers have not started yet.
+fn offline_on_a_new_replicas_word(absent: &[NodeId]) -> (Sim, PartitionId, Vec<u64>) {
+    let (mut sim, scans, used) = behind_a_new_replica();
+    // No election waits for a new replica, so its disk must be open before the holders' are.
+    sim.start(D);
+    sim.run_for(seconds(1));
     sim.nodes().filter(|node| !absent.contains(node)).for_each(|node| sim.start(node));
+    assert!(absent.len() < 2 || sim.recover_controllers(None));
     sim.run_for(seconds(5));
     assert_eq!(sim.leader(scans), None);
     (sim, scans, used)
@@ -260,7 +315,7 @@ fn retention_goes_on_across_a_skip() {
 }
 
 #[test]
-fn commits_and_open_transactions_outlast_a_skip_in_the_coordinators_own_logs() {
+fn commits_and_transactional_ids_outlast_a_skip_in_the_coordinators_own_logs() {
     for protocol in [Protocol::V1, Protocol::V2] {
         let mut sim = Sim::with(setup());
         let scans = sim.create_partition([A, B, C]);
@@ -274,12 +329,16 @@ fn commits_and_open_transactions_outlast_a_skip_in_the_coordinators_own_logs() {
         sim.kill(A, Blackout);
         [B, C].map(|node| sim.bays(node)).into_iter().flatten().for_each(|disk| sim.wipe(disk));
         start_all(&mut sim);
-        sim.run_for(seconds(2));
+        resume_as_restored(&mut sim);
         sim.run_until_settled();
 
         assert!([offsets, truck.log].iter().all(|&id| sim.partition(id).skips.len() == 1));
         let coordinator = sim.leader(offsets).unwrap();
         assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(17));
+        assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+        assert_eq!(sim.decide_transactions(|_| Abort).len(), 1);
+        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
+        truck.begin(&mut sim);
         let last = truck.write(&mut sim, "after").unwrap() as i64;
         truck.end(&mut sim, Commit).unwrap();
         assert_eq!(truck.bounds(&mut sim), [last + 2; 2]);
@@ -327,7 +386,7 @@ fn a_gap_that_spans_a_skip_is_given_up_and_counted_by_its_records() {
 }
 
 #[test]
-fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_again() {
+fn what_is_open_stays_in_doubt_though_its_new_leader_crashes_before_it_has_skipped() {
     let mut sim = Sim::with(Setup { brokers: 6, ..setup() });
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     reassign(&mut sim, log, [D, E, NodeId::new(6)]);
@@ -355,7 +414,8 @@ fn an_unclean_election_aborts_what_is_open_though_its_leader_crashes_and_skips_a
     sim.start(C);
     sim.run_for(seconds(5));
 
-    assert_eq!(sim.partition(scans).skips.len(), 2);
+    assert_eq!(sim.partition(scans).skips.len(), 1);
+    assert_eq!(sim.decide_transactions(|_| Abort).len(), 1);
     assert_eq!(truck.bounds(&mut sim), [resumed_at(&sim, scans) as i64 + 1; 2]);
 }
 
@@ -400,12 +460,15 @@ fn one_holder_whose_last_write_and_outline_are_lost_gives_its_offset_to_no_other
     }
 }
 
-fn damage_both_ends(sim: &mut Sim, disk: Bay, of_outline: Option<Damage>) {
+pub fn damage_both_ends(sim: &mut Sim, disk: Bay, of_outline: Option<Damage>) {
     sim.corrupt_within(disk, ".journal", b"damaged");
     let files = sim.drive(disk).files.files();
     let outlines = files.into_iter().filter(|(name, size)| name.ends_with(".outline") && *size > 0);
-    if let Some(((name, size), damage)) = outlines.max().zip(of_outline) {
-        sim.damage(disk, &name, size - 1, damage);
+    if let Some(((name, _), damage)) = outlines.max().zip(of_outline) {
+        let outline = sim.drive(disk).files.peek(&name, 0..usize::MAX);
+        let last = outline.iter().rposition(|&byte| byte != 0).unwrap() as u64;
+        // In the end mark, and in the frame before it.
+        [last, last - 60].into_iter().for_each(|at| sim.damage(disk, &name, at, damage));
     }
 }
 
@@ -425,6 +488,9 @@ fn damage_the_last_write<const N: usize>(
     disks.into_iter().for_each(|disk| damage_both_ends(&mut sim, disk, of_outline));
     sim.checks.expect_loss_from(scans, Offset::new(used));
     holders.into_iter().for_each(|node| sim.start(node));
+    sim.run_for(seconds(30));
+    assert_waits(&sim, scans, "`hawser elect-unclean ");
+    elect_unclean(&mut sim, scans);
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
 }

@@ -105,8 +105,10 @@ fn a_retry_that_needs_its_append_time_is_answered_although_each_read_outlasts_it
     let mut sim = Sim::with(short_memory(3));
     let stamped = [("message.timestamp.type", "LogAppendTime")];
     let scans = sim.create_partition_with([A, B, C], &stamped);
-    let scan = sim.sender(scans).pack("scan");
+    let mut truck = sim.sender(scans);
+    let scan = truck.pack("scan");
     sim.write(&scan);
+    (0..5).for_each(|_| _ = sim.write(&truck.pack("later")));
     let mut other = sim.sender(scans);
     write_history(&mut sim, &mut other, 10);
     let (disk, target) = (sim.disk_holding(scans, A), sim.target(scans));
@@ -180,9 +182,7 @@ fn a_search_is_not_taken_up_in_a_later_leader_epoch() {
     assert_eq!(retry_slowly(&mut sim, &sent[292]), [Ok(292)]);
 }
 
-// A known bug: journal/bugs/retry-waits-behind-slow-reads.md
 #[test]
-#[should_panic(expected = "the retry waits for the disk")]
 fn a_retry_of_a_producers_last_batch_needs_no_read_for_its_append_time() {
     let mut sim = Sim::with(short_memory(3));
     let stamped = [("message.timestamp.type", "LogAppendTime")];
@@ -193,4 +193,32 @@ fn a_retry_of_a_producers_last_batch_needs_no_read_for_its_append_time() {
     write_history(&mut sim, &mut other, 10);
 
     assert_eq!(retry_slowly(&mut sim, &scan), [Ok(0)], "the retry waits for the disk");
+}
+
+#[test]
+fn a_new_leader_gives_retries_of_the_last_five_batches_their_append_times_without_a_read() {
+    let mut sim = Sim::with(short_memory(3));
+    let stamped = [("message.timestamp.type", "LogAppendTime")];
+    let scans = sim.create_partition_with([A, B, C], &stamped);
+    let (mut truck, target) = (sim.sender(scans), sim.target(scans));
+    let sent = [(); 5].map(|()| truck.pack("scan").batch);
+    let append_times = |sim: &mut Sim, node| {
+        sent.each_ref().map(|batch| {
+            sim.run_for(millis(70));
+            let answer = sim.request(node, &requests::produce(&[(&target, batch)], seconds(1)), 9);
+            answer.unwrap().responses[0].partition_responses[0].log_append_time_ms
+        })
+    };
+    let first = append_times(&mut sim, A);
+    assert!(first.is_sorted_by(|one, next| one < next));
+    let mut other = sim.sender(scans);
+    write_history(&mut sim, &mut other, 10);
+
+    crate::late_requests::lead_elsewhere(&mut sim, scans, |sim| {
+        let disk = sim.disk_holding(scans, B);
+        let hung = Pace::WorkQueueHung(WorkQueue::Reads);
+        let pace = std::mem::replace(&mut sim.drive(disk).pace, hung);
+        assert_eq!(append_times(sim, B), first);
+        sim.drive(disk).pace = pace;
+    });
 }

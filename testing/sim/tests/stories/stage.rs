@@ -3,8 +3,8 @@
 pub use hawser_model::metadata::ReplicaState::{Behind, Doubtful, Eligible, InSync};
 pub use hawser_model::{NodeId, PartitionId};
 pub use hawser_protocol::kafka::ErrorCode;
-pub use hawser_protocol::peer::admin::Operation;
 use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request, Status};
+pub use hawser_protocol::peer::admin::{Operation, Resume};
 use hawser_protocol::peer::control::FromBroker;
 pub use hawser_protocol::peer::{Channel, Message};
 pub use hawser_sim::agenda::{millis, seconds};
@@ -89,6 +89,56 @@ pub fn status(sim: &mut Sim, via: NodeId) -> Status {
     sim.run_until(|sim| sim.answer_to(id).is_some());
     let Some(Some(Reply::Status(status))) = sim.answer_to(id) else { panic!("no status") };
     Status::clone(status)
+}
+
+/// Lets the brokers report, and runs `hawser resume`. Like that command, it asks again while they have not.
+/// Unless it accepts a loss, it may help only partitions that may wait for an operator.
+pub fn resume(sim: &mut Sim, asked: &Resume) {
+    sim.run_for(seconds(3));
+    for _ in 0..20 {
+        let cluster = sim.cluster();
+        let unaided = cluster.partitions().filter(|(_, it)| {
+            !asked.restored && !sim.checks.may_need_an_operator(it, |it| !cluster.is_healthy(it))
+        });
+        let unaided = Vec::from_iter(unaided.map(|(id, it)| (id, it.evidence.forced.len())));
+        match sim.operate(Operation::Resume(asked.clone())) {
+            Err(it) if it.code == ErrorCode::CoordinatorLoadInProgress.code() => {
+                sim.run_for(millis(500))
+            }
+            outcome => {
+                for (id, forced) in unaided {
+                    let is_helped = sim.partition(id).evidence.forced.len() > forced;
+                    assert!(!is_helped, "{id} should have needed no operator");
+                }
+                return outcome.unwrap();
+            }
+        }
+    }
+    panic!("the brokers have not reported");
+}
+
+pub fn resume_without<const N: usize>(sim: &mut Sim, brokers: [NodeId; N]) {
+    resume(sim, &Resume { without: brokers.into(), ..Resume::default() });
+}
+
+pub fn resume_without_empty_disks(sim: &mut Sim) {
+    resume(sim, &Resume { empty_disks: true, ..Resume::default() });
+}
+
+/// Every offline partition goes on from what is at hand, and skips offsets.
+pub fn resume_as_restored(sim: &mut Sim) {
+    resume(sim, &Resume { restored: true, ..Resume::default() });
+}
+
+/// The partition is offline, nothing has skipped offsets, and the status leads with this advice.
+pub fn assert_waits(sim: &Sim, id: PartitionId, advice: &str) {
+    let status = sim.status().expect("a controller is active");
+    let topic = &sim.cluster().topic(id.topic).unwrap().name;
+    let mut offline = status.under_replicated.iter().filter(|it| it.leader.is_none());
+    assert!(offline.any(|it| (&it.topic, it.partition) == (topic, id.index)), "{id} has a leader");
+    assert_eq!(status.skipped_offsets, []);
+    let causes = status.offline_causes;
+    assert!(causes.iter().any(|it| it.text.contains(advice)), "{causes:?}");
 }
 
 pub fn lead_again(sim: &mut Sim, partition: PartitionId, preferred: NodeId) {

@@ -1,13 +1,15 @@
 //! A transaction of which a batch is given up is hidden from `read_committed` consumers, and stays in
-//! the log. Here the partition keeps its leader; `last_replica` has those that lose it.
+//! the log. One that may be whole is left to the operator.
+//! Here the partition keeps its leader; `last_replica` has those that lose it.
 
 use std::collections::BTreeSet;
 
 use hawser_model::{ProducerIdentity, Sequence};
-use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::peer::transaction::Message::WriteMarker;
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 
 use crate::compaction::EAGER;
 use crate::last_replica::read_committed;
@@ -18,8 +20,8 @@ use crate::unclean::elect_unclean;
 use crate::write_offs::{corrupt, give_up};
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::V1, Protocol::V2];
-const CORRUPT_BODY: &[usize] = &[0];
-const LOST_HEADER: &[usize] = &[1, 2];
+pub const CORRUPT_BODY: &[usize] = &[0];
+pub const LOST_HEADER: &[usize] = &[1, 2];
 
 /// Begins a transaction with three batches, and returns their offsets.
 fn write_three(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
@@ -40,6 +42,19 @@ fn give_up_at(sim: &mut Sim, truck: &Truck, offset: u64, damage: &[usize]) -> St
     give_up(sim, truck.scans, batch, damage)
 }
 
+/// The operator finds one transaction in doubt, at which a consumer waits, and decides it.
+#[track_caller]
+fn decide(sim: &mut Sim, outcome: Outcome) {
+    let listed = sim.transactions_in_doubt();
+    let [it] = &listed[..] else { panic!("in doubt: {listed:?}") };
+    let want = Want { offset: it.first_offset, leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let request = requests::fetch(&[(&sim.target(it.partition), want)], millis(100));
+    let leader = sim.leader(it.partition).unwrap();
+    let response = sim.request(leader, &request.with_isolation_level(1), 16).unwrap();
+    assert!(response.responses[0].partitions[0].records.as_ref().unwrap().is_empty());
+    assert_eq!(sim.decide_transactions(|_| outcome), listed);
+}
+
 #[track_caller]
 fn assert_shows(sim: &mut Sim, truck: &Truck, offsets: &[u64]) {
     assert_eq!(read_committed(sim, truck, 1 << 20), BTreeSet::from_iter(offsets.iter().copied()));
@@ -55,7 +70,7 @@ fn only_the_transaction_that_has_lost_a_batch_is_hidden_and_none_of_it_is_delete
             let told = give_up_at(&mut sim, &truck, torn[place], CORRUPT_BODY);
 
             let name = format!("producer id {} from offset 4 up to 7", truck.identity.id);
-            assert!(told.ends_with(&format!(": {name}")), "{told}");
+            assert!(told.contains(&format!("can read them here: {name};")), "{told}");
             let later = commit_three(&mut sim, &mut truck);
             let whole = [before, after, later].concat();
             assert_shows(&mut sim, &truck, &whole);
@@ -92,6 +107,7 @@ fn a_lost_header_hides_no_transaction_that_is_whole() {
 
             let lost = whole[2] + behind_last_batch;
             give_up_at(&mut sim, &truck, lost, LOST_HEADER);
+            sim.decide_transactions(|_| Commit);
 
             let kept = Vec::from_iter((plain != lost).then_some(plain));
             assert_shows(&mut sim, &truck, &[&whole[..], &kept, &next].concat());
@@ -123,20 +139,9 @@ fn the_operator_is_told_of_an_open_transaction_that_loses_a_batch() {
 
     let told = give_up_at(&mut sim, &truck, open[1], CORRUPT_BODY);
 
-    let name = format!("may be whole: producer id {} at offsets 0 to 2", truck.identity.id);
-    assert!(told.ends_with(&name), "{told}");
-}
-
-#[test]
-fn the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_whole() {
-    let (mut sim, mut truck) = truck(Protocol::V2);
-    let [first, ..] = write_with_a_batch_sent_again(&mut sim, &mut truck);
-    let_the_marker_through(&mut sim);
-
-    let told = give_up_at(&mut sim, &truck, first, CORRUPT_BODY);
-
-    let name = format!("may be whole: producer id {} at offsets 0 to 4", truck.identity.id);
-    assert!(told.ends_with(&name), "{told}");
+    assert!(told.contains("`hawser transaction`"), "{told}");
+    let listed = Vec::from_iter(sim.transactions_in_doubt().into_iter().map(|it| it.producer_id));
+    assert_eq!(listed, [truck.identity.id]);
 }
 
 #[test]
@@ -149,6 +154,7 @@ fn a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest() {
             give_up_at(&mut sim, &truck, lost, damage);
 
             assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
+            decide(&mut sim, Abort);
             let mut truck = Truck::new(&mut sim, "truck", protocol, truck.scans);
             let next = write_three(&mut sim, &mut truck);
             lead_elsewhere(&mut sim, truck.log, |_| {});
@@ -159,7 +165,7 @@ fn a_transaction_that_is_torn_while_it_is_open_does_not_commit_the_rest() {
     }
 }
 
-/// Gives up the first batch of an open transaction, which sends it again and goes on.
+/// Gives up the first batch of an open transaction, which sends it again.
 #[test]
 fn a_transaction_that_sends_its_lost_batch_again_is_refused_its_commit_and_not_shown() {
     for protocol in PROTOCOLS {
@@ -169,15 +175,14 @@ fn a_transaction_that_sends_its_lost_batch_again_is_refused_its_commit_and_not_s
         let version = if protocol == Protocol::V1 { 9 } else { 12 };
         let debit = truck.write_request(&sim, "debit");
         sim.request(leader, &debit, version).unwrap();
-        let stamp = sim.consume_batches(truck.scans)[0].header.contents.producer.unwrap();
 
         give_up_at(&mut sim, &truck, 0, CORRUPT_BODY);
-        sim.checks.expect_again(truck.scans, stamp);
-        sim.request(leader, &debit, version).unwrap();
-        truck.write(&mut sim, "credit").unwrap();
+        let again = sim.begin(leader, &debit, version);
+        assert!(sim.receipt(&again).is_err() && truck.write(&mut sim, "credit").is_err());
 
         assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
-        assert_eq!(truck.bounds(&mut sim), [4, 4]);
+        decide(&mut sim, Abort);
+        assert_eq!(truck.bounds(&mut sim), [2, 2]);
         assert_shows(&mut sim, &truck, &[]);
     }
 }
@@ -195,53 +200,52 @@ fn let_the_marker_through(sim: &mut Sim) {
     sim.run_for(millis(500));
 }
 
-/// Begins a transaction whose second batch is given up, and sent again behind its third. Offset 2 is
-/// another producer's. Its commit is decided before the election, and its marker is kept back.
-fn write_with_a_batch_sent_again(sim: &mut Sim, truck: &mut Truck) -> [u64; 3] {
+/// A transaction's second batch is given up between its commit and its marker, and the operator commits
+/// the rest. Offset 2 is another producer's.
+fn commit_the_rest(sim: &mut Sim, truck: &mut Truck) -> [u64; 2] {
     truck.begin(sim);
-    let first = truck.write(sim, "first").unwrap();
-    let leader = sim.leader(truck.scans).unwrap();
-    let version = if truck.protocol == Protocol::V1 { 9 } else { 12 };
-    let debit = truck.write_request(sim, "debit");
-    sim.request(leader, &debit, version).unwrap();
+    let [first, lost] = ["first", "debit"].map(|it| truck.write(sim, it).unwrap());
     sim.write(&Parcel::plain(truck.scans, "between the debit and the credit"));
     let credit = truck.write(sim, "credit").unwrap();
-    let stamp = sim.consume_batches(truck.scans)[1].header.contents.producer.unwrap();
     commit_without_a_marker(sim, truck);
-    give_up_at(sim, truck, 1, CORRUPT_BODY);
-    sim.checks.expect_again(truck.scans, stamp);
-    let again = sim.begin(leader, &debit, version);
-    [first, credit, sim.receipt(&again).unwrap()]
+    give_up_at(sim, truck, lost, CORRUPT_BODY);
+    let_the_marker_through(sim);
+    decide(sim, Commit);
+    *truck = Truck::new(sim, "truck", truck.protocol, truck.scans);
+    [first, credit]
 }
 
 #[test]
-fn a_transaction_that_has_sent_a_batch_again_is_not_hidden_by_a_later_loss_of_anothers() {
+fn the_operator_is_told_of_a_transaction_that_loses_a_batch_and_may_be_two() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let name = format!("list`): producer id {} from offset 0 up to 7;", truck.identity.id);
+    let [first, ..] = write_three(&mut sim, &mut truck);
+    let between = sim.write(&Parcel::plain(truck.scans, "as it may be, a marker"));
+    commit_three(&mut sim, &mut truck);
+    give_up_at(&mut sim, &truck, between, LOST_HEADER);
+    assert_eq!(sim.transactions_in_doubt(), [], "its sequence proves it whole");
+
+    let told = give_up_at(&mut sim, &truck, first, CORRUPT_BODY);
+
+    assert!(told.contains(&name), "{told}");
+    decide(&mut sim, Abort);
+    assert_shows(&mut sim, &truck, &[]);
+}
+
+#[test]
+fn a_transaction_that_an_operator_has_committed_is_not_hidden_by_a_later_loss_of_anothers() {
     for protocol in PROTOCOLS {
         for (lost, kept, damage) in [(2, 5, CORRUPT_BODY), (5, 2, LOST_HEADER)] {
             let (mut sim, mut truck) = truck(protocol);
-            let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
-            sim.write(&Parcel::plain(truck.scans, "behind the debit's copy"));
-            let last = truck.write(&mut sim, "last").unwrap();
-            let_the_marker_through(&mut sim);
+            let rest = commit_the_rest(&mut sim, &mut truck);
+            sim.write(&Parcel::plain(truck.scans, "behind the marker"));
+            let next = commit_three(&mut sim, &mut truck);
 
             give_up_at(&mut sim, &truck, lost, damage);
 
-            assert_shows(&mut sim, &truck, &[&whole[..], &[kept, last]].concat());
+            assert_shows(&mut sim, &truck, &[&rest[..], &[kept], &next].concat());
         }
     }
-}
-
-#[test]
-fn nor_is_its_producers_next_transaction() {
-    let (mut sim, mut truck) = truck(Protocol::V1);
-    let whole = write_with_a_batch_sent_again(&mut sim, &mut truck);
-    let_the_marker_through(&mut sim);
-    let lost = sim.write(&Parcel::plain(truck.scans, "behind the marker"));
-    let next = commit_three(&mut sim, &mut truck);
-
-    give_up_at(&mut sim, &truck, lost, LOST_HEADER);
-
-    assert_shows(&mut sim, &truck, &[&whole[..], &[2], &next].concat());
 }
 
 #[test]
@@ -261,6 +265,7 @@ fn a_sequence_that_skips_a_refused_batch_does_not_pass_for_a_loss() {
     truck.end(&mut sim, Commit).unwrap();
 
     give_up_at(&mut sim, &truck, lost, LOST_HEADER);
+    decide(&mut sim, Commit);
 
     assert_shows(&mut sim, &truck, &[first, last.unwrap()]);
 }
@@ -291,6 +296,7 @@ fn a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_another
     }
 
     sim.run_for(seconds(3));
+    sim.decide_transactions(|_| Commit);
     assert_shows(&mut sim, &truck, &[first, rest].concat());
 }
 
@@ -307,6 +313,7 @@ fn a_hidden_transaction_stays_hidden_through_restarts_and_the_loss_of_a_disk() {
             sim.wipe(disk);
         }
         start_all(&mut sim);
+        resume_without_empty_disks(&mut sim);
         sim.run_until_settled();
 
         assert_shows(&mut sim, &truck, &whole);
@@ -314,9 +321,7 @@ fn a_hidden_transaction_stays_hidden_through_restarts_and_the_loss_of_a_disk() {
     lead_elsewhere(&mut sim, truck.scans, |sim| assert_shows(sim, &truck, &whole));
 }
 
-// A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
 #[test]
-#[should_panic(expected = "the rest is shown")]
 fn a_transaction_that_is_torn_between_its_commit_and_its_marker_is_hidden() {
     let (mut sim, mut truck) = truck(Protocol::V2);
     let [_, lost, _] = write_three(&mut sim, &mut truck);
@@ -324,19 +329,20 @@ fn a_transaction_that_is_torn_between_its_commit_and_its_marker_is_hidden() {
 
     give_up_at(&mut sim, &truck, lost, CORRUPT_BODY);
     let_the_marker_through(&mut sim);
+    decide(&mut sim, Abort);
 
     assert!(read_committed(&mut sim, &truck, 1 << 20).is_empty(), "the rest is shown");
 }
 
-// A known bug: journal/bugs/torn-transaction-is-not-always-hidden.md
 #[test]
-#[should_panic(expected = "the rest is shown")]
 fn a_transaction_whose_batch_is_lost_with_its_header_is_hidden() {
     for place in 0..3 {
         let (mut sim, mut truck) = truck(Protocol::V2);
         let torn = commit_three(&mut sim, &mut truck);
 
         give_up_at(&mut sim, &truck, torn[place], LOST_HEADER);
+        lead_elsewhere(&mut sim, truck.scans, |_| {});
+        decide(&mut sim, Abort);
 
         assert!(read_committed(&mut sim, &truck, 1 << 20).is_empty(), "the rest is shown");
     }
@@ -360,10 +366,8 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
     assert!(shown.is_empty(), "another partition shows its part");
 }
 
-// A known bug: journal/bugs/given-up-marker-stays-on-a-follower.md
 #[test]
-#[should_panic(expected = "only one replica has the marker")]
-fn a_marker_whose_header_only_a_follower_has_kept_is_on_all_replicas_or_none() {
+fn a_marker_whose_header_only_a_follower_has_kept_returns_to_all_replicas() {
     let mut sim = Sim::with(crate::groups::setup());
     let scans = sim.create_partition([A, B, C]);
     let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
@@ -373,20 +377,19 @@ fn a_marker_whose_header_only_a_follower_has_kept_is_on_all_replicas_or_none() {
     sim.write(&Parcel::plain(scans, "after"));
     let marker = sim.consume_batches(scans).remove(1);
     sim.run_for(seconds(5));
-    sim.checks.expect_loss_before(scans, marker.header.end());
     for (node, damage) in [(A, LOST_HEADER), (B, CORRUPT_BODY), (C, LOST_HEADER)] {
         corrupt(&mut sim, scans, node, &marker, damage);
     }
     sim.run_for(seconds(8));
 
-    elect_unclean(&mut sim, scans);
-    sim.run_for(seconds(10));
-
-    let has_it = |sim: &mut Sim, node| sim.fetch_at(node, scans, 1).unwrap().contains(&marker);
-    let first_has_it = has_it(&mut sim, A);
-    reassign(&mut sim, scans, [B, A, C]);
-    lead_again(&mut sim, scans, B);
-    assert_eq!(has_it(&mut sim, B), first_has_it, "only one replica has the marker");
+    for order in [[A, B, C], [B, A, C], [C, A, B]] {
+        reassign(&mut sim, scans, order);
+        if order[0] != A {
+            lead_again(&mut sim, scans, order[0]);
+        }
+        assert!(sim.fetch_at(order[0], scans, 1).unwrap().contains(&marker));
+    }
+    sim.audit();
 }
 
 #[test]

@@ -178,9 +178,9 @@ pub fn is_marker(packet: &Packet) -> bool {
 }
 
 fn vouches(packet: &Packet) -> bool {
-    use transaction::Message::{PartitionsAdded, PartitionsAddedAfter};
+    use transaction::Message::PartitionsAdded;
     let Some(Message::Transaction(message)) = &packet.message else { return false };
-    matches!(message, PartitionsAdded(..) | PartitionsAddedAfter(..))
+    matches!(message, PartitionsAdded(..))
 }
 
 #[test]

@@ -15,6 +15,7 @@ fn a_restarted_follower_keeps_what_it_did_not_know_was_committed() {
     let disk = sim.disk_holding(scans, A);
     sim.wipe(disk);
     start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
 
     assert_eq!(sim.consume(scans), ["kept"]);
     sim.audit();

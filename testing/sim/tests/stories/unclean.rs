@@ -28,7 +28,8 @@ fn leave_only_a_replica_with_a_gap(sim: &mut Sim, partition: PartitionId) {
 /// Returns what the operator is told.
 pub fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
     let operations = vec![Operation::ElectUnclean(partition)];
-    let id = sim.ask(C, Request::Operate { operations, dry_run: false });
+    let via = [C, A, B].into_iter().find(|&it| sim.is_running(it)).unwrap();
+    let id = sim.ask(via, Request::Operate { operations, dry_run: false });
     sim.run_until(|sim| sim.answer_to(id).is_some());
     let Some(Some(Reply::Plans(plans))) = sim.answer_to(id) else { panic!("no plan") };
     plans[0].as_ref().unwrap().remarks.concat()

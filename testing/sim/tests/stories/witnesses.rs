@@ -145,6 +145,7 @@ fn a_replica_that_has_caught_up_since_a_restore_is_not_discredited_again_after_a
     sim.run_until(|sim| sim.state(shared, A) == Some(InSync));
 
     crash_a_and_wipe_d(&mut sim, shared);
+    resume_without_empty_disks(&mut sim);
 
     assert!(sim.leader(shared).is_some(), "A has every record, and may lead");
     assert_eq!(sim.consume(shared), ["kept"]);
@@ -155,6 +156,8 @@ fn a_replica_that_has_not_caught_up_since_a_restore_does_not_lead_after_a_crash(
     let (mut sim, shared, _) = restored_beside_a_leader();
 
     crash_a_and_wipe_d(&mut sim, shared);
+    let asked = Resume { empty_disks: true, ..Resume::default() };
+    sim.operate(Operation::Resume(asked)).unwrap_err();
 
     assert_eq!(sim.leader(shared), None);
 }
@@ -183,7 +186,7 @@ fn a_sound_replica_is_not_barred_by_failed_disks_that_had_more_but_waits_until_t
     }
     sim.run_until(|sim| sim.leader(scans) == Some(A));
 
-    assert_eq!(sim.partition(scans).skips[0].from.end.get(), 1);
+    assert_eq!(sim.partition(scans).skips, []);
 }
 
 #[test]

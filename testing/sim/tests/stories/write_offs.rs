@@ -1,7 +1,7 @@
 //! What an unclean election gives up is gone for producers, readers and coordinators alike, and
 //! nothing else is.
 
-use std::collections::BTreeSet;
+mod transactions;
 
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
@@ -13,7 +13,7 @@ use hawser_storage::fs::FileSystem;
 
 use crate::groups::{coordinate, fetch_offset};
 use crate::stage::*;
-use crate::transactions::{Truck, is_marker};
+use crate::transactions::Truck;
 use crate::unclean::elect_unclean;
 
 /// Every batch goes to a segment, and a transaction outlasts an unclean election.
@@ -85,6 +85,7 @@ fn a_flipped_bit_in_the_last_writes_before_a_crash_costs_the_last_replica_nothin
         let (name, position) = find(&mut sim, disks[2], ".journal", flipped.as_bytes());
         sim.flip_bit(disks[2], &name, position);
         start_all(&mut sim);
+        resume_without_empty_disks(&mut sim);
         sim.run_until_settled();
 
         assert_eq!(sim.consume(scans), values);
@@ -189,6 +190,42 @@ pub fn corrupt_in_journal(sim: &mut Sim, id: PartitionId, node: NodeId, places: 
 }
 
 #[test]
+fn a_batch_that_a_follower_reads_again_after_it_was_given_up_does_not_come_back() {
+    for is_compacted in [false, true] {
+        let mut sim = stage();
+        let scans = sim.create_partition([A, B, C]);
+        let mut depot = sim.sender(scans);
+        for (key, value) in [("a", "earlier"), ("a", "given up"), ("z", "last")] {
+            sim.write(&depot.pack_keyed(key, Some(value)));
+        }
+        let lost = sim.consume_batches(scans).remove(1);
+        sim.run_for(seconds(5));
+        let disk = sim.disk_holding(scans, B);
+        let (name, position) = find(&mut sim, disk, ".segment", &lost.body);
+        let unasked =
+            sim.lose(|it| it.from == B && matches!(it.message, Some(Message::RangeRequest(_))));
+        give_up(&mut sim, scans, &lost, &[0]);
+        assert_eq!(sim.consume(scans), ["earlier", "last"]);
+
+        let files = sim.drive(disk).files.clone();
+        let flipped = files.read(&name).unwrap()[position] ^ lost.body[0];
+        for bit in (0..8).filter(|bit| flipped >> bit & 1 == 1) {
+            files.flip_bit(&name, 8 * position as u64 + bit);
+        }
+        sim.run_for(seconds(20));
+        sim.clear(unasked);
+        for (name, value) in crate::compaction::EAGER.iter().filter(|_| is_compacted) {
+            configure(&mut sim, A, scans, name, value);
+        }
+        sim.run_for(seconds(10));
+        reassign(&mut sim, scans, [B, A, C]);
+        lead_again(&mut sim, scans, B);
+
+        assert_eq!(sim.consume(scans), ["earlier", "last"]);
+    }
+}
+
+#[test]
 fn the_retry_of_a_batch_that_was_given_up_is_stored_anew_and_once() {
     let mut sim = stage();
     let scans = sim.create_partition([A, B, C]);
@@ -277,7 +314,7 @@ fn nor_is_it_refused_if_it_is_repeated_behind_that_producers_next_batch() {
 }
 
 #[test]
-fn a_producer_in_a_transaction_is_not_archived_so_its_sequence_outlasts_that_retry() {
+fn a_producer_in_a_transaction_is_not_archived_so_an_operator_can_end_it() {
     let mut setup = crate::groups::setup();
     setup.broker.table_producers = 2;
     let mut sim = Sim::with(setup);
@@ -290,13 +327,16 @@ fn a_producer_in_a_transaction_is_not_archived_so_its_sequence_outlasts_that_ret
     truck.write(&mut sim, "kept").unwrap();
     let batches = sim.consume_batches(scans);
     give_up(&mut sim, scans, &batches[0], &[0]);
-    sim.checks.expect_again(scans, batches[0].header.contents.producer.unwrap());
 
-    let retry = overfill_the_table_during(&mut sim, scans, |sim| sim.begin(A, &first, 9));
-    assert_eq!(sim.receipt(&retry), Ok(4));
-    truck.end(&mut sim, Abort).unwrap();
-    sim.run_for(millis(100));
+    for value in ["one", "two", "three"] {
+        let other = sim.sender(scans).pack(value);
+        sim.write(&other);
+    }
+    let retry = sim.begin(A, &first, 9);
+    assert!(sim.receipt(&retry).is_err());
+    assert_eq!(sim.decide_transactions(|_| Abort).len(), 1);
 
+    let mut truck = Truck::new(&mut sim, "truck", Protocol::V1, scans);
     truck.begin(&mut sim);
     assert_eq!(truck.write(&mut sim, "next"), Ok(6));
 }
@@ -346,7 +386,7 @@ fn offsets_are_decided_as_their_transaction_was_though_its_marker_is_illegible()
 }
 
 #[test]
-fn a_marker_that_outlived_its_write_off_is_fetched_back_if_the_leader_loses_it_again() {
+fn a_marker_that_was_corrupt_on_every_replica_is_fetched_back_if_the_leader_loses_it_again() {
     let mut sim = Sim::with(Setup { brokers: 4, ..crate::groups::setup() });
     let scans = sim.create_partition([A, B, C]);
     let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
@@ -355,7 +395,9 @@ fn a_marker_that_outlived_its_write_off_is_fetched_back_if_the_leader_loses_it_a
     sim.run_for(millis(100));
     sim.write(&Parcel::plain(scans, "later"));
     let marker = sim.consume_batches(scans).remove(1);
-    give_up(&mut sim, scans, &marker, &[0]);
+    sim.run_for(seconds(5));
+    [A, B, C].into_iter().for_each(|node| corrupt(&mut sim, scans, node, &marker, &[0]));
+    sim.run_for(seconds(8));
     // This leader never saw the corrupt marker, so it has no header to make one from.
     reassign(&mut sim, scans, [D, B, C]);
     sim.run_until_settled();
@@ -366,128 +408,6 @@ fn a_marker_that_outlived_its_write_off_is_fetched_back_if_the_leader_loses_it_a
     sim.run_for(seconds(10));
 
     assert!(sim.consume_batches(scans) == before);
-}
-
-#[test]
-fn the_next_transaction_does_not_decide_one_whose_coordinator_record_was_given_up() {
-    let mut sim = stage();
-    let scans = sim.create_partition([A, B, C]);
-    let log = coordinate(&mut sim, Topic::TRANSACTIONS);
-    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
-    truck.write(&mut sim, "forgotten").unwrap();
-    let opening = sim.consume_batches(log).pop().unwrap();
-    give_up(&mut sim, log, &opening, &[1, 2]);
-    let old = sim.leader(log).unwrap();
-    sim.kill(old, Crash);
-    sim.start(old);
-    sim.run_until_settled();
-    sim.run_for(seconds(1));
-
-    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
-    truck.write(&mut sim, "next").unwrap();
-
-    let writers = sim.consume_batches(scans).into_iter().map(|it| it.header.contents.producer);
-    assert_eq!(BTreeSet::from_iter(writers.map(|stamp| stamp.unwrap().id)).len(), 2);
-}
-
-#[test]
-fn a_producer_is_not_told_that_a_transaction_committed_which_an_unclean_election_aborted() {
-    for protocol in [Protocol::V1, Protocol::V2] {
-        let mut sim = stage();
-        let scans = sim.create_partition([A, B, C]);
-        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
-        truck.begin(&mut sim);
-        truck.write(&mut sim, "open").unwrap();
-        lose_follower(&mut sim, scans, C);
-        sim.write(&Parcel::plain(scans, "lost"));
-        elect_the_stale_replica(&mut sim, scans);
-
-        assert_eq!(truck.bounds(&mut sim), [resumed_at(&sim, scans) as i64 + 1; 2]);
-        assert_eq!(truck.end(&mut sim, Commit), Err(ErrorCode::ProducerFenced));
-
-        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
-        truck.begin(&mut sim);
-        truck.write(&mut sim, "again").unwrap();
-        truck.end(&mut sim, Commit).unwrap();
-    }
-}
-
-#[test]
-fn a_transaction_stays_open_on_a_survivor_that_was_in_sync_when_it_crashed() {
-    let mut sim = stage();
-    let scans = sim.create_partition([A, B, C]);
-    let mut truck = Truck::new(&mut sim, "truck", Protocol::V2, scans);
-    truck.write(&mut sim, "open").unwrap();
-    [A, B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
-    sim.start(C);
-    sim.run_for(seconds(3));
-
-    sim.checks.expect_loss_from(scans, Offset::new(1));
-    elect_unclean(&mut sim, scans);
-    start_all(&mut sim);
-    sim.run_for(seconds(3));
-
-    assert_eq!(truck.bounds(&mut sim), [0, resumed_at(&sim, scans) as i64]);
-    truck.end(&mut sim, Commit).unwrap();
-}
-
-#[test]
-fn a_transactional_id_works_again_after_its_coordinator_has_lost_its_latest_state() {
-    for protocol in [Protocol::V1, Protocol::V2] {
-        let mut setup = crate::groups::setup();
-        setup.brokers = 6;
-        let mut sim = Sim::with(setup);
-        let log = coordinate(&mut sim, Topic::TRANSACTIONS);
-        reassign(&mut sim, log, [A, B, C]);
-        let scans = sim.create_partition([D, E, NodeId::new(6)]);
-        sim.run_until_settled();
-        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
-        lose_follower(&mut sim, log, C);
-        for number in 0..5 {
-            truck.begin(&mut sim);
-            truck.write(&mut sim, &format!("before {number}")).unwrap();
-            truck.end(&mut sim, Commit).unwrap();
-        }
-        sim.run_for(seconds(1));
-        elect_the_stale_replica(&mut sim, log);
-
-        let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
-        truck.begin(&mut sim);
-        assert_eq!(truck.write(&mut sim, "after"), Ok(10));
-        truck.end(&mut sim, Commit).unwrap();
-        assert_eq!(truck.bounds(&mut sim), [12, 12]);
-    }
-}
-
-#[test]
-fn a_transaction_that_its_coordinator_has_lost_is_aborted_and_one_with_a_late_marker_is_not() {
-    let mut setup = crate::groups::setup();
-    setup.brokers = 6;
-    let mut sim = Sim::with(setup);
-    let [log, offsets] = [Topic::TRANSACTIONS, Topic::GROUPS].map(|it| coordinate(&mut sim, it));
-    let unharmed = [D, E, NodeId::new(6)];
-    reassign(&mut sim, log, [A, B, C]);
-    reassign(&mut sim, offsets, unharmed);
-    let [scans, invoices] = [(); 2].map(|()| sim.create_partition(unharmed));
-    sim.run_until_settled();
-    let mut lost = Truck::new(&mut sim, "lost", Protocol::V2, scans);
-    lose_follower(&mut sim, log, C);
-    lost.write(&mut sim, "forgotten").unwrap();
-    lost.commit_offset(&mut sim, offsets, 17);
-    elect_the_stale_replica(&mut sim, log);
-
-    let mut slow = Truck::new(&mut sim, "slow", Protocol::V2, invoices);
-    slow.write(&mut sim, "committed").unwrap();
-    let delay = sim.lose(is_marker);
-    slow.end(&mut sim, Commit).unwrap();
-    sim.run_for(seconds(55));
-
-    assert_eq!(lost.bounds(&mut sim), [2, 2]);
-    let coordinator = sim.leader(offsets).unwrap();
-    assert_eq!(crate::groups::fetch_offset(&mut sim, coordinator, scans), Ok(-1));
-    assert_eq!(slow.bounds(&mut sim), [0, 1]);
-    sim.clear(delay);
-    assert_eq!(slow.bounds(&mut sim), [2, 2]);
 }
 
 #[test]

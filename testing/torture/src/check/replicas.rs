@@ -1,12 +1,13 @@
 //! Compares the replicas on the stopped brokers' disks with what their leaders last served.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
 use super::facts::{Facts, FinalLog, FinalReplica};
 use crate::history::{Content, Log, Stored};
 
 const REPLICAS: usize = 3;
+/// No trial writes this many records. A skip is longer, and no trial's operator orders one.
+const MOST_RECORDS: i64 = 1_000_000_000;
 
 /// Each partition lies on the brokers that its metadata names and nowhere else, and each replica is
 /// undamaged and holds the same records.
@@ -16,10 +17,13 @@ pub fn unsound(facts: &Facts) -> Vec<String> {
     }
     let mut evidence: Vec<_> =
         facts.other_replicas.values().flat_map(|replicas| unlike(replicas)).collect();
+    let skipped = facts.replicas.iter().chain(facts.other_replicas.values().flatten());
+    let skipped = skipped.filter(|it| it.log.end >= MOST_RECORDS);
+    evidence.extend(
+        skipped.map(|it| format!("{} has skipped offsets, which no operator ordered", it.name())),
+    );
     for FinalLog { name, partition, log, .. } in facts.logs() {
-        let replicas = facts.replicas.iter().filter(|it| it.partition == *partition);
-        let on_disks = Vec::from_iter(replicas.map(|it| it.log));
-        let shape = misshapen(facts.may_compact(partition), log, &on_disks);
+        let shape = misshapen(facts.may_compact(partition), log);
         let faults = log.corruption.iter().cloned().chain(shape);
         evidence.extend(faults.map(|fault| format!("{name}: {fault}")));
     }
@@ -88,8 +92,8 @@ fn last_of_each_key(log: &Log) -> HashMap<Option<&str>, &Stored> {
     log.visible().into_iter().map(|stored| (stored.key(), stored)).collect()
 }
 
-/// Offsets rise, and only compaction or a skip leaves gaps in them. Leader epochs never fall.
-fn misshapen(may_compact: bool, log: &Log, on_disks: &[&Log]) -> Option<String> {
+/// Offsets rise, and only compaction leaves gaps in them. Leader epochs never fall.
+fn misshapen(may_compact: bool, log: &Log) -> Option<String> {
     let is_disordered = |pair: &&[Stored]| {
         pair[0].offset >= pair[1].offset || pair[0].leader_epoch > pair[1].leader_epoch
     };
@@ -98,22 +102,8 @@ fn misshapen(may_compact: bool, log: &Log, on_disks: &[&Log]) -> Option<String> 
     }
     let offsets = || log.within(log.start..log.end).iter().map(|stored| stored.offset);
     let due = std::iter::once(log.start).chain(offsets().map(|offset| offset + 1));
-    let mut gaps = due.zip(offsets().chain([log.end])).filter(|(due, next)| due < next);
-    let gap = gaps.find(|&(due, next)| !is_skip(log, on_disks, due..next));
+    let gap = due.zip(offsets().chain([log.end])).find(|(due, next)| due < next);
     gap.filter(|_| !may_compact).map(|(offset, _)| format!("offset {offset} is missing"))
-}
-
-/// On a disk, empty batches must cover the whole gap. A reader sees only that it is at least five
-/// billion offsets wide, unless the log starts within it. So it must end where a replica's disk shows
-/// that a skip does, unless those offsets, or the topic, have been deleted since.
-fn is_skip(log: &Log, on_disks: &[&Log], gap: Range<i64>) -> bool {
-    const BILLION: i64 = 1_000_000_000;
-    let follow = |next, skip: &Range<i64>| if skip.contains(&next) { skip.end } else { next };
-    let covers = |log: &Log| log.skips.iter().fold(gap.start.max(log.start), follow) == gap.end;
-    (log.skips.is_empty() || covers(log))
-        && (on_disks.is_empty() || on_disks.iter().any(|it| covers(it) || it.start > gap.end))
-        && gap.end >= 5 * BILLION
-        && (gap.start == log.start || gap.end - gap.start >= 5 * BILLION)
 }
 
 fn difference(may_delete: bool, served: &Log, replica: &Log) -> Option<String> {

@@ -14,9 +14,6 @@ pub struct Log {
     pub records: Vec<Stored>,
     /// Why it could not all be read.
     pub corruption: Vec<String>,
-    /// The offsets of the batches that stand for skipped offsets. Only a replica's disk shows them.
-    #[serde(default)]
-    pub skips: Vec<std::ops::Range<i64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -103,8 +103,6 @@ fn read_chunk(
 }
 
 fn decode(batch: &Batch, log: &mut Log) -> Result<()> {
-    log.skips
-        .extend(batch.is_skip().then(|| batch.header.base.to_wire()..batch.header.end().to_wire()));
     let mut bytes = BytesMut::new();
     bytes.put_u64(batch.header.base.get());
     bytes.put_u32((size_of::<u32>() + batch.body.len()).try_into()?);

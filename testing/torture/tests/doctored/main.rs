@@ -281,6 +281,21 @@ fn a_replica_that_differs_in_any_way_is_caught() {
 }
 
 #[test]
+fn a_skip_is_caught_even_if_every_replica_has_it() {
+    let skipping = |offsets: i64| {
+        move |story: &mut Story| {
+            for broker in 1..=3 {
+                let (mut log, disk) = (story.logs[SCANS].clone(), "disk-0".into());
+                log.end += offsets;
+                story.say(Event::Replica { topic: 9, index: 0, broker, disk, committed: 3, log });
+            }
+        }
+    };
+    allows(skipping(0));
+    catches(EveryReplicaIsWholeAndAlike, skipping(10_000_000_000));
+}
+
+#[test]
 fn a_missing_replica_and_an_orphan_are_caught() {
     catches_in_the_ending(EveryReplicaIsWholeAndAlike, |ending| drop(ending.remove(1)));
     catches_in_the_ending(EveryReplicaIsWholeAndAlike, |ending| ending.push(ending[1].clone()));

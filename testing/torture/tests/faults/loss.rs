@@ -109,7 +109,10 @@ fn when_two_of_three_replicas_are_wiped_the_third_wins() -> Result<()> {
         trial.sleep(seconds(2))?;
         trial.heal()?;
         wipes.iter().try_for_each(|wipe| trial.inject(wipe))?;
-        wipes.iter().try_for_each(|wipe| trial.lift(wipe))
+        wipes.iter().try_for_each(|wipe| trial.lift(wipe))?;
+        // The third has kept running, so no operator may help.
+        trial.nemesis().note_healed();
+        Ok(())
     })
 }
 

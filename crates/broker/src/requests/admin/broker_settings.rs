@@ -32,9 +32,10 @@ pub fn broker_named(name: &str) -> Checked<Option<NodeId>> {
     })
 }
 
-/// The id of the cluster's metadata log and this process's `boot`, with a slash between them.
-pub fn identity(view: &View) -> Option<String> {
-    Some(format!("{}/{}", view.cluster.metadata_log_id()?, view.config.boot))
+/// The id of the cluster's metadata log, if it is known yet, a slash, and this process's `boot`.
+pub fn identity(view: &View) -> String {
+    let log = view.cluster.metadata_log_id().map(|it| it.to_string());
+    format!("{}/{}", log.unwrap_or_default(), view.config.boot)
 }
 
 pub fn fixed(view: &View, disks: &Disks) -> Vec<(&'static str, String)> {

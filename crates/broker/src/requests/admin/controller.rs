@@ -11,7 +11,7 @@ use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
-use hawser_protocol::peer::control::ACCESS_LEASE;
+use hawser_protocol::peer::control::LEASE;
 
 use crate::disks::Disks;
 use crate::requests::context::Context;
@@ -24,7 +24,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// For requests that have no timeout field, and so get `MIN_TIMEOUT`.
 pub const NO_TIMEOUT: i32 = 0;
 /// The controller may first wait for a silent broker's lease on its users and ACLs to end.
-const ACCESS_TIMEOUT_MS: i32 = ACCESS_LEASE.saturating_add(MIN_TIMEOUT).as_millis() as i32;
+const ACCESS_TIMEOUT_MS: i32 = LEASE.saturating_add(MIN_TIMEOUT).as_millis() as i32;
 const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(1);
 

@@ -46,7 +46,7 @@ pub fn handle(
     built: &mut Option<ConfigRows>,
 ) -> Option<Response> {
     let freshness = match &request.resources[..] {
-        [only] if asks_only_for(IDENTITY, only) => Freshness::UNCONFIRMED,
+        [only] if is_own_address(only) => Freshness::UNCONFIRMED,
         _ => admin.refresh_metadata()?,
     };
     let rows = built.get_or_insert_with(|| {
@@ -103,10 +103,15 @@ fn row(
 }
 
 fn authorize(rights: &Rights, asked: &DescribeConfigsResource) -> Checked<()> {
-    if asks_only_for(HTTP_PORT, asked) || asks_only_for(IDENTITY, asked) {
+    if is_own_address(asked) {
         return Ok(());
     }
     rights.demand(DescribeConfigs, owner(asked.resource_type, &asked.resource_name))
+}
+
+/// Whether only the broker's identity or HTTP port is asked for, which need no metadata.
+pub fn is_own_address(asked: &DescribeConfigsResource) -> bool {
+    asks_only_for(HTTP_PORT, asked) || asks_only_for(IDENTITY, asked)
 }
 
 fn asks_only_for(broker_config: &str, asked: &DescribeConfigsResource) -> bool {
@@ -133,8 +138,7 @@ fn settings_of(admin: &Admin, resource: &DescribeConfigsResource) -> Checked<Vec
             })
         }
         BROKER if asks_only_for(IDENTITY, resource) => {
-            let identity = broker_settings::identity(admin.view).into_iter();
-            Ok(identity.map(|it| setting(IDENTITY, it, Source::Default)).collect())
+            Ok(vec![setting(IDENTITY, broker_settings::identity(admin.view), Source::Default)])
         }
         BROKER => of_broker(admin, broker_settings::broker_named(&resource.resource_name)?),
         _ => Err(unknown_resource()),
@@ -182,7 +186,47 @@ fn of_broker(admin: &Admin, id: Option<NodeId>) -> Checked<Vec<Setting>> {
 fn setting(name: &str, value: String, source: Source) -> Setting {
     Setting::default()
         .with_name(text(name))
+        .with_config_type(type_of(name) as i8)
         .with_value(Some(text(value)))
         .with_config_source(source as i8)
         .with_documentation(None)
+}
+
+/// Kafka's `ConfigType`.
+enum Type {
+    Boolean = 1,
+    Text = 2,
+    Int = 3,
+    Long = 5,
+    Double = 6,
+    List = 7,
+}
+
+/// Kafka's names mostly end with what says their type.
+fn type_of(name: &str) -> Type {
+    const INTS: [&str; 9] = [
+        ".id",
+        ".level",
+        ".message.bytes",
+        "index.interval.bytes",
+        "segment.bytes",
+        "segment.index.bytes",
+        "min.insync.replicas",
+        "heartbeat.interval.ms",
+        "id.expiration.ms",
+    ];
+    let ends_with = |endings: &[&str]| endings.iter().any(|it| name.ends_with(it));
+    if ends_with(&INTS) {
+        Type::Int
+    } else if ends_with(&[".ms", ".bytes", ".messages", ".rate", ".second"]) {
+        Type::Long
+    } else if ends_with(&[".policy", ".replicas", ".listeners", ".dirs"]) {
+        Type::List
+    } else if ends_with(&[".ratio"]) {
+        Type::Double
+    } else if ends_with(&[".enable", ".disable", "preallocate"]) {
+        Type::Boolean
+    } else {
+        Type::Text
+    }
 }

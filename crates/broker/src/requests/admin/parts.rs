@@ -4,7 +4,7 @@
 //! As in Kafka, each item stands or falls alone, and other changes may come between them.
 
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::Rejection;
+use hawser_protocol::peer::admin::{MOST_NEW_PARTITIONS, Rejection};
 
 use super::controller::{Admin, Checked};
 use crate::requests::wire::repeated;
@@ -44,11 +44,11 @@ pub fn in_parts<'a, Item, Name: Ord, T, Row>(
         Parts { rows: Vec::new(), is_repeated, partitions_per_part, has_timed_out: false }
     });
     let rest = items[parts.rows.len()..].iter().take(ITEMS_PER_PART);
-    let mut left = parts.partitions_per_part;
+    let mut total = 0;
     let taken = rest.take_while(|item| {
-        let before = left;
-        left = left.saturating_sub(new_partitions(item));
-        before > 0
+        let before = total;
+        total += new_partitions(item);
+        before == 0 || before < parts.partitions_per_part && total <= MOST_NEW_PARTITIONS as usize
     });
     let places = parts.rows.len()..parts.rows.len() + taken.count();
     let part = places.clone().map(|place| parts.check(place).map(|()| &items[place]));

@@ -9,6 +9,7 @@
 
 use hawser_model::Offset;
 use hawser_protocol::batch::{Batch, Kind, up_to_bytes};
+use hawser_replication::is_given_up;
 
 use super::look::Records;
 use super::session::EmptyBatches;
@@ -54,20 +55,20 @@ fn at_the_end(records: &Records, stand_in: Option<Batch>) -> Vec<Batch> {
 
 fn is_sent(cx: &Context, records: &Records, batch: &Batch) -> bool {
     (records.empty_batches == EmptyBatches::All || !batch.is_empty())
-        && !is_hidden(cx, records, batch)
+        && !(records.has_write_off && is_hidden(cx, records, batch))
 }
 
-/// Whether the batch belongs to a torn transaction, which a `read_committed` consumer must not see.
+/// Whether the batch was given up, or belongs to a torn transaction, which a `read_committed` consumer
+/// must not see.
 fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> bool {
-    if !records.committed_only || header.contents.kind != Kind::Transactional {
-        return false;
-    }
     let cluster = &cx.view.cluster;
     // In a compacted topic, a hidden record may have replaced its key's earlier value.
-    let can_hide = cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
-    // A given-up batch may have been read again, unknown to a rebuilt producer state.
-    cluster.partition(records.partition).zip(header.contents.producer).is_some_and(|(it, by)| {
-        can_hide && it.hides(by.id, header.base..header.end()) || it.has_written_off(header.base)
+    let can_hide = records.committed_only
+        && header.contents.kind == Kind::Transactional
+        && cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
+    let by = header.contents.producer.filter(|_| can_hide);
+    cluster.partition(records.partition).is_some_and(|it| {
+        is_given_up(it, header) || by.is_some_and(|by| it.hides(by.id, header.base..header.end()))
     })
 }
 

@@ -46,6 +46,7 @@ pub struct Records {
     /// The log's, before the records are read.
     pub aborted_listed_from: Offset,
     pub committed_only: bool,
+    pub has_write_off: bool,
     pub empty_batches: EmptyBatches,
 }
 
@@ -102,7 +103,12 @@ fn look_at(
 
 fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: &Reader) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
-    let end = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
+    let end = if reader.committed_only {
+        let ahead = named.partition.transactions_in_doubt().filter(|it| it.offsets.end > offset);
+        ahead.map(|it| it.offsets.start).fold(bounds.last_stable, Offset::min)
+    } else {
+        bounds.high_watermark
+    };
     if offset < end {
         let (range, aborted_listed_from) = (offset..end, log.aborted_listed_from());
         return Look::Records(Records {
@@ -112,6 +118,7 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             bounds,
             aborted_listed_from,
             committed_only: reader.committed_only,
+            has_write_off: named.partition.written_off.is_some(),
             empty_batches: reader.empty_batches,
         });
     }
@@ -142,8 +149,8 @@ fn nearer_broker(cx: &Context, leader: &Leader, reader: &Reader) -> Option<NodeI
     serving.map(|peer| peer.replica.node).find(|&node| is_near(node))
 }
 
-/// This broker's follower, if the consumer is a debugging replica, or if the leader would redirect
-/// the consumer here.
+/// This broker's follower, if the consumer is a debugging replica, or if the follower is in sync.
+/// As in Kafka, the consumer need not be in its rack: some clients stay with a former leader.
 fn readable_follower<'a>(
     cx: &'a Context,
     named: Named,
@@ -153,9 +160,9 @@ fn readable_follower<'a>(
     let here = named.partition.replicas.iter().filter(|replica| replica.node == own);
     let replica = here.max_by_key(|replica| replica.state == ReplicaState::InSync)?;
     let local = &cx.replicas().get(replica.id)?.replica;
-    let is_nearby = replica.state == ReplicaState::InSync
+    let is_in_sync = replica.state == ReplicaState::InSync
         && local.follower().is_some_and(Follower::is_accepted)
-        && is_in_readers_rack(cx.view, own, reader)
         && !cx.is_controller_unreachable();
-    (is_nearby || reader.is_debugging_replica).then_some((replica.id, &local.log))
+    (is_in_sync && reader.takes_followers || reader.is_debugging_replica)
+        .then_some((replica.id, &local.log))
 }

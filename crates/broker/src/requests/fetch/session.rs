@@ -79,6 +79,8 @@ pub struct Reader {
     pub rights: Rights,
     pub committed_only: bool,
     pub rack: StrBytes,
+    /// Whether its version of Fetch may be answered by a follower.
+    pub takes_followers: bool,
     /// Whether the client wants this broker's replica, leader or not, to compare it with the
     /// others.
     pub is_debugging_replica: bool,

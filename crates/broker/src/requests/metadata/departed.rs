@@ -44,11 +44,6 @@ impl Departed {
     }
 }
 
-/// Whether the software that a client names in ApiVersions is librdkafka, or one of its bindings.
-pub fn is_librdkafka(software: &str) -> bool {
-    software.contains("rdkafka") || software.starts_with("confluent-kafka")
-}
-
 #[cfg(test)]
 mod tests {
     use hawser_model::metadata::{Address, Broker, BrokerState, Record};

@@ -17,7 +17,7 @@ use hawser_access::{Proof, User};
 use hawser_model::ProducerId;
 use hawser_protocol::batch::{Kind, Submitted};
 use hawser_protocol::kafka::TopicRef;
-use hawser_replication::{Log, Verdict};
+use hawser_replication::{Finding, Log, Verdict};
 
 use crate::requests::context::Context;
 
@@ -39,13 +39,15 @@ pub fn seal(
     rename(batch, bound);
     let log = cx.view.find(topic, index).and_then(|named| cx.leading(named.partition)).ok()?.log;
     let has_moved_on = log.may_know(bound);
-    if !began_unbound(log, plain) || has_moved_on && log.judge(batch) != Verdict::OutOfOrder {
+    if !began_unbound(log, plain)
+        || has_moved_on && log.judge(batch, false) != Finding::Judged(Verdict::OutOfOrder)
+    {
         return None;
     }
     rename(batch, plain);
-    match log.judge(batch) {
-        Verdict::Duplicate(_) => return None,
-        Verdict::SequenceUsed | Verdict::Unread(_) => {}
+    match log.judge(batch, false) {
+        Finding::Duplicate(_) => return None,
+        Finding::Judged(Verdict::SequenceUsed) | Finding::Unread(_) => {}
         _ if has_moved_on => rename(batch, bound),
         _ => {}
     }
@@ -67,7 +69,7 @@ fn began_unbound(log: &Log, id: ProducerId) -> bool {
 #[cfg(test)]
 mod tests {
     use hawser_access::Rights;
-    use hawser_coordinator::transactions::{Software, Source};
+    use hawser_coordinator::transactions::Source;
     use hawser_model::metadata::{ClusterSecret, Record};
     use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
     use hawser_protocol::batch::{Builder, Stamp};
@@ -98,10 +100,12 @@ mod tests {
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-            let source = Source { connection: 1, opened_at, software: Software::Other };
+            let source = Source { connection: 1, opened_at, abort_awaits_add: false };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
-            let Progress::Wait(it) = producers.handle(cx, source, sender, 9, request) else {
+            let Progress::Wait(it) =
+                producers.handle(cx, (source, Default::default()), sender, 9, request)
+            else {
                 return None;
             };
             if let Stage::Committing { base, .. } = it.batches[0].1 { Some(base) } else { None }

@@ -1,16 +1,16 @@
-//! Remembers the retriable errors that producers were given, for the sake of the batches that are
-//! pipelined behind the refused ones, and of the retries.
+//! What a broker remembers of the batches that it has not taken: each producer's [`State`], and what
+//! belongs to connections and to searches of the log.
 
 use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
-use hawser_protocol::batch::{Fingerprints, Keyless, Stamp};
+use hawser_protocol::batch::{Keyless, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
-use super::failed_sends::FailedSends;
 use super::newcomers::Newcomers;
-use super::resume_points::ResumePoints;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::retries::UnfinishedSearches;
+use super::state::{Attempt, Decision, Event, State};
 use crate::event::ConnectionId;
+use crate::generations::Generations;
 
 /// Who sent a batch, and to which partition.
 #[derive(Debug)]
@@ -24,16 +24,18 @@ pub struct Origin {
     pub sent_id: Option<ProducerId>,
     /// The id under which the batch is appended, if that is not the one in `stamp`.
     pub bound_id: Option<ProducerId>,
+    /// Present if `stamp` is.
+    pub attempt: Option<Attempt>,
     pub version: i16,
-    pub is_kafkajs: bool,
+    pub waits_for_archive: bool,
     pub keyless: Keyless,
 }
 
 #[derive(Default)]
 pub struct Refusals {
+    /// A producer that has always been in the default state has no entry.
+    states: Generations<State>,
     errors: RetriableErrors,
-    resume_points: ResumePoints,
-    pub failed_sends: FailedSends,
     pub newcomers: Newcomers,
     pub unfinished_searches: UnfinishedSearches,
 }
@@ -67,9 +69,29 @@ impl Refusals {
         if let Some((writer, sequence)) = origin.writer() {
             self.errors.record(writer, sequence, code, now);
         }
-        if let Some(partition) = partition {
-            self.resume_points.refused(partition, stamp, origin.connection);
+        if let Some((partition, attempt)) = partition.zip(origin.attempt.as_ref()) {
+            self.step(partition, (stamp, attempt), &Event::Refused(code));
         }
+    }
+
+    pub fn step(
+        &mut self,
+        partition: PartitionId,
+        (stamp, attempt): (Stamp, &Attempt),
+        event: &Event,
+    ) -> Decision {
+        let writer = (partition, stamp.id, stamp.epoch);
+        let stored = match event {
+            Event::Arrived(facts) if State::is_irrelevant(attempt, facts) => None,
+            _ => self.states.get(writer),
+        };
+        let (next, decision) = stored.as_deref().copied().unwrap_or_default().step(attempt, event);
+        match stored {
+            Some(state) => *state = next,
+            None if next != State::default() => self.states.insert(writer, next),
+            None => {}
+        }
+        decision
     }
 
     pub fn inherited(&self, origin: &Origin, now: Instant) -> Option<ErrorCode> {
@@ -82,21 +104,5 @@ impl Refusals {
         if let Some((writer, sequence)) = origin.writer() {
             self.errors.record_inherited(writer, sequence);
         }
-    }
-
-    /// Whether this very batch has begun two retries. If not, the caller must refuse it.
-    pub fn repeats_start_of_retry(
-        &mut self,
-        origin: &Origin,
-        partition: PartitionId,
-        batch: &Fingerprints,
-    ) -> bool {
-        self.begins_retry(origin, partition)
-            && origin.stamp.is_none_or(|it| self.resume_points.is_repeated(partition, it, batch))
-    }
-
-    /// Whether this batch begins a retry. If not, the caller must refuse it.
-    pub fn begins_retry(&mut self, origin: &Origin, partition: PartitionId) -> bool {
-        origin.stamp.is_none_or(|it| self.resume_points.admit(partition, it, origin.connection))
     }
 }

@@ -5,13 +5,14 @@
 //! A batch is called absent only once all of the log that could have it has been read. While a part
 //! cannot be read, the answer is the error that means "maybe written".
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
 use hawser_model::{LeaderEpoch, Offset, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_replication::{Log, RetrySearch, Verdict};
+use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
 use crate::generations::Generations;
 use crate::view::Named;
@@ -19,14 +20,14 @@ use crate::view::Named;
 /// The most batches that a producer has in flight to one partition.
 const MOST_IN_FLIGHT: usize = 5;
 
-pub enum Original {
-    At {
-        base: Offset,
-        log_append_time: Option<Timestamp>,
-    },
-    Absent,
-    /// The search needs the headers of this range.
-    Unread(Range<Offset>, Box<RetrySearch>),
+pub enum Found {
+    /// The batch is a retry of the one that is in the log at `base`.
+    Original { base: Offset, log_append_time: Option<Timestamp> },
+    /// Nothing can be said until this page of the archive has been read.
+    UnreadPage(u32),
+    /// The search needs the headers of this range. Unless the batch is known to have a used
+    /// sequence, it `may_be_new`.
+    UnreadHeaders { range: Range<Offset>, search: Box<RetrySearch>, may_be_new: bool },
 }
 
 /// The searches that outlasted their requests. The next retry goes on with its search, so that
@@ -53,15 +54,63 @@ impl UnfinishedSearches {
     }
 }
 
-/// `base` is where the producer state has a batch with the same fingerprint. `search` is what an
-/// earlier call returned, and has been given the headers that it needed.
-pub fn find_original(
+/// Goes on from what memory has shown, until the batch is found or known not to be in the log. `search`
+/// is what an earlier call returned, and has been given the headers that it needed.
+pub fn look_up(
+    log: &Log,
+    named: Named,
+    (batch, stamp): (&Submitted, Stamp),
+    finding: Finding,
+    (mut search, unfinished): (Option<Box<RetrySearch>>, &mut UnfinishedSearches),
+) -> Result<ControlFlow<Found, Verdict>, ErrorCode> {
+    let has_waited = search.is_some();
+    let (verdict, base) = match finding {
+        Finding::Unread(page) => return Ok(Break(Found::UnreadPage(page))),
+        Finding::Judged(verdict) => (verdict, None),
+        Finding::Duplicate(base) if !named.partition.has_written_off(base) => {
+            (Verdict::SequenceUsed, Some(base))
+        }
+        // A batch that an unclean election has given up is appended again, if it is among its
+        // producer's last five. An archived state does not show whether that has been done.
+        Finding::Duplicate(base) => match log.producer(stamp.id) {
+            Some(it) if it.remembers(base, batch.fingerprints.stored()) => (Verdict::Next, None),
+            _ => (Verdict::SequenceUsed, None),
+        },
+        Finding::MayBeginEpoch => {
+            let earlier = search.or_else(|| unfinished.take(named, stamp));
+            let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
+            if let Some(range) = own.advance(log) {
+                return Ok(Break(Found::UnreadHeaders { range, search: own, may_be_new: true }));
+            }
+            let verdict = judge_first_batch(log, named.partition, batch, &own)?;
+            search = Some(own);
+            (verdict, None)
+        }
+    };
+    if verdict == Verdict::SequenceUsed {
+        let search = search.or_else(|| {
+            unfinished.take(named, stamp).filter(|it| base.is_none_or(|base| it.is_for(base)))
+        });
+        let found = find_original(log, named, (batch, stamp), base, search)?;
+        return Ok(found.map_or(Continue(verdict), Break));
+    }
+    // The transaction may have ended during the search, so the batch must be admitted anew.
+    if has_waited && batch.contents.kind == Kind::Transactional {
+        let finished = search.filter(|_| finding == Finding::MayBeginEpoch);
+        finished.into_iter().for_each(|it| unfinished.keep(named, it));
+        return Err(ErrorCode::RequestTimedOut);
+    }
+    Ok(Continue(verdict))
+}
+
+/// `base` is where the producer state has a batch with the same fingerprint.
+fn find_original(
     log: &Log,
     Named { topic, partition, .. }: Named,
     (batch, stamp): (&Submitted, Stamp),
     base: Option<Offset>,
     search: Option<Box<RetrySearch>>,
-) -> Result<Original, ErrorCode> {
+) -> Result<Option<Found>, ErrorCode> {
     let is_stamped = topic.settings.timestamps == TimestampKind::LogAppendTime;
     // A client that stamps a retry anew has one batch in flight. So once another has followed, other
     // timestamps at sequence 0 mean that the sequence has been restarted.
@@ -70,13 +119,19 @@ pub fn find_original(
             && batch.fingerprints.ignores_first_timestamps()
             && log.producer(stamp.id).and_then(|it| it.latest_batch()) != Some(base)
     };
-    let without_header = |base| Original::At { base, log_append_time: None };
-    if let Some(base) = base.filter(|&base| !is_stamped && !must_match_time(base)) {
-        return Ok(without_header(base));
+    let at = |base, log_append_time| {
+        Ok((!partition.has_written_off(base)).then_some(Found::Original { base, log_append_time }))
+    };
+    if let Some(base) = base {
+        match is_stamped.then(|| log.append_time(stamp.id, base)) {
+            None if !must_match_time(base) => return at(base, None),
+            Some(Some(time)) => return at(base, Some(time)),
+            None | Some(None) => {}
+        }
     }
     let mut search = search.unwrap_or_else(|| log.begin_retry_search(stamp, base).into());
     if let Some(range) = search.advance(log) {
-        return Ok(Original::Unread(range, search));
+        return Ok(Some(Found::UnreadHeaders { range, search, may_be_new: false }));
     }
     match (search.original(batch), base) {
         (Some(found), _) => {
@@ -84,18 +139,18 @@ pub fn find_original(
             let is_comparable = !batch.fingerprints.was_restamped(found.fingerprint);
             if must_match_time(found.base) && is_comparable && time != batch.contents.max_timestamp
             {
-                return Ok(Original::Absent);
+                return Ok(None);
             }
-            Ok(Original::At { base: found.base, log_append_time: is_stamped.then_some(time) })
+            at(found.base, is_stamped.then_some(time))
         }
-        (None, Some(base)) => Ok(without_header(base)),
+        (None, Some(base)) => at(base, None),
         (None, None) if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
-        (None, None) => Ok(Original::Absent),
+        (None, None) => Ok(None),
     }
 }
 
-/// Settles a [`Verdict::MayBeginEpoch`], by a search that is over.
-pub fn judge_first_batch(
+/// Settles a [`Finding::MayBeginEpoch`], by a search that is over.
+fn judge_first_batch(
     log: &Log,
     partition: &Partition,
     batch: &Submitted,

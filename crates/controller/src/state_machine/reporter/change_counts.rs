@@ -19,7 +19,9 @@ pub enum ChangeKind {
     FoundLeader,
     ChangedLeader,
     FellBehind,
+    ForcedElection,
     SkippedOffsets,
+    SetAside,
     RepairBegan,
     DrainBegan,
     BalanceBegan,
@@ -63,8 +65,16 @@ impl ChangeCounts {
             };
             self.note(kind, Some(id), Some(replica.node));
         }
-        let skip = (old.skips.last() != new.skips.last()).then_some(ChangeKind::SkippedOffsets);
-        for kind in [leadership_change(old, new), move_change(old, new), skip].into_iter().flatten()
+        let is_forced = new.epoch > old.epoch
+            && new.evidence.forced.last().is_some_and(|it| it.epoch == new.epoch);
+        let loss = if old.skips.last() != new.skips.last() {
+            Some(ChangeKind::SkippedOffsets)
+        } else if new.evidence.set_aside.len() > old.evidence.set_aside.len() {
+            Some(ChangeKind::SetAside)
+        } else {
+            is_forced.then_some(ChangeKind::ForcedElection)
+        };
+        for kind in [leadership_change(old, new), move_change(old, new), loss].into_iter().flatten()
         {
             self.note(kind, Some(id), None);
         }
@@ -150,6 +160,14 @@ impl ChangeKind {
             Self::FoundLeader => (Severity::Recovery, format!("{partitions} got a leader again")),
             Self::ChangedLeader => (Severity::Routine, format!("{partitions} changed leader")),
             Self::FellBehind => (Severity::Warning, format!("{replicas} fell out of sync")),
+            Self::ForcedElection => (
+                Severity::Warning,
+                format!("{partitions} went on without a holder, at an operator's word"),
+            ),
+            Self::SetAside => (
+                Severity::Warning,
+                format!("records of {partitions} were copied aside; see `hawser status`"),
+            ),
             Self::SkippedOffsets => (Severity::Warning, format!("{partitions} skipped offsets")),
             Self::RepairBegan => {
                 (Severity::Routine, format!("rebuilding lost replicas of {partitions}"))

@@ -11,6 +11,7 @@ use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 const MOST_NAMED: usize = 6;
 
 /// An entry of the event log that has no timestamp yet.
+#[derive(Clone)]
 pub struct EventText(ClusterEvent);
 
 impl EventText {
@@ -141,12 +142,14 @@ impl EventText {
             Operation::ElectUnclean(_) | Operation::ElectSurvivor(_) => {
                 (Severity::Failure, "hold an unclean election for")
             }
+            Operation::DecideTransaction { .. } => (Severity::Warning, "decide a transaction in"),
             Operation::Drain { .. } => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),
             Operation::AddController(..) => (Severity::Routine, "add"),
             Operation::RemoveBroker(_)
             | Operation::RemoveDisk(_)
             | Operation::RemoveController(_) => (Severity::Warning, "remove"),
+            Operation::Resume(_) => (Severity::Warning, "end the wait of offline partitions, by"),
             Operation::Rebalance => (Severity::Routine, "rebalance"),
             Operation::ApplyTopicDefaults => (Severity::Warning, "apply the topic defaults of"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
@@ -165,7 +168,7 @@ impl EventText {
     }
 }
 
-pub(super) fn count(number: usize, one: &str, many: &str) -> String {
+pub fn count(number: usize, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
 }
 

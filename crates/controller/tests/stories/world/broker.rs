@@ -81,6 +81,7 @@ impl Broker {
             FromController::Challenge { boot, latest } if boot == run.boot => {
                 run.replaces = Some(latest);
             }
+            FromController::Waiting(wait) if wait.is_refusal => run.refusal = Some(wait.text),
             FromController::Refused { reason, .. } => run.refusal = Some(reason),
             FromController::Snapshot(cluster) if cluster.position > applied => {
                 run.cluster = Cluster::clone(&cluster);
@@ -126,6 +127,7 @@ impl Broker {
                 unanswered_for: now - run.answered_at,
                 standbys: run.standbys.clone(),
                 metadata_copy: None,
+                unreadable_disks: 0,
                 disks: self.disks.iter().map(|disk| disk.id).collect(),
             };
             return (to, FromBroker::Register(Box::new(registration)));
@@ -134,6 +136,7 @@ impl Broker {
             broker_epoch,
             serial: run.serial,
             applied: run.cluster.position,
+            stored: run.cluster.position,
             unanswered_for: now - run.answered_at,
             witness_report,
             clock,
@@ -142,12 +145,12 @@ impl Broker {
             disks: Vec::new(),
             unreadable: Vec::new(),
             opening: Vec::new(),
+            transactions: Default::default(),
             final_commits: Vec::new(),
             controller_disk: None,
-            stored_before: run.cluster.next_broker_epoch(),
             standbys: run.standbys.clone(),
             rights_age: run.rights_age,
-            passed_over: Vec::new(),
+            set_aside: Vec::new(),
             unreachable: Vec::new(),
             proposals: Vec::new(),
             candidates: Vec::new(),
@@ -233,7 +236,7 @@ impl Broker {
                         last_batch: None,
                         commit_bound: None,
                         severed: None,
-                        has_had_leader: false,
+
                         epoch_ends: Vec::new(),
                     });
                 }
@@ -244,6 +247,7 @@ impl Broker {
 
 fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> ReplicaReport {
     ReplicaReport {
+        stale_sources: Vec::new(),
         torn: Default::default(),
         partition,
         replica_id,
@@ -252,6 +256,7 @@ fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> Replica
         backfill: None,
         gaps: Vec::new(),
         in_conflict: false,
+        is_passed_over: false,
     }
 }
 

@@ -165,6 +165,8 @@ impl World {
                 let process = self.controllers.get_mut(&id).and_then(|it| it.process.as_mut());
                 if let Some(process) = process.filter(|process| process.boot == boot) {
                     process.store.persist(write).unwrap();
+                    let news = process.store.review_space().map(Event::StoreFull);
+                    news.into_iter().for_each(|it| self.step(id, Some(it)));
                     self.writes += 1;
                     self.step(id, Some(Event::Persisted));
                 }

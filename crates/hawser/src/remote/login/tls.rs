@@ -4,9 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hawser_node::crypto_provider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use hawser_node::{crypto_provider, pem_files};
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
 
@@ -61,7 +60,7 @@ impl Tls {
             .with_root_certificates(roots);
         let config = match self.identity {
             Some((chain, key)) => {
-                let key = PrivateKeyDer::from_pem_slice(&key).ok().context(BAD_KEY)?;
+                let key = pem_files::private_key(&key).context("--tls-key")?;
                 config.with_client_auth_cert(chain, key).context(BAD_KEY)?
             }
             None => config.with_no_client_auth(),
@@ -74,7 +73,8 @@ impl Tls {
             all.iter().map(|it| Certificate::from_der(it).to_owned()).collect()
         };
         let identity = self.identity.map(|(chain, key)| {
-            let key = PrivateKey::from_pem(&key).ok().context(BAD_KEY)?;
+            let key = pem_files::private_key_as_pem(&key).context("--tls-key")?;
+            let key = PrivateKey::from_pem(key.as_bytes()).ok().context(BAD_KEY)?;
             anyhow::Ok(ClientCert::new_with_certs(&convert(&chain), key))
         });
         let config = TlsConfig::builder().unversioned_rustls_crypto_provider(crypto_provider());
@@ -84,7 +84,6 @@ impl Tls {
 }
 
 fn certificates(path: &Path) -> Result<Certificates> {
-    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect).ok();
-    let found = found.filter(|all: &Certificates| !all.is_empty());
-    found.with_context(|| format!("{} is not a PEM file of certificates", path.display()))
+    let read = || pem_files::certificates(&std::fs::read(path)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
 }

@@ -108,3 +108,22 @@ fn even_without_users_it_is_closed_to_other_web_pages() -> Result<()> {
     }
     cluster.finish()
 }
+
+#[test]
+fn a_node_that_is_out_of_touch_serves_only_the_admin_until_it_is_in_touch_again() -> Result<()> {
+    let locked = Locked::with_truck(one_broker().brokers(3).controllers(3))?;
+    locked.log_in("admin")?.set_acls(&[on_cluster(Describe)], &[])?;
+    let [truck, admin] = ["truck", "admin"].map(|user| login(user, &password(user)));
+    let (alone, others) = ([1, 1001].map(|id| locked.cluster.node(id)), [2, 3, 1002, 1003]);
+    let answers = |user: &str| alone.map(|node| status(node, "GET /metrics", &[user]));
+    wait_until("the user to be served", || answers(&truck) == [200; 2])?;
+
+    others.iter().try_for_each(|&id| locked.cluster.pause(id))?;
+
+    wait_until("the leases to run out", || answers(&truck) == [503; 2])?;
+    assert_eq!(answers(&admin), [200; 2]);
+    assert_eq!(["GET /health", "GET /ready"].map(|line| status(alone[0], line, &[])), [200, 503]);
+    others.iter().try_for_each(|&id| locked.cluster.resume(id))?;
+    wait_until("the user to be served again", || answers(&truck) == [200; 2])?;
+    locked.finish()
+}

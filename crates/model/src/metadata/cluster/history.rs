@@ -13,16 +13,12 @@ use std::ops::Range;
 
 use super::Cluster;
 use crate::metadata::Position;
-use crate::{BrokerEpoch, FeatureLevel, ReplicaId, TopicId};
+use crate::{BrokerEpoch, ReplicaId, TopicId};
 
-/// The level from which the history is recorded, and brokers' disks keep a copy of the metadata.
-const RECORDED_FROM: FeatureLevel = FeatureLevel::new(3);
 const MOST_TERMS_REMEMBERED: usize = 4096;
 /// How many replica ids [`Cluster::skip_ids`] skips for each topic id. One decision can place a
 /// great many replicas, and 64-bit ids are plentiful.
 const REPLICAS_PER_SKIP: u64 = 1 << 12;
-/// No salvage skips fewer replica ids than this, and no cluster gives out as many.
-const FEWEST_REPLICAS_SKIPPED: u64 = 1 << 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
@@ -37,11 +33,6 @@ hawser_format::schema! {
 }
 
 impl Cluster {
-    /// Whether the feature level lets the metadata record its history, and disks keep a copy of it.
-    pub fn keeps_history(&self) -> bool {
-        self.feature_level >= RECORDED_FROM
-    }
-
     /// Whether this metadata came through `earlier`, or is at it. Of terms before the recorded
     /// history, it is assumed.
     pub fn descends_from(&self, earlier: Position) -> bool {
@@ -53,8 +44,7 @@ impl Cluster {
 
     /// Whether a replica that is not listed is known to have been deleted or moved away.
     pub fn has_issued(&self, replica_id: ReplicaId) -> bool {
-        let unrecorded = self.unrecorded_skips();
-        let mut skipped = self.history.skipped_replicas.iter().chain(&unrecorded);
+        let mut skipped = self.history.skipped_replicas.iter();
         replica_id <= self.last_replica && !skipped.any(|ids| ids.contains(&replica_id))
     }
 
@@ -73,40 +63,22 @@ impl Cluster {
         self.last_topic = TopicId::new(self.last_topic.get() + count);
         self.last_replica =
             ReplicaId::new(self.last_replica.get() + u64::from(count) * REPLICAS_PER_SKIP);
-        if self.keeps_history() {
-            self.history.skipped_replicas.push(first_skipped..self.next_replica());
-        }
+        self.history.skipped_replicas.push(first_skipped..self.next_replica());
         self.last_structural = None;
     }
 
     pub(super) fn note_term_end(&mut self, next: Position) {
-        if self.keeps_history() && next.term > self.position.term {
+        if self.position.term > 0 && next.term > self.position.term {
             let ends = &mut self.history.term_ends;
             ends.drain(..(ends.len() + 1).saturating_sub(MOST_TERMS_REMEMBERED));
             ends.push(self.position);
         }
-    }
-
-    pub(super) fn set_feature_level(&mut self, level: FeatureLevel) {
-        let unrecorded = self.unrecorded_skips().filter(|_| level >= RECORDED_FROM);
-        self.history.skipped_replicas.extend(unrecorded);
-        self.feature_level = level;
-    }
-
-    /// Without a history, all that is known is whether there has been a salvage. Any id may then
-    /// have been skipped.
-    fn unrecorded_skips(&self) -> Option<Range<ReplicaId>> {
-        let was_salvaged = self.last_replica.get() >= FEWEST_REPLICAS_SKIPPED;
-        let resumed = self.last_replica.get() - self.last_replica.get() % FEWEST_REPLICAS_SKIPPED;
-        (was_salvaged && !self.keeps_history())
-            .then(|| ReplicaId::default()..ReplicaId::new(resumed))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::metadata::Record;
 
     fn at(term: u64, index: u64) -> Position {
         Position { term, index }
@@ -116,7 +88,6 @@ mod tests {
     fn a_position_of_another_branch_is_no_ancestor_however_low_it_is() {
         let mut cluster = Cluster::default();
         cluster.reach(at(1, 1));
-        cluster.apply(&Record::FeatureLevel(RECORDED_FROM));
         [at(1, 5), at(40, 6), at(40, 9)].into_iter().for_each(|it| cluster.reach(it));
 
         assert!([at(1, 2), at(1, 5), at(40, 9)].iter().all(|&it| cluster.descends_from(it)));
@@ -125,18 +96,13 @@ mod tests {
     }
 
     #[test]
-    fn an_id_that_a_salvage_skipped_never_counts_as_issued_at_any_level() {
-        for level in [FeatureLevel::OLDEST, RECORDED_FROM] {
-            let mut cluster = Cluster { last_replica: ReplicaId::new(7), ..Cluster::default() };
-            cluster.apply(&Record::FeatureLevel(level));
-            assert!(cluster.has_issued(ReplicaId::new(7)));
-            assert!(!cluster.has_issued(ReplicaId::new(8)));
+    fn an_id_that_a_salvage_skipped_never_counts_as_issued() {
+        let mut cluster = Cluster { last_replica: ReplicaId::new(7), ..Cluster::default() };
+        assert!(cluster.has_issued(ReplicaId::new(7)));
+        assert!(!cluster.has_issued(ReplicaId::new(8)));
 
-            cluster.skip_ids([].into_iter(), 1 << 20);
-            assert!(!cluster.has_issued(ReplicaId::new(8)));
-            cluster.apply(&Record::FeatureLevel(RECORDED_FROM));
-            assert!(!cluster.has_issued(ReplicaId::new(8)));
-            assert_eq!(cluster.has_issued(ReplicaId::new(7)), level == RECORDED_FROM);
-        }
+        cluster.skip_ids([].into_iter(), 1 << 20);
+        assert!(!cluster.has_issued(ReplicaId::new(8)));
+        assert!(cluster.has_issued(ReplicaId::new(7)));
     }
 }

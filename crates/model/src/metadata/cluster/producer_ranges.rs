@@ -9,10 +9,8 @@
 use std::ops::Range;
 
 use super::Cluster;
-use crate::{FeatureLevel, ProducerRange};
+use crate::ProducerRange;
 
-/// Below this level a process's range follows from its broker epoch.
-const CHOSEN_SINCE: FeatureLevel = FeatureLevel::new(3);
 const ALL: Range<u32> = 0..ProducerRange::COUNT;
 
 /// Runs of ranges, in order and not touching. Each restart of the quorum may add one.
@@ -43,12 +41,10 @@ impl UsedRanges {
 }
 
 impl Cluster {
-    /// For the next process to register, or to have its range renewed. `None` if the feature level
-    /// cannot store it.
-    pub fn next_producer_range(&self) -> Option<ProducerRange> {
+    /// For the next process to register, or to have its range renewed.
+    pub fn next_producer_range(&self) -> ProducerRange {
         let from = (self.position.term % u64::from(ALL.end)) as u32;
-        (self.feature_level >= CHOSEN_SINCE)
-            .then(|| ProducerRange::new(self.used_ranges().first_unused(from)))
+        ProducerRange::new(self.used_ranges().first_unused(from))
     }
 
     pub(super) fn use_producer_range(&mut self, range: ProducerRange) {
@@ -60,7 +56,7 @@ impl Cluster {
     }
 
     pub(super) fn skip_producer_ranges_of(&mut self, other: &Self) {
-        if self.feature_level >= CHOSEN_SINCE && !other.used_ranges.runs.is_empty() {
+        if !other.used_ranges.runs.is_empty() {
             self.used_ranges = self.used_ranges();
             other.used_ranges.runs.iter().for_each(|run| self.used_ranges.add(run.clone()));
         }
@@ -83,12 +79,12 @@ mod tests {
 
     fn after_seven_broker_epochs() -> Cluster {
         let last_broker_epoch = BrokerEpoch::new(7);
-        Cluster { last_broker_epoch, feature_level: CHOSEN_SINCE, ..Cluster::default() }
+        Cluster { last_broker_epoch, ..Cluster::default() }
     }
 
     fn register(cluster: &mut Cluster, term: u64) -> u32 {
         cluster.position.term = term;
-        let range = cluster.next_producer_range().unwrap();
+        let range = cluster.next_producer_range();
         cluster.use_producer_range(range);
         range.get()
     }

@@ -1,12 +1,13 @@
 //! A [`Cluster`] as it is stored and sent: without its indexes and sums, which the reader works out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
     Access, Broker, ClusterSecret, Controller, Position, Quotas, ReusedNames, Throttles,
 };
-use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, ReplicaId, TopicId};
+use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, ReplicaId, TopicId};
 
 struct ClusterSnapshot {
     position: Position,
@@ -14,7 +15,8 @@ struct ClusterSnapshot {
     metadata_log_id: Option<MetadataLogId>,
     controllers: Vec<Controller>,
     brokers: Vec<Broker>,
-    topics: Vec<Topic>,
+    newcomers: Vec<NodeId>,
+    topics: Vec<Arc<Topic>>,
     reused_names: ReusedNames,
     throttles: Throttles,
     access: Access,
@@ -35,14 +37,15 @@ hawser_format::schema! {
     struct ClusterSnapshot {
         0 position: Position, 1 last_structural: Option<Position>,
         2 metadata_log_id: Option<MetadataLogId>, 3 controllers: Vec<Controller>,
-        4 brokers: Vec<Broker>, 5 topics: Vec<Topic>, 6 reused_names: ReusedNames,
+        4 brokers: Vec<Broker>, 5 topics: Vec<Arc<Topic>>, 6 reused_names: ReusedNames,
         7 throttles: Throttles, 8 access: Access, 9 quotas: Quotas,
         10 last_broker_epoch: BrokerEpoch, 11 last_topic: TopicId, 12 last_replica: ReplicaId,
         13 catalog_version: u64, 14 feature_level: FeatureLevel,
-        15 secret: Option<ClusterSecret> [since 3],
-        16 topic_defaults: Option<BTreeMap<String, String>> [since 3],
-        20 history: History [since 3],
-        24 used_ranges: UsedRanges [since 3],
+        15 secret: Option<ClusterSecret> [optional],
+        16 topic_defaults: Option<BTreeMap<String, String>> [optional],
+        20 history: History [optional],
+        24 used_ranges: UsedRanges [optional],
+        25 newcomers: Vec<NodeId> [optional],
     }
 }
 
@@ -54,7 +57,8 @@ impl From<&Cluster> for ClusterSnapshot {
             metadata_log_id: cluster.metadata_log_id,
             controllers: cluster.controllers.clone(),
             brokers: cluster.brokers().cloned().collect(),
-            topics: cluster.topics().cloned().collect(),
+            newcomers: cluster.newcomers.clone(),
+            topics: cluster.topics.values().cloned().collect(),
             reused_names: cluster.reused_names.clone(),
             throttles: cluster.throttles.clone(),
             access: cluster.access.clone(),
@@ -80,6 +84,7 @@ impl From<ClusterSnapshot> for Cluster {
             metadata_log_id: snapshot.metadata_log_id,
             controllers: snapshot.controllers,
             brokers: snapshot.brokers.into_iter().map(|broker| (broker.id, broker)).collect(),
+            newcomers: snapshot.newcomers,
             topic_ids: snapshot.topics.iter().map(|topic| (topic.name.clone(), topic.id)).collect(),
             topics: snapshot.topics.into_iter().map(|topic| (topic.id, topic)).collect(),
             reused_names: snapshot.reused_names,

@@ -1,8 +1,13 @@
 //! What an operator can do to replicas, disks, brokers and controllers.
 
+use std::collections::BTreeSet;
+use std::fmt;
+
 use hawser_model::metadata::{Address, MoveReason};
-use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId};
 use serde::{Deserialize, Serialize};
+
+use crate::batch::Outcome;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -27,6 +32,14 @@ pub enum Operation {
     /// Kafka's unclean leader election. It is like `ElectUnclean`, but never starts a partition
     /// empty.
     ElectSurvivor(PartitionId),
+    /// Shows or hides a committed transaction that may have lost records. An open transaction in doubt
+    /// is decided at its partition's leader instead, with WriteTxnMarkers.
+    DecideTransaction {
+        partition: PartitionId,
+        producer: ProducerId,
+        first_offset: Offset,
+        outcome: Outcome,
+    },
     /// Moves everything off a broker, or one of its disks, and places nothing more there.
     Drain {
         broker: NodeId,
@@ -52,6 +65,37 @@ pub enum Operation {
     ApplyTopicDefaults,
     /// Raises the cluster's feature level, if every node supports the new one. It cannot be undone.
     RaiseFeatureLevel(u16),
+    /// Ends the wait of offline partitions for absent holders.
+    Resume(Resume),
+}
+
+/// Which absent holders the offline partitions are to go on without.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// Those on these brokers, if the broker is down or has not opened their disk.
+    pub without: BTreeSet<NodeId>,
+    /// Those on disks in whose place an empty one has come.
+    pub empty_disks: bool,
+    /// The remaining disks may be older than they look. This accepts the loss, and skips offsets.
+    /// By itself it concerns every offline partition.
+    pub restored: bool,
+    /// A remaining replica was in sync to the end, although the controllers have lost the proof.
+    #[serde(default)]
+    pub in_sync: bool,
+}
+
+/// The command line that asks for it.
+impl fmt::Display for Resume {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("hawser resume")?;
+        if !self.without.is_empty() {
+            let brokers = Vec::from_iter(self.without.iter().map(NodeId::to_string));
+            write!(f, " --without {}", brokers.join(","))?;
+        }
+        f.write_str(if self.empty_disks { " --empty-disks" } else { "" })?;
+        f.write_str(if self.in_sync { " --in-sync" } else { "" })?;
+        f.write_str(if self.restored { " --restored" } else { "" })
+    }
 }
 
 /// One disk of one broker.
@@ -99,9 +143,14 @@ hawser_format::schema! {
         11 Rebalance,
         12 TrustClocks,
         13 RaiseFeatureLevel(level: u16),
-        14 RemoveDisk(place: Place) [since 3],
-        15 ApplyTopicDefaults [since 3],
+        14 RemoveDisk(place: Place),
+        15 ApplyTopicDefaults,
+        16 Resume(resume: Resume),
+        50 DecideTransaction {
+            0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
+        },
     }
+    struct Resume { 0 without: BTreeSet<NodeId>, 1 empty_disks: bool, 2 restored: bool, 3 in_sync: bool [optional] }
     fixed Place { broker: NodeId, disk: DiskId }
     struct Plan { 0 moves: Vec<PlannedMove>, 1 remarks: Vec<String> }
     struct PlannedMove {

@@ -6,7 +6,7 @@ use hawser_model::metadata::{BrokerState, Controller, DiskState};
 use hawser_model::{DiskId, FeatureLevel, FeatureLevels, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::PlannedMove;
+use super::{MetadataWait, PlannedMove, Resume, TransactionStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -14,9 +14,14 @@ pub struct Status {
     pub controllers: Vec<Controller>,
     /// The controllers that the active one has not heard from lately.
     pub missing_controllers: Vec<NodeId>,
+    /// The controllers whose disks are too full for the metadata to grow.
+    #[serde(default)]
+    pub full_controllers: Vec<NodeId>,
     /// The controllers whose files give other topic defaults than the cluster has.
     #[serde(default)]
     pub other_topic_defaults: Vec<NodeId>,
+    /// The brokers that are refused, or why the metadata cannot be changed.
+    pub metadata_wait: Option<MetadataWait>,
     pub totals: Totals,
     pub brokers: Vec<BrokerStatus>,
     /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
@@ -26,16 +31,55 @@ pub struct Status {
     pub moves: Vec<MoveStatus>,
     /// An operator asked for a rebalance, and it has not finished yet.
     pub rebalancing: bool,
+    #[serde(default)]
+    pub removals: Vec<Removal>,
     pub clocks: ClockStatus,
+    pub transactions: TransactionStatus,
     pub features: FeatureStatus,
     /// The offsets that elections have skipped, as long as their logs go back so far. A long list is
     /// cut short.
     #[serde(default)]
     pub skipped_offsets: Vec<SkippedOffsets>,
+    /// Why partitions are offline: one entry for each cause, however many partitions it stops.
+    pub offline_causes: Vec<OfflineCause>,
+    /// A long list is cut short.
+    pub set_aside: Vec<SetAsideRecords>,
 }
 
-/// Offsets that hold no records, because the leader that was elected could not be shown to have
-/// every record that had been acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfflineCause {
+    /// An estimate, if thousands are offline.
+    pub partitions: u32,
+    /// What is missing and how the wait can be ended, in words for the operator.
+    pub text: String,
+    /// What ends the wait with no known loss, if anything does.
+    pub resume: Option<Resume>,
+}
+
+/// Records that a replica had beyond its partition's log, after an operator had gone on without it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAsideRecords {
+    pub topic: String,
+    pub partition: u32,
+    pub from: u64,
+    /// The offset after the last of them.
+    pub to: u64,
+    pub broker: NodeId,
+    /// A shell pattern for the files on that broker, which have the batches in Kafka's format.
+    pub files: String,
+}
+
+/// A broker that has been unregistered, but whose disks may still have the only readable copy of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub broker: NodeId,
+    /// Its replicas that have yet to be rebuilt, which reads all their records from the others.
+    pub replicas: u32,
+    /// Those of them that have no leader, nowhere to go, or records that no running replica can supply.
+    pub held_up: u32,
+}
+
+/// Offsets that hold no records, because an operator accepted the loss of any that had them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SkippedOffsets {
     pub topic: String,
@@ -43,8 +87,6 @@ pub struct SkippedOffsets {
     pub from: u64,
     /// The offset at which the log resumes.
     pub to: u64,
-    /// The brokers that keep a replica with committed records which the partition's leader lacks.
-    pub kept_on: Vec<NodeId>,
 }
 
 /// The cluster's feature level, and the levels that its nodes support.
@@ -182,18 +224,27 @@ pub struct MoveStatus {
 }
 
 hawser_format::schema! {
+    struct Removal { 0 broker: NodeId, 1 replicas: u32, 2 held_up: u32 }
     struct Status {
         0 active_controller: NodeId, 1 controllers: Vec<Controller>,
         2 missing_controllers: Vec<NodeId>, 3 totals: Totals, 4 brokers: Vec<BrokerStatus>,
         5 under_replicated: Vec<UnderReplicatedPartition>, 6 moves: Vec<MoveStatus>,
         7 rebalancing: bool, 8 clocks: ClockStatus,
         9 features: FeatureStatus,
-        12 skipped_offsets: Vec<SkippedOffsets> [since 3, ignorable],
-        15 other_topic_defaults: Vec<NodeId> [since 3, ignorable],
+        12 skipped_offsets: Vec<SkippedOffsets> [optional],
+        15 other_topic_defaults: Vec<NodeId> [optional],
+        16 offline_causes: Vec<OfflineCause> [optional],
+        17 set_aside: Vec<SetAsideRecords> [optional],
+        30 metadata_wait: Option<MetadataWait>,
+        50 transactions: TransactionStatus,
+        60 full_controllers: Vec<NodeId> [optional],
+        70 removals: Vec<Removal> [optional],
     }
-    struct SkippedOffsets {
-        0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64, 4 kept_on: Vec<NodeId>,
+    struct OfflineCause { 0 partitions: u32, 1 text: String, 2 resume: Option<Resume> }
+    struct SetAsideRecords {
+        0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64, 4 broker: NodeId, 5 files: String,
     }
+    struct SkippedOffsets { 0 topic: String, 1 partition: u32, 2 from: u64, 3 to: u64 }
     struct FeatureStatus {
         0 level: FeatureLevel, 1 controllers: Vec<(NodeId, Option<FeatureLevels>)>,
         2 brokers: Vec<(NodeId, FeatureLevels)>,

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_storage::PAGES_SINCE;
+use hawser_format::FeatureLevel;
 
 use super::Hash;
 
@@ -60,7 +60,7 @@ impl Index {
         let encode = |mut entries: Vec<Entry>| {
             entries.sort_unstable();
             let entries = Bytes::from(entries.into_flattened().into_flattened());
-            hawser_format::encode(&entries, PAGES_SINCE)
+            hawser_format::encode(&entries, FeatureLevel::OLDEST)
         };
         let bodies = Vec::from_iter(run.index_pages.clone().zip(entries.into_iter().map(encode)));
         self.checksums.extend(bodies.iter().map(|(number, body)| (*number, checksum(body))));

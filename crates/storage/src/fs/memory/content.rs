@@ -17,6 +17,8 @@ pub struct Content {
     unsynced: Vec<Unsynced>,
     /// The blocks, by number, that cannot be read until they are written.
     unreadable: BTreeSet<usize>,
+    /// The blocks that take no space.
+    holes: BTreeSet<usize>,
 }
 
 enum Unsynced {
@@ -32,12 +34,14 @@ impl Content {
     pub fn write(&mut self, position: usize, bytes: &[u8], access: Access) {
         let written = blocks(position..position + bytes.len());
         self.unreadable.retain(|block| !written.contains(block));
+        self.holes.retain(|block| !written.contains(block));
         write(&mut self.cached, position, bytes);
         self.unsynced.push(Unsynced::Write { position, bytes: bytes.to_vec(), access });
     }
 
     pub fn resize(&mut self, size: usize) {
         self.unreadable.retain(|block| block * BLOCK_BYTES < size);
+        self.holes.retain(|block| (block + 1) * BLOCK_BYTES <= size);
         self.cached.resize(size, 0);
         self.unsynced.push(Unsynced::Resize(size));
     }
@@ -74,6 +78,17 @@ impl Content {
         for bytes in [&mut self.cached, Arc::make_mut(&mut self.durable)] {
             bytes.iter_mut().skip(start).take(BLOCK_BYTES).for_each(|byte| *byte = 0);
         }
+    }
+
+    pub fn punch_block(&mut self, position: usize) {
+        self.blank_block(position);
+        self.holes.extend(
+            (position + BLOCK_BYTES <= self.cached.len()).then_some(position / BLOCK_BYTES),
+        );
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.cached.len().saturating_sub(self.holes.len() * BLOCK_BYTES)
     }
 
     pub fn spoil_block(&mut self, position: usize) {

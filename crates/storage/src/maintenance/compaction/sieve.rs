@@ -148,10 +148,8 @@ impl Sieve {
         let (base, contents) = (batch.header.base, batch.header.contents);
         let stamp = contents.producer.filter(|_| contents.kind == Kind::Transactional);
         let begun = |id| self.aborted.range((id, Offset::ZERO)..=(id, base)).next_back();
-        stamp.is_some_and(|stamp| {
-            begun(stamp.id).is_some_and(|(_, &marker)| base < marker)
-                || self.written_off.iter().any(|gap| gap.contains(&base))
-        })
+        stamp.and_then(|stamp| begun(stamp.id)).is_some_and(|(_, &marker)| base < marker)
+            || self.written_off.iter().any(|gap| gap.contains(&base))
     }
 
     fn digest(&self, key: &[u8]) -> Digest {

@@ -5,9 +5,8 @@
 //!
 //! # Invariant
 //!
-//! A sparing pass leaves free what the emergency file lacks and what the journal may reserve at once.
-//! It borrows from that file only for a copy that frees more than twice its size. It stops before its own records have used up what the journal
-//! has reserved. A pass that leaves out a segment for lack of space counts as
+//! The reserve holds the space to copy any one segment, so one is left out only while other work or
+//! another program has that. Such a pass counts as
 //! abandoned, so no tombstone or marker is purged while that segment may hold what it cancels.
 
 use std::ops::Range;
@@ -16,8 +15,7 @@ use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 
 use super::sieve::OpenTransactions;
-use crate::journal::BLOCK;
-use crate::maintenance::margin::most_file_bytes;
+use crate::fs::BLOCK;
 use crate::record::Record;
 use crate::segment::Segment;
 
@@ -31,8 +29,6 @@ pub struct Sparing {
     pub extent: Range<Offset>,
     /// `None` while the extent is being copied.
     pub trial: Option<Trial>,
-    /// Whether the copy takes its space from the emergency file.
-    pub borrows: bool,
     pub has_left_out: bool,
     /// The finished copies that have yet to be recorded.
     pub copies: Vec<Segment>,
@@ -47,11 +43,8 @@ pub struct Trial {
     pub open: OpenTransactions,
     pub removes_any: bool,
     pub removed_bytes: u64,
-    needed_bytes: u64,
-    /// What a sparing pass could have written when the trial last had a turn.
-    pub spare_bytes: u64,
-    /// What it could have borrowed from the emergency file instead.
-    pub lendable_bytes: u64,
+    /// About what the copy would take. A frame's header is as large as the Kafka header it replaces.
+    pub needed_bytes: u64,
 }
 
 impl Sparing {
@@ -73,14 +66,6 @@ impl Trial {
     pub fn note(&mut self, batch: &Batch, kept: Option<&Batch>) {
         self.removes_any |= kept != Some(batch);
         self.removed_bytes += batch.size().saturating_sub(kept.map_or(0, Batch::size)) as u64;
-        self.needed_bytes += kept.map_or(0, most_file_bytes);
-    }
-
-    pub fn fits(&self) -> bool {
-        self.needed_bytes <= self.spare_bytes
-    }
-
-    pub fn may_borrow(&self) -> bool {
-        self.needed_bytes <= self.lendable_bytes && self.needed_bytes < self.removed_bytes
+        self.needed_bytes += kept.map_or(0, Batch::size) as u64;
     }
 }

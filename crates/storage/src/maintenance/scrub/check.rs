@@ -105,10 +105,6 @@ impl SegmentCheck {
         let (name, rest) = (self.segment.name(self.replica_id), &mut self.rest);
         let mut scanner = Scanner::open(&files.folder, name, Access::Direct, rest.bytes.end)?;
         scanner.read_ahead_bytes = bytes;
-        if !self.is_aligned && !scanner.is_keyed() {
-            // A search could find a frame that a client has forged.
-            (rest.bytes.start, self.is_aligned) = (0, true);
-        }
         let from = rest.bytes.start;
         if !std::mem::replace(&mut self.is_aligned, true) {
             let first = scanner.search(rest.bytes.clone())?;
@@ -138,7 +134,7 @@ fn check(
 ) -> io::Result<()> {
     while rest.bytes.start < until {
         let (offsets, header) = match scanner.step(rest)? {
-            Step::Batch(_, frame) if scanner.body(&frame)?.is_some() => continue,
+            Step::Batch(header, frame) if scanner.batch(header, &frame)?.is_some() => continue,
             Step::Batch(header, _) => (header.base..header.end(), Some(header)),
             Step::Corrupt(offsets) => (offsets, None),
             Step::End => break,

@@ -47,17 +47,14 @@ fn add_sequel(reference: &mut Reference, later: &[Reference], found: &RecoveredR
 
 impl World {
     pub(super) fn check_recovered(&mut self, recovered: Recovered) {
-        assert!(self.has_journal_corrupted || !recovered.lossy);
+        // Damage to the journal alone, or to its outlines alone, is mended.
+        let may_have_lost = self.has_journal_corrupted && self.has_outline_corrupted;
+        assert!(may_have_lost || !recovered.lossy);
         let writes = (recovered.position % LEAP) as usize;
-        let is_repeated = self.had_damaged_end && writes == self.writes_at_opening;
-        let may_end_damaged = self.has_journal_corrupted || self.has_outline_cut || is_repeated;
-        assert!(may_end_damaged || !recovered.damaged_end, "a whole journal passes for damaged");
-        (self.has_outline_cut, self.had_damaged_end) = (false, recovered.damaged_end);
-        // Without its outline, damage to the very end of the journal looks like a torn write.
-        let is_excused = self.has_journal_corrupted && self.may_lack_outline;
+        assert!(may_have_lost || !recovered.damaged_end, "a whole journal passes for damaged");
+        self.rows.extend(&recovered.rows);
         let is_admitted = recovered.lossy || recovered.damaged_end;
-        assert!(writes >= self.durable || is_admitted || is_excused, "a durable write is lost");
-        self.may_lack_outline = false;
+        assert!(writes >= self.durable || is_admitted, "a durable write is lost");
         self.check_lost_tails(&recovered, writes);
         let mut reference = self.references[writes].clone();
         if recovered.lossy || recovered.damaged_end {
@@ -80,7 +77,7 @@ impl World {
         self.compactions = 0;
     }
 
-    /// A loss is reported until the next write, and a cut spares all that was written before it.
+    /// A loss is reported until the next write.
     fn check_lost_tails(&mut self, recovered: &Recovered, writes: usize) {
         let lost = recovered.replicas.iter().filter(|it| it.lost_tail);
         let before =
@@ -90,14 +87,6 @@ impl World {
             is_still_told || writes > self.writes_at_opening || recovered.lossy,
             "a loss is hidden"
         );
-        let Some(cut) = &recovered.cut else { return };
-        for found in recovered.replicas.iter().filter(|it| cut.replicas.contains(&it.replica_id)) {
-            let end = found.uncommitted.last().map_or(found.committed, |it| it.header.end());
-            let log = |writes: usize| self.references[writes].logs.get(&found.replica_id);
-            let lost = log(writes).unwrap().batches.iter().find(|it| it.header.base == end);
-            let older = log((cut.position % LEAP) as usize).map_or(&[][..], |it| &it.batches);
-            assert!(lost.is_none_or(|it| !older.contains(it)), "an older batch is cut");
-        }
     }
 
     fn check_recovered_replica(&mut self, log: &mut Log, replica_id: RecoveredReplica) {
@@ -177,7 +166,7 @@ impl World {
             Completion::Full(_) => assert!(self.trouble.fills()),
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
-            Completion::Prepared => {}
+            Completion::Prepared | Completion::Credit(_) | Completion::Metadata(_) => {}
             Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
             Completion::ReadHeaders { id, result } => self.check_headers(id, result),
             Completion::Compacted { .. } => self.compactions -= 1,
@@ -282,15 +271,15 @@ impl World {
         }
         self.write(work_queues, changes, Reference::default());
         self.settle(work_queues);
-        // The last journal file is sealed, and then kept as a spare for as long again.
-        for _ in 0..2 {
+        // The last journal file is sealed, then its oversized successor, which is a spare for as long again.
+        for _ in 0..3 {
             self.now.instant = self.now.instant + self.options.journal_file_age;
             self.settle(work_queues);
         }
         let mut files = self.fs.files();
         files.retain(|(name, _)| {
             ![".checkpoint", ".aside"].iter().any(|kind| name.ends_with(kind))
-                && !["scrub", "durable", "standby", "emergency"].contains(&name.as_str())
+                && !["scrub", "reserve"].contains(&name.as_str())
         });
         assert!(
             matches!(&files[..], [(head, _), (outline, _)] if *outline == head.replace("journal", "outline")),

@@ -1,6 +1,7 @@
 //! A file system that lets other work queues run in the middle of one queue's work.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -86,6 +87,10 @@ impl File for Interleaved<Arc<dyn File>> {
 
     fn resize(&self, size: u64) -> io::Result<()> {
         self.0.resize(size)
+    }
+
+    fn punch_hole(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.0.punch_hole(bytes)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -9,18 +9,17 @@ mod reference;
 mod wide;
 mod work_queues;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::RefUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hawser_format::FeatureLevel;
 use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{
-    Change, Command, Disk, OpenError, Options, Priority, ReadId, Ticket, TimeQuery, WorkQueue,
+    Change, Command, Disk, Options, Priority, RECOVERY_TABLE, ReadId, Ticket, TimeQuery, WorkQueue,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -33,6 +32,8 @@ use self::work_queues::WorkQueues;
 use crate::rig::{owner, until_idle, witness};
 
 const OPENINGS: usize = 6;
+
+type Rows = BTreeSet<&'static str>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Trouble {
@@ -106,11 +107,23 @@ fn lost_blocks_and_files_are_never_served_and_never_hidden() {
 }
 
 fn run_seeds_widely(trouble: Trouble) {
+    let met = Mutex::new(Rows::new());
     for_each_seed(|seed| {
         let sort_delay = Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]);
         let options = Options { sort_delay, ..Options::tiny() };
-        World { is_wide: true, ..World::new(seed, trouble, options) }.run();
+        let rows = World { is_wide: true, ..World::new(seed, trouble, options) }.run();
+        met.lock().unwrap().extend(rows);
     });
+    let met = met.into_inner().unwrap();
+    if !trouble.corrupts() {
+        assert!(
+            met.is_disjoint(&["mended", "damaged end", "bad bodies", "lossy"].into()),
+            "{met:?}"
+        );
+    } else if std::env::var_os("SEED").is_none() {
+        let all = Rows::from_iter(RECOVERY_TABLE.iter().map(|row| row.name));
+        assert_eq!(met, all, "some row of the recovery table is not covered");
+    }
 }
 
 fn run_seeds(trouble: Trouble) {
@@ -156,16 +169,11 @@ struct World {
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
-    /// Whether the newest outline has been deleted or cut short since the last recovery.
-    has_outline_cut: bool,
-    /// Whether the last recovery reported a damaged end, which the disk does until its next write.
-    had_damaged_end: bool,
+    has_outline_corrupted: bool,
+    /// The rows of the recovery table that have been applied.
+    rows: Rows,
     /// The replicas that the last recovery said had lost their tails.
     lost_tails: Vec<ReplicaId>,
-    /// Whether an outline has been damaged since the disk was last opened.
-    may_lack_outline: bool,
-    /// When the disk is next given the newest feature level. Until then it writes at the oldest.
-    writes_until_raised: usize,
 }
 
 impl World {
@@ -187,15 +195,13 @@ impl World {
             questions: BTreeMap::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
-            has_outline_cut: false,
-            had_damaged_end: false,
+            has_outline_corrupted: false,
+            rows: Rows::new(),
             lost_tails: Vec::new(),
-            may_lack_outline: false,
-            writes_until_raised: [0, 0, 20, 100, 300][seed as usize % 5],
         }
     }
 
-    fn run(mut self) {
+    fn run(mut self) -> Rows {
         for _ in 0..OPENINGS {
             let work_queues = self.open();
             self.fs.die_after(self.random.random_range(0..1500));
@@ -203,11 +209,15 @@ impl World {
                 self.step(&work_queues);
             }
             self.crash();
+            if self.is_wide && self.trouble.corrupts() && self.random.random_bool(0.3) {
+                self.damage_the_end();
+            }
         }
         let work_queues = self.open();
         self.fs.set_capacity(None);
         self.check_that_all_can_be_repaired_and_read(&work_queues);
         self.check_that_deleting_leaves_nothing(&work_queues);
+        self.rows
     }
 
     fn crash(&mut self) {
@@ -241,29 +251,15 @@ impl World {
                     self.check_recovered(recovered);
                     return WorkQueues::start(disk, &interlude, self.random.random());
                 }
-                Err(OpenError::Full(_)) if self.has_no_room_for_a_new_journal() => {
-                    self.fs.set_capacity(None)
-                }
                 Err(error) => assert!(self.fs.has_died(), "{error}"),
             }
             self.crash();
         }
     }
 
-    /// A damaged journal goes on in a new file, for which the disk may have to wait.
-    fn has_no_room_for_a_new_journal(&self) -> bool {
-        let is_spent = !self.fs.files().iter().any(|(name, size)| name == "emergency" && *size > 0);
-        let is_damaged = self.has_journal_corrupted || self.has_outline_cut;
-        self.trouble.fills() && is_damaged && is_spent && !self.fs.has_died()
-    }
-
     fn step(&mut self, work_queues: &WorkQueues) {
         match self.random.random_range(0..100) {
             _ if self.fs.has_died() => {}
-            _ if self.references.len() > self.writes_until_raised => {
-                work_queues.disk.submit(Command::SetLevel(FeatureLevel::NEWEST));
-                self.writes_until_raised += 100;
-            }
             90.. if self.is_wide => self.step_widely(work_queues),
             0..22 => self.write_at_random(work_queues),
             22..30 => self.ask(work_queues),

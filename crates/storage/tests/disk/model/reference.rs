@@ -59,7 +59,6 @@ impl Reference {
                 let log = self.log(replica_id);
                 log.forgotten = log.forgotten.max(before);
             }
-            Change::SaveMetadata(_) => {}
             Change::Close { broker_epoch } => self.closed_by = Some(broker_epoch),
             Change::Append { replica_id, batches, committed } => {
                 self.log(replica_id).batches.extend(batches);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::{Offset, Retention};
-use hawser_storage::fs::{Access, BLOCK_BYTES, FileSystem};
+use hawser_storage::fs::{Access, BLOCK_BYTES, Damage, FileSystem};
 use hawser_storage::{Change, Command, CompactionOrder, ReadId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -68,15 +68,35 @@ impl World {
         self.write(work_queues, vec![change], next);
     }
 
+    /// Harms the last writes to the newest journal file, to its outline or to both, which damage at
+    /// random would seldom hit together.
+    pub(super) fn damage_the_end(&mut self) {
+        for kind in [".journal", ".outline"] {
+            let names = self.fs.files().into_iter().map(|it| it.0);
+            let Some(name) = names.filter(|it| it.ends_with(kind)).max() else { return };
+            let bytes = self.fs.peek(&name, 0..usize::MAX);
+            let written = Vec::from_iter((0..bytes.len()).rev().filter(|&at| bytes[at] != 0));
+            let last =
+                &written[..written.len().min(*[100, 2000].choose(&mut self.random).unwrap())];
+            for _ in 0..self.random.random_range(0..3) {
+                let Some(&at) = last.choose(&mut self.random) else { continue };
+                match self.random.random_bool(0.5) {
+                    true => self.fs.damage(&name, at as u64, Damage::BlankBlock),
+                    false => (0..2).for_each(|bit| self.fs.flip_bit(&name, at as u64 * 8 + bit)),
+                }
+                self.has_journal_corrupted |= kind == ".journal";
+                self.has_outline_corrupted |= kind == ".outline";
+            }
+        }
+    }
+
     /// Deletes or shortens a file, overwrites a few bytes or a block of it, or makes one unreadable.
     pub(super) fn damage_a_file(&mut self) {
         let mut files = self.fs.files();
         files.retain(|(name, size)| !name.ends_with(".checkpoint") && *size > 0);
         let Some((name, size)) = files.choose(&mut self.random) else { return };
         self.has_journal_corrupted |= name.ends_with(".journal");
-        // On a full disk, `durable` stands in for the outline.
-        self.may_lack_outline |=
-            name.ends_with(".outline") || self.trouble.fills() && name == "durable";
+        self.has_outline_corrupted |= name.ends_with(".outline");
         let at = self.random.random_range(0..*size);
         let block = at - at % BLOCK_BYTES as u64;
         let overwrite = |at: u64, byte, most: usize| {
@@ -85,8 +105,6 @@ impl World {
             file.sync()
         };
         let harm = self.random.random_range(0..7);
-        let outlines = files.iter().map(|it| &it.0).filter(|it| it.ends_with(".outline"));
-        self.has_outline_cut |= harm < 2 && outlines.max() == Some(name);
         // These fail if the disk has just died.
         _ = match harm {
             0 => self.fs.remove(name),

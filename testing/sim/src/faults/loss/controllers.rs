@@ -1,44 +1,38 @@
 //! Any number of controllers go back to older disks or empty ones, while the brokers run or amid a
 //! blackout, and the brokers' disks open late or never.
 //!
-//! Nothing is promised of a decision that no disk has seen, nor once restored controllers have gone
-//! on with a disk as old as theirs. So this waits until every disk that works has the latest
-//! structural change, and the storm holds off until the controllers are back. A reckless run
-//! does neither.
+//! That may happen at any moment. Unless the run is reckless, the storm then holds off until the
+//! controllers are back, and no decision may be lost if every broker's disks had the latest structural change.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_model::metadata::Position;
 use hawser_storage::fs::Fault;
 
 use super::{Harm, Losses, take_down};
 use crate::agenda::{millis, seconds};
 use crate::world::{Backup, Bay, Pace, Sim};
 
-/// The controllers' disks, and how far the metadata had come when they were copied.
-pub struct ControllerBackups {
-    disks: BTreeMap<NodeId, Backup>,
-    position: Position,
-}
+pub type ControllerBackups = BTreeMap<NodeId, Backup>;
 
 impl Losses {
     pub fn back_up_controllers(&mut self, sim: &mut Sim) {
         let disks = sim.setup.controllers().map(|it| (it, sim.back_up(Bay::Store(it)))).collect();
-        self.controller_backups =
-            Some(ControllerBackups { disks, position: sim.cluster().position });
+        self.controller_backups = Some(disks);
     }
 
     pub fn set_controllers_back(&mut self, sim: &mut Sim, lasts: Duration) {
         // An operator would first replace a dead controller, and stop those that were removed.
         let is_plain =
             sim.setup.spare_controllers == 0 && !matches!(self.dead, Some(Bay::Store(_)));
-        if self.is_reckless {
-            self.note_set_back(sim);
-        } else if !is_plain || !sim.run_at_most(seconds(2), |sim| self.do_disks_remember(sim)) {
+        if !self.is_reckless && !is_plain {
             return sim.coverage().count("fault: withheld, as beyond the budget");
         }
+        self.note_set_back(sim);
+        let is_remembered = !self.is_reckless && self.do_disks_remember(sim);
+        sim.checks.allow_lost_decisions(sim.checks.is_amid_a_disaster() || !is_remembered);
+        sim.coverage().count_if(is_remembered, "fault: controllers set back, and no disk behind");
         sim.coverage().count("fault: controllers set back");
         // As when a whole site comes back from its backups, and no disk is mounted in time.
         let is_whole_site = sim.dice.chance(0.4);
@@ -47,9 +41,7 @@ impl Losses {
             false => *sim.dice.pick(shares).expect("there is a share"),
         };
         let (term, share) = (sim.cluster().position.term, some(sim, &[0.5, 1.0]));
-        let last_structural = sim.cluster().witness().map(|it| it.last_structural);
         let backups = self.controller_backups.take();
-        let backups = backups.filter(|it| self.is_reckless || Some(it.position) < last_structural);
         let wiped_share = 1.0 - some(sim, &[0.0, 0.5, 1.0]);
         for node in sim.setup.controllers() {
             let down = sim.dice.time(millis(30)..seconds(2));
@@ -57,7 +49,7 @@ impl Losses {
             match &backups {
                 _ if !sim.dice.chance(share) => {}
                 Some(backups) if !sim.dice.chance(wiped_share) => {
-                    sim.restore_image(Bay::Store(node), &backups.disks[&node])
+                    sim.restore_image(Bay::Store(node), &backups[&node])
                 }
                 _ => sim.wipe(Bay::Store(node)),
             }
@@ -82,10 +74,14 @@ impl Losses {
 
     fn do_disks_remember(&self, sim: &Sim) -> bool {
         let Some(latest) = sim.cluster().witness() else { return false };
-        let bays = sim.setup.brokers().flat_map(|node| sim.bays(node));
-        let bays = bays.filter(|bay| matches!(bay, Bay::Data(..)) && self.dead != Some(*bay));
-        let mut copies = bays.map(|bay| sim.disk_in(bay).map(|it| sim.checks.metadata_copy(it)));
-        copies.all(|copy| copy >= Some(latest.last_structural))
+        let has_its_copies = |node| {
+            let bays = sim.bays(node);
+            let bays = bays.filter(|bay| matches!(bay, Bay::Data(..)) && self.dead != Some(*bay));
+            let copies = bays.map(|bay| sim.disk_in(bay).map(|it| sim.checks.metadata_copy(it)));
+            let is_current = Vec::from_iter(copies.map(|it| it >= Some(latest.last_structural)));
+            is_current.iter().filter(|&&it| it).count() >= is_current.len().min(2)
+        };
+        sim.setup.brokers().all(has_its_copies)
             && sim.setup.brokers().any(|node| sim.checks.is_witness(node))
     }
 

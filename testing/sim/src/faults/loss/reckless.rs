@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hawser_model::NodeId;
 use hawser_model::metadata::{ControllerState, Position};
+use hawser_protocol::peer::admin::Recovery;
 use tracing::info;
 
 use super::Losses;
@@ -32,10 +33,9 @@ pub struct LostControllers {
 }
 
 impl Losses {
-    pub(super) fn note_set_back(&mut self, sim: &mut Sim) {
+    pub(super) fn note_set_back(&mut self, sim: &Sim) {
         self.controllers.unrecovered.extend(sim.setup.controllers());
         self.controllers.is_disaster = true;
-        sim.checks.allow_lost_decisions(true);
     }
 
     pub(super) fn note_loss_of_store(&mut self, sim: &mut Sim, node: NodeId) {
@@ -83,10 +83,11 @@ impl Losses {
         sim.has_an_active_controller() && !(is_one_dead && are_all_needed)
     }
 
-    /// "Two or three are lost" in `docs/runbooks/controller.md`.
+    /// See `docs/runbooks/disaster.md`.
     pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
         self.review_controllers(sim);
-        let are_back = self.are_controllers_back(sim);
+        let is_one_refused = self.controllers.has_met_a_disaster && sim.metadata_wait().is_some();
+        let are_back = self.are_controllers_back(sim) && !is_one_refused;
         let lost = &mut self.controllers;
         // A broker that starts must find a running controller in its file.
         let is_file_stale = lost.has_met_a_disaster
@@ -107,16 +108,13 @@ impl Losses {
             sim.replace_dead_disk(bay);
         }
         // Its broker says nothing of its other disks until this one has opened or failed.
-        if let Some(bay) = self.dead {
-            sim.drive(bay).pace = Pace::Normal;
-        }
-        if let Some((node, number)) = sim.awaited_consent()
-            && !sim.has_a_copy_of_the_metadata()
+        // Those may have the latest metadata, so it is heard before the operator goes on without it.
+        if let Some(bay) = self.dead
+            && !matches!(std::mem::replace(&mut sim.drive(bay).pace, Pace::Normal), Pace::Normal)
         {
-            sim.coverage().count("operator: accepted a loss of metadata");
-            sim.setup.controller.accept_loss = Some(number);
-            sim.kill(node, Death::Crash);
+            return;
         }
+        recover_if_told_to(sim, self.dead);
         lost.named.extend(sim.awaited_controllers());
         let mut listed = listed_controllers(sim);
         listed.extend(&(&lost.named - &listed.iter().copied().collect()));
@@ -133,6 +131,31 @@ impl Losses {
                 }
             }
         }
+    }
+}
+
+/// Runs `hawser controller recover` if the status names it, which it may only for a broker whose disk
+/// is gone, or for changes of which nobody has a copy.
+fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
+    let Some(wait) = sim.metadata_wait() else { return };
+    let first_cluster = sim.cluster().metadata_log_id();
+    let of_a_second =
+        wait.histories.iter().filter(|it| Some(it.1.metadata_log_id) != first_cluster);
+    for &(broker, _) in of_a_second.clone() {
+        sim.coverage().count("operator: emptied a broker of a second cluster");
+        sim.kill(broker, Death::Crash);
+        sim.bays(broker).filter(|bay| matches!(bay, Bay::Data(..))).for_each(|bay| sim.wipe(bay));
+    }
+    let Some(Recovery { without, undone, from }) =
+        wait.recovery.filter(|_| of_a_second.count() == 0)
+    else {
+        return;
+    };
+    let is_gone = |&node: &NodeId| dead.is_some_and(|bay| bay.node() == node);
+    if without.iter().all(is_gone) && (undone.is_none() || !sim.has_a_copy_of_the_metadata()) {
+        sim.coverage().count_if(from.is_none(), "operator: accepted a loss of metadata");
+        sim.coverage().count_if(from.is_some(), "operator: gave up a second cluster");
+        sim.recover_controllers_without(None, is_gone);
     }
 }
 

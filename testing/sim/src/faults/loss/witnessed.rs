@@ -1,13 +1,6 @@
 //! A disk is restored from an image that is only a moment old, just as the disks under its peers
 //! fail and their brokers live on.
-//!
-//! # Invariant
-//!
-//! It is done only if each of its replicas has lost nothing, has a sound peer, or lacks a commit
-//! that the broker of a failed disk knew of. That is judged by what the disks were given, and not
-//! by what the brokers told the controller.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::metadata::{DiskState, Replica};
@@ -25,19 +18,10 @@ const FAILURES_LAST: Duration = seconds(6);
 struct Before {
     partition: PartitionId,
     epoch: LeaderEpoch,
-    replica: Replica,
-    durable: Option<Outline>,
     /// The backup has nothing beyond this.
     furthest: Offset,
     /// The replicas in sync on other brokers, and how often their disks had been opened.
     peers: Vec<(Replica, usize)>,
-}
-
-#[derive(PartialEq)]
-struct Outline {
-    offsets: Range<Offset>,
-    adopted: Option<LeaderEpoch>,
-    missing: Vec<Range<Offset>>,
 }
 
 impl Losses {
@@ -57,12 +41,9 @@ impl Losses {
         sim.run_for(millis(50));
 
         let checks = &sim.checks;
-        let harmless =
-            replicas.iter().filter(|it| it.is_unchanged(checks) || it.is_shown_up(checks));
-        let harmless: Vec<_> = harmless.map(|replica| replica.partition).collect();
         let is_shown_up = replicas.iter().any(|replica| replica.is_shown_up(checks));
         if checks.openings(disk).len() == openings
-            && self.budget.spend_amid_failures(checks, disk, Harm::RestoreImage, &harmless)
+            && self.budget.spend(checks, disk, Harm::RestoreImage)
         {
             sim.coverage().count_if(is_shown_up, "fault: older disk that only a witness shows up");
             take_down(sim, bay.node(), lasts / 8);
@@ -72,10 +53,6 @@ impl Losses {
 }
 
 impl Before {
-    fn is_unchanged(&self, checks: &Checks) -> bool {
-        self.durable.is_some() && self.durable == outline(checks, &self.replica)
-    }
-
     fn is_shown_up(&self, checks: &Checks) -> bool {
         let is_lacking = |committed: Offset| {
             let history = checks.history(self.partition).into_iter();
@@ -99,19 +76,11 @@ fn replicas_on(checks: &Checks, disk: DiskId) -> Vec<Before> {
         Some(Before {
             partition: id,
             epoch: partition.epoch,
-            replica,
-            durable: outline(checks, &replica),
             furthest: logs.into_iter().flatten().map(|log| log.end()).max().unwrap_or_default(),
             peers: peers.map(|&peer| (peer, checks.openings(peer.disk).len())).collect(),
         })
     });
     replicas.collect()
-}
-
-fn outline(checks: &Checks, replica: &Replica) -> Option<Outline> {
-    let log = checks.durable_log(replica.disk, replica.id)?;
-    let (offsets, missing) = (log.start..log.end(), log.missing.clone());
-    Some(Outline { offsets, adopted: log.adopted, missing })
 }
 
 /// The controller has heard of the failure from the very process that was using the disk.

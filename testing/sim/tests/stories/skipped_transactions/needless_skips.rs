@@ -1,39 +1,53 @@
-//! A clean restart without one broker skips offsets in every log at once, and has lost nothing.
+//! Everything restarts cleanly, without one broker, while a transaction is open. Nothing is lost.
 
 use super::*;
 use crate::absent_holders::stop;
-use crate::restored_controllers::start;
 use crate::salvage::CONTROLLERS;
 
+fn restart_without(absent: NodeId, protocol: Protocol) -> (Sim, Story) {
+    let mut sim = Sim::with(setup());
+    let scans = sim.create_partition([A, B, C]);
+    let mut story = Story::of(Truck::new(&mut sim, "truck", protocol, scans));
+    story.transact(&mut sim, Commit).unwrap();
+    story.transact(&mut sim, Abort).unwrap();
+    story.write(&mut sim).unwrap();
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+    [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+    let nodes = CONTROLLERS.into_iter().chain([A, B, C]);
+    nodes.filter(|&node| node != absent).for_each(|node| sim.start(node));
+    (sim, story)
+}
+
 #[test]
-fn a_transaction_stays_whole_through_the_skips_of_a_clean_restart() {
-    for protocol in [Protocol::V1, Protocol::V2] {
-        for (present, writes_on) in [([A, B], false), ([B, C], true)] {
-            let mut sim = Sim::with(setup());
-            let scans = sim.create_partition([A, B, C]);
-            let mut truck = Truck::new(&mut sim, "truck", protocol, scans);
-            transact(&mut sim, &mut truck, "committed", Commit);
-            transact(&mut sim, &mut truck, "aborted", Abort);
-            begin_with(&mut sim, &mut truck, "open");
-            CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
-            [A, B, C].into_iter().for_each(|node| stop(&mut sim, node));
+fn a_transaction_commits_unaided_after_a_resume_that_accepts_no_loss() {
+    for protocol in PROTOCOLS {
+        for absent in [A, C] {
+            let (mut sim, mut story) = restart_without(absent, protocol);
+            resume_without(&mut sim, [absent]);
+            sim.run_for(seconds(2));
 
-            start(&mut sim, &CONTROLLERS);
-            start(&mut sim, &present);
-            let has_skipped = |sim: &Sim, id| !sim.partition(id).skips.is_empty();
-            sim.run_for(seconds(5));
-            sim.run_until(|sim| has_skipped(sim, scans) && has_skipped(sim, truck.log));
-            sim.run_for(seconds(1));
-            if writes_on {
-                truck.write(&mut sim, "still open").unwrap();
-            }
-            truck.end(&mut sim, Commit).unwrap();
-            transact(&mut sim, &mut truck, "next", Abort);
+            story.transact(&mut sim, Commit).unwrap();
+
+            start_all(&mut sim);
+            assert_eq!(story.audit(&mut sim), 0);
+        }
+    }
+}
+
+#[test]
+fn a_transaction_is_in_doubt_once_every_log_has_skipped_at_once() {
+    for protocol in PROTOCOLS {
+        for (absent, sequel) in [(C, Sequel::Commits), (A, Sequel::GoesOn(Commit))] {
+            let (mut sim, mut story) = restart_without(absent, protocol);
+            resume_as_restored(&mut sim);
+            let logs = [story.truck.scans, story.truck.log];
+            sim.run_until(|sim| logs.iter().all(|&id| !sim.partition(id).skips.is_empty()));
             sim.run_for(seconds(1));
 
-            let mut expected = vec![Commit, Abort, Commit];
-            expected.extend(writes_on.then_some(Commit).into_iter().chain([Abort]));
-            assert_eq!(outcomes(&mut sim, &truck), Vec::from_iter(expected.into_iter().map(Some)));
+            story.attempt(&mut sim, sequel);
+
+            start_all(&mut sim);
+            assert_eq!(story.audit(&mut sim), 1);
         }
     }
 }

@@ -1,0 +1,164 @@
+//! What the broker does differently for some clients. No other module knows a client's name.
+//!
+//! # Invariant
+//!
+//! A profile follows from the greeting and the request's version, never from the client id. A client
+//! that gives no name is only guessed at, so it gets nothing but what any client must expect: a
+//! later answer, a retriable error, a closed connection, or its records from the leader. Only
+//! [`Profile::counts_offset_commits`] trusts it.
+
+use hawser_protocol::kafka::messages::ApiKey;
+
+use crate::event::Greeting;
+
+/// What a connection's ApiVersions requests have shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Software(Library);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Library {
+    /// KafkaJS and kafka-python 2, among others. They greet only on their first connection.
+    #[default]
+    Unnamed,
+    /// It gives no name, and greets in version 0, as aiokafka does.
+    LikeAiokafka,
+    /// From version 2 on.
+    Librdkafka,
+    /// Of version 1, or of none that can be told.
+    OldLibrdkafka,
+    KafkaPython3,
+    Other,
+}
+
+/// How one request is treated. A behaviour can go once the client that it names no longer needs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Profile {
+    /// Metadata goes on listing a dead broker for a while. For librdkafka.
+    pub lists_departed_brokers: bool,
+    /// A refused OffsetFetch has the only error after which librdkafka asks again.
+    pub calls_offsets_unstable: bool,
+    /// An abort waits for an AddPartitionsToTxn that it may have overtaken. For librdkafka.
+    pub abort_awaits_add: bool,
+    /// A successful abort is answered with the error that makes librdkafka take a new epoch. It
+    /// would wait longer before each reconnection, up to 10 s.
+    pub renews_epoch_after_abort: bool,
+    /// A transaction's write gets no error that kafka-python 3 meets by taking a new epoch, since it
+    /// then reports a commit that it never sent.
+    pub makes_transaction_errors_fatal: bool,
+    /// A connection is closed only behind its answers, and before a stopping broker hands its work
+    /// over. aiokafka dies if a FindCoordinator gets no answer.
+    pub answers_before_closing: bool,
+    /// A connection that an abort makes suspect is closed before the abort is answered, and not at
+    /// its next write. KafkaJS can lose records when it retries.
+    pub closes_at_abort: bool,
+    /// Likewise one that a new coordinator would suspect is closed when that has loaded. KafkaJS
+    /// repeats neither its offsets nor its commit.
+    pub closes_at_coordinator_load: bool,
+    /// An abort leaves a connection trusted if each AddOffsetsToTxn was followed by offsets that were
+    /// answered there. kafka-python 2 never reconnects to a coordinator.
+    pub counts_offset_commits: bool,
+    /// A write waits while its producer is read from the archive, which spares KafkaJS a retry.
+    pub waits_for_archive: bool,
+    /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
+    /// that one has died.
+    pub ignores_rack: bool,
+}
+
+impl Software {
+    pub fn note(&mut self, Greeting { name, version, request_version }: &Greeting) {
+        let is_librdkafka = name.contains("rdkafka") || name.starts_with("confluent-kafka");
+        self.0 = match name.as_str() {
+            "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
+            "" => self.0,
+            "kafka-python" => Library::KafkaPython3,
+            _ if !is_librdkafka => Library::Other,
+            _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
+            _ => Library::OldLibrdkafka,
+        };
+    }
+
+    pub fn profile(self, key: ApiKey, version: i16) -> Profile {
+        let none = Profile::default();
+        match self.0 {
+            Library::Unnamed => {
+                let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
+                Profile {
+                    closes_at_abort: is_like_kafkajs,
+                    closes_at_coordinator_load: is_like_kafkajs,
+                    waits_for_archive: is_like_kafkajs,
+                    ignores_rack: is_like_kafkajs,
+                    counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
+                    ..none
+                }
+            }
+            Library::LikeAiokafka => {
+                Profile { closes_at_abort: true, answers_before_closing: true, ..none }
+            }
+            Library::Librdkafka | Library::OldLibrdkafka => Profile {
+                lists_departed_brokers: true,
+                calls_offsets_unstable: true,
+                abort_awaits_add: true,
+                renews_epoch_after_abort: self.0 == Library::Librdkafka,
+                ..none
+            },
+            Library::KafkaPython3 => Profile { makes_transaction_errors_fatal: true, ..none },
+            Library::Other => none,
+        }
+    }
+}
+
+/// A binding gives either a version that follows the library's, or one like `0.14.0-librdkafka-2.2.0`.
+fn major_of_librdkafka(version: &str) -> Option<u32> {
+    version.rsplit("rdkafka-").next()?.split('.').next()?.parse().ok()
+}
+
+fn version_of_kafkajs(key: ApiKey) -> Option<i16> {
+    use ApiKey::*;
+    match key {
+        Fetch => Some(11),
+        Produce => Some(7),
+        Metadata => Some(6),
+        FindCoordinator => Some(2),
+        InitProducerId | AddPartitionsToTxn | AddOffsetsToTxn | TxnOffsetCommit | EndTxn => Some(1),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn profile(greetings: &[(&str, &str, i16)], produce_version: i16) -> Profile {
+        let mut software = Software::default();
+        for &(name, version, request_version) in greetings {
+            software.note(&Greeting {
+                name: name.into(),
+                version: version.into(),
+                request_version,
+            });
+        }
+        software.profile(ApiKey::Produce, produce_version)
+    }
+
+    #[test]
+    fn a_client_that_names_itself_is_not_guessed_at() {
+        assert_eq!(profile(&[("sarama", "1.62.0", 3)], 7), Profile::default());
+        assert_eq!(profile(&[("kgo", "1.22.3", 3), ("", "", 0)], 7), Profile::default());
+        assert!(profile(&[], 7).waits_for_archive && !profile(&[], 8).waits_for_archive);
+    }
+
+    #[test]
+    fn only_librdkafka_2_and_later_is_told_that_its_abort_has_failed() {
+        for (name, version, renews) in [
+            ("librdkafka", "2.0.2", true),
+            ("confluent-kafka-python", "2.16.1-rdkafka-2.16.1", true),
+            ("rdkafka-ruby", "0.14.0-librdkafka-2.2.0", true),
+            ("rdkafka-ruby", "2.0.0-librdkafka-1.8.2", false),
+            ("librdkafka", "unknown", false),
+            ("", "2.0.2", false),
+        ] {
+            let found = profile(&[(name, version, 3)], 9).renews_epoch_after_abort;
+            assert_eq!(found, renews, "{name} {version}");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The two sets of brokers that keep the metadata from forking: those that must store a change before
+//! it counts, and those that must show their disks before restarted controllers decide anything.
+//!
+//! # Invariant
+//!
+//! The two sets always share a broker, whichever backup the controllers were restored from. So
+//! controllers that lack a change which counted find that out before they make another.
+//!
+//! Model-checked in `testing/model-check/src/metadata.rs`.
+
+use hawser_model::{DiskId, NodeId};
+
+/// Whether half of the brokers have stored a change.
+///
+/// The `newcomers`, in the order in which they joined, are those whose own registration has not counted
+/// yet. A backup may lack any number of the last of them, so each such cluster needs its half too.
+pub fn is_counted(
+    brokers: impl Iterator<Item = NodeId>,
+    newcomers: &[NodeId],
+    has_stored: impl Fn(NodeId) -> bool,
+) -> bool {
+    let weight = |broker| if has_stored(broker) { 1 } else { -1 };
+    let mut lead: i32 = brokers.filter(|it| !newcomers.contains(it)).map(weight).sum();
+    lead >= 0
+        && newcomers.iter().all(|&newcomer| {
+            lead += weight(newcomer);
+            lead >= 0
+        })
+}
+
+/// What a broker has shown to controllers that may have lost decisions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Showing {
+    Nothing,
+    /// It has reported all that it still has, but a disk is missing or empty.
+    WhatIsLeft,
+    /// It has reported all that it ever stored.
+    OwnDisks,
+}
+
+impl Showing {
+    /// For a broker that has restarted. The metadata has it use the `expected` disks. It has `opened`
+    /// some, and has `unreadable` more paths. Two of its disks keep the metadata, so one may be missing.
+    pub fn of(expected: &[DiskId], opened: &[DiskId], unreadable: usize) -> Self {
+        match expected.iter().filter(|it| !opened.contains(it)).count() {
+            _ if opened.is_empty() => Self::Nothing,
+            0 if !expected.is_empty() => Self::OwnDisks,
+            missing if missing.min(unreadable) > 1 => Self::Nothing,
+            _ => Self::WhatIsLeft,
+        }
+    }
+}
+
+/// Whether restarted controllers may go on, if none of the brokers has seen more than they have.
+///
+/// The last so many of the `brokers` are `newcomers`, which a later history may lack.
+pub fn may_decide(brokers: &[Showing], newcomers: usize) -> bool {
+    (brokers.len().saturating_sub(newcomers)..=brokers.len()).map(|n| &brokers[..n]).all(|these| {
+        2 * these.iter().filter(|&&it| it == Showing::OwnDisks).count() > these.len()
+            || !these.contains(&Showing::Nothing)
+    })
+}

@@ -1,0 +1,110 @@
+//! Follows which structural changes count: those that half of the brokers have stored.
+//!
+//! # Invariant
+//!
+//! A change is acknowledged, and a replica that it placed may join an ISR, only once it counts. See
+//! [`crate::broker_quorum`] for why.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hawser_model::metadata::{Cluster, DiskState};
+use hawser_model::{Instant, NodeId, ReplicaId};
+use hawser_protocol::peer::admin::{Operation, Request};
+use hawser_protocol::peer::control::Heartbeat;
+
+use crate::broker_quorum::is_counted;
+use crate::served::is_harmless_to_repeat;
+
+/// A leader proposes a refused replica again at once, so its proposal is left unanswered for this long.
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Counting {
+    /// The index up to which each broker has stored the metadata.
+    stored: BTreeMap<NodeId, u64>,
+    uncounted: VecDeque<Structure>,
+    counted: Structure,
+    refused_at: BTreeMap<NodeId, Instant>,
+}
+
+/// The metadata as of one structural change.
+#[derive(Clone, Copy, Default)]
+struct Structure {
+    index: u64,
+    next_replica: ReplicaId,
+}
+
+impl Counting {
+    /// Notes what a broker has stored, and takes the replicas that may not join out of its proposals.
+    pub fn hear(&mut self, now: Instant, from: NodeId, beat: &mut Heartbeat, cluster: &Cluster) {
+        // Full disks can store nothing, and it takes a change to free them. So the memory must do.
+        let states = || beat.disks.iter().map(|disk| disk.state).filter(|it| it.is_in_use());
+        let is_full = states().count() > 0 && states().all(|it| it == DiskState::Full);
+        let stored = self.stored.entry(from).or_default();
+        *stored = (*stored).max(if is_full { beat.applied.index } else { beat.stored.index });
+        if beat.proposals.iter().all(|proposal| proposal.join.is_empty()) {
+            return;
+        }
+        self.advance(cluster);
+        let may_refuse = self.refused_at.get(&from).is_none_or(|&at| now - at >= REFUSAL_INTERVAL);
+        beat.proposals.retain_mut(|proposal| {
+            let moving = cluster.partition(proposal.partition).and_then(|it| it.moving.as_ref());
+            let is_new = |id| moving.is_some_and(|it| !it.original.contains(&id));
+            let is_early = |id| is_new(id) && id >= self.counted.next_replica;
+            let is_refused = proposal.join.extract_if(.., |it| is_early(it.replica_id)).count() > 0;
+            if is_refused && may_refuse {
+                self.refused_at.insert(from, now);
+            }
+            !is_refused || may_refuse
+        });
+    }
+
+    /// Brings the count up to date with the committed metadata.
+    pub fn advance(&mut self, cluster: &Cluster) {
+        let index = last_structural(cluster);
+        if index > self.uncounted.back().unwrap_or(&self.counted).index {
+            self.uncounted.push_back(Structure { index, next_replica: cluster.next_replica() });
+        }
+        let counts = |it: &mut Structure| {
+            have_half(cluster, |broker| self.stored.get(&broker) >= Some(&it.index))
+        };
+        while let Some(structure) = self.uncounted.pop_front_if(counts) {
+            self.counted = structure;
+        }
+    }
+
+    /// Whether the structural change at this index counts.
+    pub fn counts(&self, index: u64) -> bool {
+        index <= self.counted.index
+    }
+}
+
+pub fn last_structural(cluster: &Cluster) -> u64 {
+    cluster.witness().map_or(0, |it| it.last_structural.index)
+}
+
+/// Whether enough brokers run for a change to count.
+pub fn can_count(cluster: &Cluster) -> bool {
+    let has_a_disk =
+        |id| cluster.broker(id).is_some_and(|it| it.disks.values().any(|it| it.state.is_in_use()));
+    have_half(cluster, |broker| cluster.is_up(broker) && has_a_disk(broker))
+}
+
+pub fn have_half(cluster: &Cluster, has: impl Fn(NodeId) -> bool) -> bool {
+    is_counted(cluster.brokers().map(|it| it.id), cluster.newcomers(), has)
+}
+
+/// Whether a request is answered only once it counts. The commands with which an operator deals with
+/// absent brokers cannot wait for them.
+pub fn must_count(request: &Request) -> bool {
+    use Operation::{
+        ElectPreferred, ElectSurvivor, ElectUnclean, RemoveBroker, RemoveDisk, Resume,
+    };
+    let is_exempt = |it: &Operation| {
+        matches!(it, ElectPreferred(_) | ElectSurvivor(_) | ElectUnclean(_))
+            || matches!(it, RemoveBroker(_) | RemoveDisk(_) | Resume(_))
+    };
+    !is_harmless_to_repeat(request)
+        && !matches!(request, Request::Operate { operations, .. } if operations.iter().all(is_exempt))
+}

@@ -1,0 +1,128 @@
+//! Tells when a change is *in force*: when no broker serves clients by older metadata.
+//!
+//! A broker that hears no controller goes on serving for [`LEASE`]. It goes on for longer if most
+//! brokers tell it that they hear none either, since the controllers may all be down.
+//!
+//! # Invariant
+//!
+//! A change is in force only once at least half of the brokers have confirmed it, and every other
+//! has outlasted its lease. A refused connection proves nothing: a firewall may have sent it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::control::{AskId, FromBroker, LEASE};
+
+use crate::Effect;
+use crate::counting::have_half;
+
+/// A broker looks at its lease once a second. The rest is for a deposed controller's last answers.
+pub const LAPSES_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
+/// A broker that has been out of touch for less than this has not told the others so.
+const NOTICED_GAP: Duration = Duration::from_secs(2);
+/// A broker that still waits by then has repeated its request.
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+pub struct Leases {
+    /// Every change up to this index of the log is in force.
+    in_force: u64,
+    /// The awaited indexes that half of the brokers have, each with when that was first seen.
+    confirmed: VecDeque<(u64, Instant)>,
+    /// The later ones.
+    unconfirmed: VecDeque<u64>,
+    last_awaited: u64,
+    answers: BTreeMap<AskId, HeldAnswer>,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// Stands for each broker that this controller has not heard since it took over.
+    unheard: Contact,
+}
+
+struct HeldAnswer {
+    index: u64,
+    since: Instant,
+    answer: Effect,
+}
+
+#[derive(Clone, Copy)]
+struct Contact {
+    heard_at: Instant,
+    /// Until then it may have told other brokers that it hears no controller.
+    steady_since: Instant,
+}
+
+impl Leases {
+    /// `inherited` is the index of the last change that earlier controllers made.
+    pub fn new(now: Instant, inherited: u64) -> Self {
+        let unheard = Contact { heard_at: now, steady_since: now };
+        let (in_force, confirmed, answers, contacts) = Default::default();
+        let (unconfirmed, last_awaited) = ([inherited].into(), inherited);
+        Self { in_force, confirmed, unconfirmed, last_awaited, answers, contacts, unheard }
+    }
+
+    pub fn in_force(&self) -> u64 {
+        self.in_force
+    }
+
+    /// Only an index that is awaited comes into force.
+    pub fn await_index(&mut self, index: u64) {
+        if index > self.last_awaited {
+            self.last_awaited = index;
+            self.unconfirmed.push_back(index);
+        }
+    }
+
+    /// The answer leaves once `index` is in force.
+    pub fn hold(&mut self, now: Instant, id: AskId, index: u64, answer: Effect) {
+        self.await_index(index);
+        self.answers.entry(id).or_insert(HeldAnswer { index, since: now, answer });
+    }
+
+    pub fn hear_from(&mut self, now: Instant, broker: NodeId, message: &FromBroker) {
+        let is_deaf = match message {
+            FromBroker::Heartbeat(it) => it.unanswered_for.max(it.rights_age) >= NOTICED_GAP,
+            _ => false,
+        };
+        let contact = self.contacts.entry(broker).or_insert(self.unheard);
+        if is_deaf || now - contact.heard_at >= NOTICED_GAP {
+            contact.steady_since = now;
+        }
+        contact.heard_at = now;
+    }
+
+    pub fn release(
+        &mut self,
+        now: Instant,
+        cluster: &Cluster,
+        has_applied: impl Fn(NodeId, u64) -> bool,
+        out: &mut Vec<Effect>,
+    ) {
+        let has_lapsed = |at: Instant| now - at >= LAPSES_AFTER;
+        let contact = |id| self.contacts.get(&id).unwrap_or(&self.unheard);
+        let is_confirmed = |index: &mut u64| !are_most(cluster, |id| !has_applied(id, *index));
+        while let Some(index) = self.unconfirmed.pop_front_if(is_confirmed) {
+            self.confirmed.push_back((index, now));
+        }
+        let is_in_force = |&mut (index, confirmed_at): &mut (u64, Instant)| {
+            let mut lacking = cluster.brokers().filter(|it| !has_applied(it.id, index)).peekable();
+            let may_have_renewed =
+                |id| !has_applied(id, index) || !has_lapsed(contact(id).steady_since);
+            lacking.peek().is_none()
+                || has_lapsed(confirmed_at)
+                || lacking.all(|it| has_lapsed(contact(it.id).heard_at))
+                    && !are_most(cluster, may_have_renewed)
+        };
+        while let Some((index, _)) = self.confirmed.pop_front_if(is_in_force) {
+            self.in_force = index;
+        }
+        let due = self.answers.extract_if(.., |_, held| held.index <= self.in_force);
+        out.extend(due.map(|(_, held)| held.answer));
+        self.answers.retain(|_, held| now - held.since < KEPT_FOR);
+    }
+}
+
+/// Whether those brokers are enough to renew one another's leases. They may not know the newcomers.
+fn are_most(cluster: &Cluster, is_among: impl Fn(NodeId) -> bool) -> bool {
+    !have_half(cluster, |broker| !is_among(broker))
+}

@@ -1,0 +1,167 @@
+//! The transactions that losses have torn or left in doubt, and an operator's decisions on them.
+//!
+//! An open one is known only to its partition's leader, which reports it. One that has ended is in its
+//! partition's write-off.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use hawser_model::metadata::{Partition, Position, TornTransaction, WriteOff};
+use hawser_model::{NodeId, Offset, PartitionId, ProducerId, intersection};
+use hawser_protocol::batch;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{DoubtReport, TransactionInDoubt, TransactionStatus};
+use hawser_protocol::peer::control::{Candidate, Heartbeat, ProducerStateCondition, Torn};
+
+use super::outcome::{Outcome, reject};
+use super::pending::PendingImage;
+
+const LONGEST_LIST: usize = 1000;
+
+/// Each broker's latest report, and the latest metadata position at which it had no search under way.
+#[derive(Default)]
+pub struct DoubtReports(BTreeMap<NodeId, (DoubtReport, Position)>);
+
+impl DoubtReports {
+    pub fn take(&mut self, broker: NodeId, heartbeat: &Heartbeat) {
+        let (report, searched_to) = self.0.entry(broker).or_default();
+        report.clone_from(&heartbeat.transactions);
+        if !report.is_searching {
+            *searched_to = heartbeat.applied;
+        }
+    }
+
+    /// The caller fills in the position of the metadata log.
+    pub fn status(&self, pending: &PendingImage) -> TransactionStatus {
+        let (mut status, unheard) = (TransactionStatus::default(), Default::default());
+        let running = pending.cluster().brokers().filter(|it| it.is_up());
+        let reports =
+            Vec::from_iter(running.map(|it| (it.id, self.0.get(&it.id).unwrap_or(&unheard))));
+        status.searched_to = reports.iter().map(|(_, it)| it.1).min().unwrap_or_default();
+        for (broker, (report, _)) in reports {
+            status.in_doubt += report.in_doubt;
+            status
+                .listed
+                .extend(report.listed.iter().take(LONGEST_LIST - status.listed.len()).cloned());
+            status.searching.extend(report.is_searching.then_some(broker));
+        }
+        for &id in &pending.index().with_transactions_in_doubt {
+            let partition = pending.partition(id);
+            status.in_doubt += partition.transactions_in_doubt().count() as u32;
+            let ended = TransactionInDoubt::ended_in(pending.topic_name(id), id, partition);
+            status.listed.extend(ended.take(LONGEST_LIST - status.listed.len()));
+        }
+        status
+    }
+}
+
+/// Shows an ended transaction that is in doubt to `read_committed` consumers, or hides it.
+pub fn decide_transaction(
+    pending: &mut PendingImage,
+    id: PartitionId,
+    (producer, first_offset): (ProducerId, Offset),
+    outcome: batch::Outcome,
+) -> Outcome<String> {
+    let name = format!("producer id {producer} from offset {first_offset}");
+    let is_meant =
+        |it: &TornTransaction| (it.producer, it.offsets.start) == (producer, first_offset);
+    if !pending.partition(id).transactions_in_doubt().any(is_meant) {
+        return reject(ErrorCode::InvalidTxnState, format!("no transaction of {name} is in doubt"));
+    }
+    let is_hidden = outcome == batch::Outcome::Abort;
+    pending.revise(id, |partition, _| {
+        let WriteOff { in_doubt, hidden, unmarked, committed, .. } =
+            &mut **partition.written_off.get_or_insert_default();
+        hidden.extend(in_doubt.extract_if(.., |it| is_meant(it)).filter(|_| is_hidden));
+        let decided = if is_hidden { hidden } else { committed };
+        decided.extend(unmarked.extract_if(.., |it| is_meant(it)));
+    });
+    Ok(format!("the transaction of {name} is {}", if is_hidden { "hidden" } else { "shown" }))
+}
+
+/// What giving up some gaps does to the committed transactions that a replica has reported.
+pub struct Tearing {
+    hidden: Vec<TornTransaction>,
+    in_doubt: Vec<TornTransaction>,
+    unmarked: Vec<TornTransaction>,
+}
+
+impl Tearing {
+    /// `gaps` are those of the replica's `all_gaps` that are given up. Another may yet be filled, and
+    /// have the only batch that a transaction across it lacks.
+    pub fn new(reported: &Torn, gaps: &[Range<Offset>], all_gaps: &[Range<Offset>]) -> Self {
+        let is_torn = |it: &TornTransaction| {
+            let offsets = std::slice::from_ref(&it.offsets);
+            intersection(offsets, all_gaps) == intersection(offsets, gaps)
+        };
+        let across =
+            reported.transactions.iter().filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
+        let (hidden, mut in_doubt): (_, Vec<_>) = across.cloned().partition(is_torn);
+        in_doubt.extend(reported.suspected.iter().cloned());
+        Self { hidden, in_doubt, unmarked: Vec::new() }
+    }
+
+    /// What the election of this replica does, which gives up all its gaps.
+    pub fn by_electing(survivor: &Candidate) -> Self {
+        let mut tearing = Self::new(&survivor.torn, &survivor.gaps, &survivor.gaps);
+        if let ProducerStateCondition::Rebuilt { unmarked } = &survivor.producer_state_condition {
+            tearing.unmarked.clone_from(unmarked);
+        }
+        // The marker that a suspected transaction ends with may be only that of its later batches.
+        for TornTransaction { producer, offsets } in &tearing.unmarked {
+            let same = tearing.in_doubt.iter_mut().filter(|it| it.producer == *producer);
+            same.filter(|it| it.overlaps(offsets)).for_each(|it| it.offsets.start = offsets.end);
+        }
+        tearing.in_doubt.retain(|it| !it.offsets.is_empty());
+        tearing
+    }
+
+    /// Adds these to the transactions of the partition's earlier write-offs that retention has left.
+    pub fn added_to(&self, partition: &Partition) -> WriteOff {
+        let earlier = partition.written_off.as_deref().cloned().unwrap_or_default();
+        let mut seen = BTreeSet::new();
+        let mut merge = |earlier: Vec<TornTransaction>, new: &[TornTransaction]| {
+            let all = earlier.into_iter().chain(new.iter().cloned());
+            let retained = all.filter(|it| it.offsets.end > partition.start.offset);
+            retained
+                .filter(|it| seen.insert((it.producer, it.offsets.start, it.offsets.end)))
+                .collect()
+        };
+        let hidden = merge(earlier.hidden, &self.hidden);
+        let committed = merge(earlier.committed, &[]);
+        let unmarked = merge(earlier.unmarked, &self.unmarked);
+        let in_doubt = merge(earlier.in_doubt, &self.in_doubt);
+        WriteOff { hidden, in_doubt, unmarked, committed, ..earlier }
+    }
+
+    /// In words for the operator.
+    pub fn describe(&self) -> String {
+        let name = |TornTransaction { producer, offsets }: &_| {
+            format!("producer id {producer} from offset {} up to {}", offsets.start, offsets.end)
+        };
+        let mut text =
+            "if any of them are part of a transaction, read_committed consumers are still shown \
+                        the rest of it in its other partitions, and in a compacted topic"
+                .to_owned();
+        for (transactions, fate) in [
+            (
+                &self.in_doubt,
+                "committed transactions may lose records, and are in doubt here (see `hawser transaction list`)",
+            ),
+            (
+                &self.unmarked,
+                "transactions may have lost their markers, and are in doubt here (see `hawser transaction list`)",
+            ),
+            (
+                &self.hidden,
+                "committed transactions lose records, and only read_uncommitted consumers can read them here",
+            ),
+        ] {
+            if !transactions.is_empty() {
+                let names = Vec::from_iter(transactions.iter().map(name)).join(", ");
+                text += &format!("; these {fate}: {names}");
+            }
+        }
+        text
+    }
+}

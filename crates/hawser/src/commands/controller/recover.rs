@@ -1,0 +1,142 @@
+//! `hawser controller recover`: consents to what the controllers say that they would give up.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_model::NodeId;
+use hawser_protocol::peer::admin::{MetadataWait, Recovery, Reply, Request};
+
+use crate::remote::Target;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// Several times what controllers that have just started take to find out what they wait for.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Of two histories of the metadata, go on with this broker's. The other's disks are refused
+    #[arg(long, value_name = "BROKER")]
+    from: Option<u32>,
+    /// Ask at this HTTP address of a broker, if no Kafka port is open
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+}
+
+pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<()> {
+    let (began, http) = (Instant::now(), http.as_deref());
+    let mut consent = None::<Recovery>;
+    loop {
+        // The recovery may change which history the brokers say that they have.
+        target.forget_cluster();
+        let pending = match wait_of(&target, http) {
+            Err(error) if consent.is_none() && !is_refused_connection(&error) => return Err(error),
+            Err(error) => format!("{error:#}"),
+            Ok(None) => break,
+            Ok(Some(wait)) => {
+                let chosen = consent.as_ref().and_then(|it| it.from);
+                let is_still_refused = wait.histories.iter().any(|it| Some(it.1) == chosen);
+                if wait.is_refusal
+                    && consent.is_some()
+                    && !is_still_refused
+                    && wait.recovery != consent
+                {
+                    eprintln!("{}", wait.text);
+                    break;
+                }
+                let next = consent_to(&wait, *from, consent.as_ref())?;
+                if next.is_some() && next != consent && !gives_up_more(&next, &consent) {
+                    eprintln!("accepting that {}", wait.text);
+                    consent = next;
+                }
+                wait.text
+            }
+        };
+        ensure!(began.elapsed() < TIMEOUT, "the controllers have not recovered: {pending}");
+        if let Some(consent) = consent.clone() {
+            // It is repeated, and the next status shows any lasting failure.
+            let _ = target.ask_via(http, &Request::Recover(consent.into()));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    target.print(&consent, |consent| match consent {
+        Some(_) => "A controller is active. See `hawser status` for the partitions.".to_owned(),
+        None => "A controller is active, and has nothing to recover.".to_owned(),
+    });
+    Ok(())
+}
+
+/// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers.
+pub fn start_without(target: &Target, brokers: &[NodeId]) -> Result<()> {
+    let consent = Recovery { without: brokers.into(), ..Recovery::default() };
+    let began = Instant::now();
+    while let Reply::Waiting(wait) = target.ask(&Request::Status)? {
+        let is_enough = wait.is_precaution && wait.recovery.iter().all(|it| consent.covers(it));
+        ensure!((is_enough || !wait.has_a_command()) && began.elapsed() < TIMEOUT, "{}", wait.text);
+        if is_enough {
+            target.ask(&Request::Recover(consent.clone().into()))?;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// `None` if a controller is active, and refuses nobody.
+fn wait_of(target: &Target, http: Option<&str>) -> Result<Option<MetadataWait>> {
+    match target.ask_via(http, &Request::Status)? {
+        Reply::Waiting(wait) => Ok(Some(*wait)),
+        Reply::Status(status) => Ok(status.metadata_wait.filter(|it| it.is_refusal)),
+        other => bail!("the controller gave an unexpected answer: {other:?}"),
+    }
+}
+
+/// A broker that has just started opens its port only once the controllers have said that they wait.
+fn is_refused_connection(error: &anyhow::Error) -> bool {
+    let cause = error.root_cause().downcast_ref::<std::io::Error>();
+    cause.is_some_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
+/// `None` if no consent would help yet. A history that was chosen in the `earlier` consent stays so.
+fn consent_to(
+    wait: &MetadataWait,
+    broker: Option<u32>,
+    earlier: Option<&Recovery>,
+) -> Result<Option<Recovery>> {
+    if !wait.has_a_command() {
+        return Ok(None);
+    }
+    let from = match (earlier.and_then(|it| it.from), broker) {
+        (Some(chosen), _) => chosen,
+        (None, Some(broker)) => {
+            let named = wait.histories.iter().find(|it| it.0.get() == broker);
+            named
+                .with_context(|| format!("broker {broker} offers no other history: {}", wait.text))?
+                .1
+        }
+        (None, None) => return wait.recovery.clone().context(wait.text.clone()).map(Some),
+    };
+    Ok(Some(Recovery { from: Some(from), ..wait.recovery.clone().unwrap_or_default() }))
+}
+
+/// The operator has run the command for the brokers that were missing at first, and not for one that
+/// falls silent meanwhile. A choice between histories has named none yet.
+fn gives_up_more(next: &Option<Recovery>, earlier: &Option<Recovery>) -> bool {
+    let (Some(next), Some(earlier)) = (next, earlier) else { return false };
+    let has_named_them = earlier.from.is_none() || !earlier.without.is_empty();
+    has_named_them && next.without.iter().any(|it| !earlier.without.contains(it))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broker_that_falls_silent_during_the_command_is_not_given_up() {
+        let without = |ids: &[u32]| {
+            let without = ids.iter().copied().map(NodeId::new).collect();
+            Some(Recovery { without, ..Recovery::default() })
+        };
+        assert!(gives_up_more(&without(&[1, 3]), &without(&[1])));
+        assert!(!gives_up_more(&without(&[1]), &without(&[1, 3])));
+        assert!(!gives_up_more(&without(&[1, 3]), &None));
+    }
+}

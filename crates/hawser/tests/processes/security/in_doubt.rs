@@ -1,0 +1,64 @@
+//! `hawser transaction`, and the rights that it takes.
+
+use hawser_harness::{PATIENCE, retry_for, run};
+use serde_json::Value;
+
+use super::*;
+use crate::client::open_a_transaction;
+
+#[test]
+fn an_operator_with_the_right_decides_the_transactions_that_their_coordinator_has_lost()
+-> Result<()> {
+    let shape = crate::one_broker().disks(2).set("broker.coordinator.partitions", 1);
+    let mut locked = Locked::with_truck(shape)?;
+    // More than a heartbeat lists.
+    let mut admin = locked.log_in("admin")?;
+    let open = |it: u32| open_a_transaction(&mut admin, &it.to_string(), &it.to_string());
+    let producers = (0..700).map(open).collect::<Result<Vec<_>>>()?;
+    run(&mut locked.hawser("admin", "move scans 0 --broker 1 --disk disk-0"))?;
+    run(&mut locked.hawser("admin", "move __transaction_state 0 --broker 1 --disk disk-1"))?;
+    let early = run(&mut locked.hawser("admin", "transaction abort --in-doubt --json"))?;
+    assert_eq!(early.trim(), "[]", "nothing is in doubt without a loss");
+    locked.cluster.kill(1)?;
+    locked.cluster.wipe_disk(1, 1)?;
+    locked.cluster.restart(1)?;
+    let say = |user, words: &str| run(&mut locked.hawser(user, words));
+    retry_for(PATIENCE, || say("admin", "elect-unclean __transaction_state 0 --accept-loss"))?;
+
+    let listed = retry_for(PATIENCE, || say("admin", "transaction list --json"))?;
+    let listed: Vec<Value> = serde_json::from_str(&listed)?;
+    let paid = &listed[0]["producer_id"];
+    let is_unlisted =
+        |&at: &usize| listed.iter().all(|it| it["producer_id"] != producers[at].get());
+    let unlisted = (0..producers.len()).find(is_unlisted).expect("the list is cut short");
+    let mut shown = [listed[0]["first_offset"].as_u64().unwrap(), unlisted as u64];
+    shown.sort();
+    let status = locked.hawser("admin", "status").output()?;
+    let told = String::from_utf8(status.stdout)?;
+    assert_eq!(status.status.code(), Some(2), "{told}");
+    assert!(
+        told.contains("`hawser transaction abort --in-doubt`") && told.contains(&paid.to_string())
+    );
+
+    let commit = format!("transaction commit {paid}");
+    assert!(say("truck", "transaction list").is_err());
+    let mut rights = vec![on_cluster(Operation::Describe), on_topic(Operation::Describe, "scans")];
+    locked.log_in("admin")?.set_acls(&rights, &[])?;
+    assert!(say("truck", "transaction list")?.contains("scans-0"));
+    let refusal = say("truck", &commit).unwrap_err().to_string();
+    assert!(refusal.contains("Alter"), "{refusal}");
+    rights.push(on_cluster(Operation::Alter));
+    locked.log_in("admin")?.set_acls(&rights, &[])?;
+
+    for vague in ["transaction commit", "transaction abort", "transaction commit --in-doubt"] {
+        assert!(say("truck", vague).is_err());
+    }
+    say("truck", &commit)?;
+    say("truck", &format!("transaction commit {}", producers[unlisted]))?;
+    assert!(say("truck", &format!("transaction abort {paid}")).is_err());
+    say("truck", "transaction abort --in-doubt")?;
+
+    assert_eq!(say("admin", "consume scans --until end")?, format!("{}\n{}\n", shown[0], shown[1]));
+    assert_eq!(say("truck", "transaction list --json")?.trim(), "[]");
+    locked.finish()
+}

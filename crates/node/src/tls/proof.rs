@@ -1,0 +1,69 @@
+//! Tries TLS files before they are used.
+//!
+//! Open connections outlive a change of the files, so a bad certificate would otherwise show only
+//! at each node's next restart, on one node after another.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use tokio_rustls::rustls::{ClientConnection, Connection, ServerConnection};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
+use x509_cert::ext::pkix::ExtendedKeyUsage;
+
+use super::credentials::Credentials;
+use super::names_host;
+
+/// Links the node to itself, in memory, as another node with the same authorities would.
+pub fn links_nodes(credentials: &Credentials, peer_host: &str) -> Result<()> {
+    let Some((acceptor, connector)) = &credentials.peers else { return Ok(()) };
+    let name = peer_host.to_owned().try_into()?;
+    let caller = ClientConnection::new(Arc::clone(connector.config()), name)?;
+    let called = ServerConnection::new(Arc::clone(acceptor.config()))?;
+    shake_hands([caller.into(), called.into()]).with_context(|| {
+        format!(
+            "setting `tls.certificate`: nodes cannot link with it; it must be signed under \
+             tls.peer_ca, be valid now, name {peer_host}, and allow serverAuth"
+        )
+    })
+}
+
+fn shake_hands(mut ends: [Connection; 2]) -> Result<()> {
+    while ends.iter().any(|end| end.is_handshaking()) {
+        let ([from, to], mut flight) = (&mut ends, Vec::new());
+        while from.wants_write() {
+            from.write_tls(&mut flight)?;
+        }
+        ensure!(!flight.is_empty(), "the handshake does not end");
+        let mut unread = &flight[..];
+        while !unread.is_empty() {
+            to.read_tls(&mut unread)?;
+            to.process_new_packets()?;
+        }
+        ends.reverse();
+    }
+    Ok(())
+}
+
+/// What a client checks, but for the authority, since only the client knows which it trusts.
+pub fn serves_clients(credentials: &Credentials, kafka_host: &str) -> Result<()> {
+    let certificate = Certificate::from_der(&credentials.certificate)?;
+    let (signed, now) = (certificate.tbs_certificate(), SystemTime::now());
+    let (from, until) = (signed.validity().not_before, signed.validity().not_after);
+    ensure!(
+        (from.to_system_time()..=until.to_system_time()).contains(&now),
+        "the certificate is valid only from {from} until {until}"
+    );
+    let uses = signed.get_extension::<ExtendedKeyUsage>()?;
+    ensure!(
+        uses.is_none_or(|(_, uses)| uses.0.contains(&ID_KP_SERVER_AUTH)),
+        "the certificate does not allow serverAuth"
+    );
+    ensure!(
+        names_host(&credentials.certificate, kafka_host),
+        "the certificate does not name {kafka_host}"
+    );
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! Loads the TLS files, at the start and whenever they have changed.
+//!
+//! # Invariant
+//!
+//! No files are used with which nodes cannot link. A certificate that clients accept is replaced
+//! only by another such. One that they would refuse is taken at the start, since they may be set not
+//! to check it.
+
+use anyhow::Result;
+
+use super::credentials::{Alternatives, Credentials, Pems};
+use super::proof;
+use crate::config::{Config, TlsFiles};
+
+pub struct Loader {
+    files: TlsFiles,
+    alternatives: Alternatives,
+    peer_host: String,
+    kafka_host: String,
+    loaded: Option<Pems>,
+}
+
+impl Loader {
+    pub fn new(config: &Config) -> Self {
+        let as_voter = config.controllers.iter().find(|voter| voter.id == config.id);
+        Self {
+            files: config.tls.clone(),
+            alternatives: Alternatives {
+                passwords: !config.security.sasl.is_empty(),
+                node_secret: config.security.node_secret_file.is_some(),
+            },
+            peer_host: as_voter.map_or(config.advertised_peer(), |it| &it.address).host.clone(),
+            kafka_host: config.advertised_kafka().host.clone(),
+            loaded: None,
+        }
+    }
+
+    /// `None` if the files are those in use. Files that were refused are tried again, since a
+    /// certificate may only not have been valid yet.
+    pub fn load(&mut self, in_use: Option<&Credentials>) -> Result<Option<Credentials>> {
+        let pems = Pems::read(&self.files)?;
+        if self.loaded.as_ref() == Some(&pems) {
+            return Ok(None);
+        }
+        let credentials = pems.credentials(self.alternatives)?;
+        proof::links_nodes(&credentials, &self.peer_host)?;
+        if in_use.is_some_and(|old| proof::serves_clients(old, &self.kafka_host).is_ok()) {
+            proof::serves_clients(&credentials, &self.kafka_host)?;
+        }
+        self.loaded = Some(pems);
+        Ok(Some(credentials))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+
+    use super::*;
+
+    type Flaw = fn(&mut CertificateParams);
+
+    const FLAWS: [(Flaw, &str); 4] = [
+        (|it| it.extended_key_usages = vec![ClientAuth], "serverAuth"),
+        (|it| it.not_after = rcgen::date_time_ymd(2001, 1, 1), "until 2001"),
+        (|it| it.not_before = rcgen::date_time_ymd(3001, 1, 1), "from 3001"),
+        (|it| it.subject_alt_names.clear(), "does not name 127.0.0.1"),
+    ];
+
+    fn authority() -> CertifiedIssuer<'static, KeyPair> {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+    }
+
+    /// Why such a certificate is refused at the start, and why as the renewal of a sound one.
+    fn refusals(covers_peers: bool, is_foreign: bool, flaw: Flaw) -> [Option<String>; 2] {
+        let (folder, ours, foreign) = (tempfile::tempdir().unwrap(), authority(), authority());
+        let (own, root) = (folder.path().join("own"), folder.path().join("root"));
+        let issue = |issuer, flaw: Flaw| {
+            let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+            flaw(&mut params);
+            let key = KeyPair::generate().unwrap();
+            let certificate = params.signed_by(&key, issuer).unwrap();
+            fs::write(&own, key.serialize_pem() + &certificate.pem()).unwrap();
+        };
+        fs::write(&root, ours.pem()).unwrap();
+        let mut config = Config::default();
+        (config.tls.certificate, config.tls.key) = (Some(own.clone()), Some(own.clone()));
+        config.tls.peer_ca = covers_peers.then_some(root);
+        let mut running = Loader::new(&config);
+        issue(&ours, |_| {});
+        let sound = running.load(None).unwrap();
+
+        issue(if is_foreign { &foreign } else { &ours }, flaw);
+
+        [Loader::new(&config).load(None), running.load(sound.as_ref())]
+            .map(|outcome| outcome.err().map(|why| format!("{why:#}")))
+    }
+
+    #[test]
+    fn a_certificate_with_which_nodes_cannot_link_is_never_used() {
+        let outcomes = FLAWS.iter().map(|(flaw, _)| refusals(true, false, *flaw));
+        for why in outcomes.chain([refusals(true, true, |_| {})]).flatten() {
+            assert!(why.unwrap().contains("nodes cannot link"));
+        }
+        assert_eq!(refusals(true, false, |_| {}), [None, None]);
+    }
+
+    #[test]
+    fn a_certificate_that_is_only_for_servers_links_nodes() {
+        let only_serves: Flaw = |it| it.extended_key_usages = vec![ServerAuth];
+        assert_eq!(refusals(true, false, only_serves), [None, None]);
+    }
+
+    #[test]
+    fn a_certificate_that_clients_would_refuse_does_not_replace_one_that_they_take() {
+        for (flaw, cause) in FLAWS {
+            let [at_the_start, as_a_renewal] = refusals(false, false, flaw);
+            assert_eq!(at_the_start, None);
+            assert!(as_a_renewal.unwrap().contains(cause), "{cause}");
+        }
+        assert_eq!(refusals(false, true, |_| {}), [None, None]);
+    }
+}

@@ -1,0 +1,52 @@
+//! Why the controllers decide nothing or refuse a broker, and how an operator ends that.
+
+use hawser_model::NodeId;
+use hawser_model::metadata::{Position, Witness};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataWait {
+    /// What is missing, and the command that ends the wait.
+    pub text: String,
+    /// What `hawser controller recover` consents to, if that alone would end the wait.
+    pub recovery: Option<Recovery>,
+    /// If there are two histories: the brokers that `--from` may name, each with its metadata.
+    pub histories: Vec<(NodeId, Witness)>,
+    /// A controller is active, and only refuses some brokers or their disks.
+    pub is_refusal: bool,
+    /// Nothing is known to be lost, so the word that no disk was restored is enough.
+    pub is_precaution: bool,
+}
+
+/// An operator's consent that the controllers go on, although decisions may be lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The brokers and controllers that need not report.
+    pub without: Vec<NodeId>,
+    /// The last of the structural changes that a disk has seen, and of which there is no copy.
+    pub undone: Option<Position>,
+    /// Of two histories, the one to go on with.
+    pub from: Option<Witness>,
+}
+
+impl MetadataWait {
+    pub fn has_a_command(&self) -> bool {
+        self.recovery.is_some() || !self.histories.is_empty()
+    }
+}
+
+impl Recovery {
+    /// Whether this consents to all that `needed` gives up.
+    pub fn covers(&self, needed: &Self) -> bool {
+        needed.without.iter().all(|node| self.without.contains(node))
+            && needed.undone.is_none_or(|it| self.undone == Some(it))
+    }
+}
+
+hawser_format::schema! {
+    struct MetadataWait {
+        0 text: String, 1 recovery: Option<Recovery>, 2 histories: Vec<(NodeId, Witness)>,
+        3 is_refusal: bool, 4 is_precaution: bool,
+    }
+    struct Recovery { 0 without: Vec<NodeId>, 1 undone: Option<Position>, 2 from: Option<Witness> }
+}

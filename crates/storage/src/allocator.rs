@@ -1,0 +1,186 @@
+//! Decides who may take a disk's space: grants it to jobs by [`Class`], gives the broker its
+//! *credit*, and sizes the [reserve](crate::reserve). It does no I/O.
+//!
+//! The available bytes are stacked like this, and each class may use them down to its own line:
+//!
+//! ```text
+//! free space   with less than a quarter of a journal file, the disk is full
+//!              ---- background
+//! reserve      the live writes that are on their way when the disk becomes full
+//!              the largest segment of a compacted topic
+//!              ---- live
+//!              the largest step of sorting, with its checkpoint
+//!              ---- freeing
+//! ```
+//!
+//! # Invariant
+//!
+//! A step that frees space needs no more than the reserve holds for it, and no other work takes
+//! that. So the disk's own writes never keep it from being freed. A lack of space is never a failure.
+
+use std::mem::take;
+
+use crate::catalog::{Catalog, Log};
+use crate::command::Completion;
+use crate::frame::MOST_HEADER_BYTES;
+use crate::fs::BLOCK;
+use crate::journal::Size;
+use crate::reserve::Grant;
+use crate::segment::Segment;
+
+/// What the reserve of an idle disk holds for live writes, unless its journal files are smaller.
+const LEAST_LIVE_BYTES: u64 = 4 << 20;
+/// The most by which a journal file usually exceeds its setting.
+const OVERRUN_BYTES: u64 = 8 << 20;
+const CHECKPOINT_BYTES_PER_ITEM: u64 = 192;
+/// A batch takes its size in the journal, and up to as much in each of the reserve's two shares.
+const BYTES_PER_BYTE_OF_CREDIT: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Work without which no journal file is freed: sorting out waste, and checkpoints.
+    Freeing,
+    /// The journal's queue, and the compaction of a disk that is short of space.
+    Live,
+    /// Work that can wait: backfill, and all other sorting and compaction.
+    Background,
+}
+
+#[derive(Default)]
+pub struct Allocator {
+    file_bytes: u64,
+    least_file_bytes: u64,
+    /// The size of the last checkpoint, over which the next is written.
+    pub checkpoint_bytes: u64,
+    /// The reserve's three shares.
+    freeing_bytes: u64,
+    compaction_bytes: u64,
+    live_bytes: u64,
+    available_bytes: u64,
+    is_full: bool,
+    /// Whether a job has lacked space since the last tick.
+    was_refused: bool,
+    /// What the broker was last told.
+    was_reported_full: bool,
+    reported_credit_bytes: u64,
+}
+
+impl Allocator {
+    pub fn new(catalog: &Catalog, open_file_bytes: u64) -> Self {
+        let (file_bytes, least_file_bytes) =
+            (catalog.options.journal_file_bytes, Size::least(&catalog.options).total());
+        let mut new = Self { file_bytes, least_file_bytes, ..Self::default() };
+        new.size_reserve(catalog, open_file_bytes);
+        new
+    }
+
+    /// The reserve grows with what the disk holds. This goes through all logs, so it is not for
+    /// each write.
+    pub fn size_reserve(&mut self, catalog: &Catalog, open_file_bytes: u64) {
+        let largest_file =
+            catalog.contents.sealed.values().copied().fold(open_file_bytes, Ord::max);
+        let largest_file = largest_file.min(self.file_bytes + OVERRUN_BYTES);
+        let (mut rewrites, mut checkpoint, mut new_files) = (0, 0, 0);
+        self.compaction_bytes = 0;
+        for (&replica_id, log) in catalog.logs() {
+            let segments = log.history.segments().values();
+            rewrites += rewrite_bytes(log);
+            checkpoint += checkpoint_bytes(log);
+            new_files += u64::from(segments.len() > 0);
+            if catalog.policy(replica_id).compaction.is_some() {
+                self.compaction_bytes =
+                    segments.map(Segment::size).fold(self.compaction_bytes, Ord::max);
+            }
+        }
+        let sorted_bytes = largest_file + (new_files * BLOCK).min(largest_file);
+        let growth_bytes = 2 * checkpoint.saturating_sub(self.checkpoint_bytes);
+        self.freeing_bytes = sorted_bytes + rewrites + growth_bytes + self.least_file_bytes;
+        self.live_bytes =
+            largest_file.max(LEAST_LIVE_BYTES.min(self.file_bytes)) + self.journal_bytes();
+    }
+
+    pub fn grant(&self, class: Class) -> Grant {
+        let floor_bytes = match class {
+            Class::Freeing => 0,
+            Class::Live => self.freeing_bytes,
+            // Below where the disk becomes full, so that the status says why a backfill waits.
+            Class::Background => self.reserve_bytes() + self.least_free_bytes() / 2,
+        };
+        Grant { floor_bytes, reserve_bytes: self.reserve_bytes() }
+    }
+
+    /// How much could be granted now for batches, or for compaction's copies of them.
+    pub fn live_room_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.freeing_bytes + self.journal_bytes())
+    }
+
+    /// A full disk takes no new records.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// What can be taken before the disk is full.
+    pub fn spare_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.reserve_bytes() + self.least_free_bytes())
+    }
+
+    /// Takes note of what a job has left available.
+    pub fn note_job(&mut self, available_bytes: u64, had_space: bool) {
+        self.available_bytes = available_bytes;
+        self.was_refused |= !had_space;
+        self.is_full |= !had_space || self.spare_bytes() == 0;
+    }
+
+    /// Ends being full if there is space to spare again, and no job has lacked any for a whole tick.
+    pub fn tick(&mut self, may_resume: bool) {
+        let has_space = self.spare_bytes() >= self.least_free_bytes();
+        self.is_full &= take(&mut self.was_refused) || !has_space || !may_resume;
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.was_refused
+    }
+
+    /// Tells the broker what has changed. Its credit is rounded down, so that this is seldom.
+    pub fn report(&mut self, out: &mut Vec<Completion>) {
+        let usable_bytes = self.live_room_bytes().saturating_sub(self.compaction_bytes);
+        let exact_bytes = usable_bytes / BYTES_PER_BYTE_OF_CREDIT;
+        let credit_bytes = exact_bytes - exact_bytes % (exact_bytes / 16).next_power_of_two();
+        if std::mem::replace(&mut self.reported_credit_bytes, credit_bytes) != credit_bytes {
+            out.push(Completion::Credit(credit_bytes));
+        }
+        if std::mem::replace(&mut self.was_reported_full, self.is_full) != self.is_full {
+            out.push(Completion::Full(self.is_full));
+        }
+    }
+
+    /// The broker has not heard what was reported so far.
+    pub fn report_afresh(&mut self) {
+        (self.was_reported_full, self.reported_credit_bytes) = (false, 0);
+    }
+
+    /// Left to whatever shares the file system.
+    fn least_free_bytes(&self) -> u64 {
+        self.file_bytes / 4
+    }
+
+    /// The journal takes whole files: one for the last batches, and one for trims and the like.
+    fn journal_bytes(&self) -> u64 {
+        2 * self.least_file_bytes
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        (self.freeing_bytes + self.compaction_bytes + self.live_bytes).next_multiple_of(BLOCK)
+    }
+}
+
+/// What it takes to write the log's uncommitted batches again.
+fn rewrite_bytes(log: &Log) -> u64 {
+    log.uncommitted.iter().map(|it| it.frame_bytes + 2 * MOST_HEADER_BYTES as u64).sum()
+}
+
+/// More than the log takes in one copy of the checkpoint.
+fn checkpoint_bytes(log: &Log) -> u64 {
+    let items = 1 + log.history.segments().len() + log.uncommitted.len() + log.lost.len();
+    log.saved.inline_bytes() + items as u64 * CHECKPOINT_BYTES_PER_ITEM
+}

@@ -1,0 +1,27 @@
+//! A transaction that follows an abort at once is whole, whatever its producer's client id.
+
+use anyhow::Result;
+use hawser_clients::{Client, transact_with_aborts};
+
+fn goes_on_after_aborts(client: Client) -> Result<()> {
+    [None, Some("billing")].into_iter().try_for_each(|id| transact_with_aborts(client, id, 120))
+}
+
+macro_rules! each {
+    ($($test:ident: $client:ident,)*) => {$(
+        #[test]
+        fn $test() -> Result<()> {
+            goes_on_after_aborts(Client::$client)
+        }
+    )*};
+}
+
+each! {
+    java_goes_on_after_aborts: Java,
+    confluent_kafka_goes_on_after_aborts: ConfluentKafka,
+    franz_go_goes_on_after_aborts: FranzGo,
+    sarama_goes_on_after_aborts: Sarama,
+    kafka_python_goes_on_after_aborts: KafkaPython,
+    kafkajs_goes_on_after_aborts: KafkaJs,
+    aiokafka_goes_on_after_aborts: Aiokafka,
+}

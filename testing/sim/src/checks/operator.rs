@@ -1,0 +1,84 @@
+//! What an operator has ordered, and where one may be needed at all.
+//!
+//! # Invariant
+//!
+//! A partition skips offsets no more often than an operator has accepted a loss in it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Partition, Replica, ReplicaState};
+use hawser_model::{Map, Nonce, Offset, PartitionId, ReplicaId};
+use hawser_protocol::peer::admin::{Operation, Request};
+use hawser_protocol::peer::control::AskId;
+
+use super::Checks;
+
+#[derive(Default)]
+pub struct Orders {
+    /// The requests that accepted a loss in one partition, or under `None` in any that was offline.
+    accepted: BTreeMap<Option<PartitionId>, BTreeSet<AskId>>,
+    skips: Map<PartitionId, BTreeSet<Offset>>,
+    /// The disk session in which each replica was last in sync.
+    sessions_in_sync: Map<ReplicaId, Nonce>,
+}
+
+impl Checks {
+    pub(super) fn order_sent(&mut self, id: AskId, request: &Request) {
+        let Request::Operate { operations, dry_run: false } = request else { return };
+        for operation in operations {
+            let partition = match operation {
+                Operation::ElectUnclean(id) | Operation::ElectSurvivor(id) => Some(*id),
+                Operation::Resume(resume) if resume.restored => None,
+                _ => continue,
+            };
+            self.orders.accepted.entry(partition).or_default().insert(id);
+        }
+    }
+
+    /// A node that did not report may have seen the release of a holder that kept running.
+    pub(super) fn recovery_ordered(&mut self) {
+        self.orders.sessions_in_sync.clear();
+    }
+
+    fn count_accepted_losses(&self, id: PartitionId) -> usize {
+        [Some(id), None].iter().filter_map(|it| self.orders.accepted.get(it)).flatten().count()
+    }
+
+    /// Called with each new state of a partition.
+    pub(super) fn check_orders(&mut self, id: PartitionId, partition: &Partition) {
+        let accepted = self.count_accepted_losses(id);
+        let skips = self.orders.skips.entry(id).or_default();
+        skips.extend(partition.skips.iter().map(|skip| skip.to));
+        assert!(skips.len() <= accepted, "no operator ordered a skip of {id}: {partition:?}");
+        for replica in partition.in_sync() {
+            let session = self.session_of(replica).map(|session| (replica.id, session));
+            self.orders.sessions_in_sync.extend(session);
+        }
+    }
+
+    /// Whether a partition may wait for an operator: it is offline, no running process can vouch for it,
+    /// and one holder's own disk is not back.
+    pub fn may_need_an_operator(
+        &self,
+        partition: &Partition,
+        is_gone: impl Fn(&Replica) -> bool,
+    ) -> bool {
+        let has_kept_running = |it: &Replica| {
+            self.session_of(it)
+                .is_some_and(|now| self.orders.sessions_in_sync.get(&it.id) == Some(&now))
+        };
+        let vouches = |it: &&Replica| !is_gone(it) && has_kept_running(it);
+        let (running, stopped): (Vec<&Replica>, Vec<_>) = partition.holders().partition(vouches);
+        // After a salvage, the others may have released them and acknowledged more.
+        let may_be_released = running.iter().all(|it| it.state == ReplicaState::Doubtful)
+            && stopped.len() >= partition.min_isr.into();
+        partition.leader.is_none()
+            && partition.holders().any(&is_gone)
+            && (running.is_empty() || may_be_released)
+    }
+
+    fn session_of(&self, replica: &Replica) -> Option<Nonce> {
+        let disk = self.cluster().broker(replica.node)?.disks.get(&replica.disk)?;
+        disk.state.is_in_use().then_some(disk.disk_session)
+    }
+}

@@ -1,0 +1,245 @@
+//! The quorums of brokers that keep the metadata to one history, and what becomes of a second.
+
+use hawser_model::Offset;
+use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+
+use crate::restored_controllers::*;
+use crate::salvage::*;
+use crate::stage::*;
+
+/// Two of four brokers were down when the controllers were backed up, and are the first to be back.
+fn restore_with_the_half_that_was_away() -> (Sim, PartitionId) {
+    let mut sim = Sim::with_brokers(4);
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    let backups = back_up_controllers(&mut sim);
+    let billing = sim.create_partition_with([A, B], &[("retention.ms", "-1")]);
+    sim.write(&Parcel::plain(billing, "scan"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[C, D]);
+    (sim, billing)
+}
+
+#[test]
+fn restored_controllers_begin_no_second_history_with_half_of_the_brokers_however_long_they_wait() {
+    let (mut sim, billing) = restore_with_the_half_that_was_away();
+    sim.run_for(seconds(400));
+    assert_awaited(&mut sim, &[A, B]);
+
+    start_all(&mut sim);
+
+    assert_served_again(&mut sim, billing);
+}
+
+#[test]
+fn the_history_that_an_operator_went_on_without_is_refused_and_reported_until_it_is_chosen() {
+    let (mut sim, billing) = restore_with_the_half_that_was_away();
+    assert!(sim.recover_controllers(None));
+    sim.run_for(seconds(5));
+    let audit = NewTopic {
+        name: "audit".into(),
+        layout: Layout::Assigned(vec![vec![C, D]]),
+        settings: Default::default(),
+    };
+    let asked = sim.ask(C, Request::CreateTopics { topics: vec![audit], validate_only: false });
+    sim.run_until(|sim| sim.answer_to(asked).is_some());
+    assert!(matches!(sim.answer_to(asked), Some(Some(Reply::Created(it))) if it[0].is_ok()));
+    let refused = |sim: &Sim| {
+        let wait = sim.status().unwrap().metadata_wait.unwrap();
+        Vec::from_iter(wait.histories.iter().map(|it| it.0))
+    };
+
+    start_all(&mut sim);
+    sim.run_for(seconds(90));
+    assert_eq!(refused(&sim), [A, B]);
+
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    assert!(sim.recover_controllers(Some(A)));
+    sim.run_for(seconds(5));
+    assert_eq!(sim.consume(billing), ["scan"]);
+    assert_eq!(refused(&sim), [C, D]);
+}
+
+#[test]
+fn a_change_is_not_acknowledged_until_half_of_the_brokers_have_stored_it() {
+    let (mut sim, scans, _) = three_replicas();
+    let hung = Vec::from_iter([B, C].into_iter().flat_map(|node| sim.bays(node)));
+    hung.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+
+    let asked = sim.ask(A, Request::DeleteTopics(vec![scans.topic]));
+    sim.run_for(seconds(3));
+    assert_eq!(sim.answer_to(asked), None);
+
+    sim.bays(B).for_each(|bay| sim.drive(bay).pace = Pace::Normal);
+    sim.run_until(|sim| sim.answer_to(asked).is_some());
+    assert_eq!(sim.answer_to(asked), Some(&Some(Reply::Each(vec![Ok(())]))));
+}
+
+#[test]
+fn a_new_replica_joins_no_isr_until_half_of_the_brokers_have_stored_its_placement() {
+    let mut sim = Sim::with_brokers(5);
+    let partition = sim.create_partition([A]);
+    [C, D, E].into_iter().for_each(|node| sim.pause(node));
+    let to_b =
+        Operation::Reassign { partition, brokers: vec![B], may_change_replication_factor: false };
+    sim.ask(A, Request::Operate { operations: vec![to_b], dry_run: false });
+
+    sim.run_for(seconds(30));
+    assert_eq!(sim.state(partition, B), Some(Behind));
+    assert!(status(&mut sim, A).metadata_wait.unwrap().text.contains("`hawser remove-broker`"));
+
+    sim.resume(C);
+    sim.run_until(|sim| brokers_of(sim, partition) == [B]);
+}
+
+#[test]
+fn a_late_broker_that_has_seen_only_lost_failovers_is_taken_back_once_all_have_reported() {
+    let mut sim = Sim::with_brokers(5);
+    let scans = sim.create_partition([A, B, C]);
+    let backups = back_up_controllers(&mut sim);
+    [C, D, E].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.write(&Parcel::plain(scans, "without C"));
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &[&CONTROLLERS[..], &[C, D, E]].concat());
+    sim.run_until(|sim| sim.is_ready(C));
+
+    sim.start(A);
+    sim.run_for(seconds(30));
+    assert_eq!(sim.status().unwrap().metadata_wait.unwrap().recovery.unwrap().without, [B]);
+    sim.start(B);
+
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+    assert_eq!(sim.consume(scans), ["without C"]);
+    sim.audit();
+}
+
+#[test]
+fn restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
+    let backups = back_up_controllers(&mut sim);
+    sim.kill(A, Blackout);
+    start(&mut sim, &[&CONTROLLERS[..], &[A, B]].concat());
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    resume_as_restored(&mut sim);
+    let (first, epoch) = (sim.write(&Parcel::plain(scans, "first")), sim.partition(scans).epoch);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    sim.bays(A).for_each(|bay| sim.wipe(bay));
+
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    resume_as_restored(&mut sim);
+
+    assert!(sim.write(&Parcel::plain(scans, "second")) > first + (1 << 32));
+    assert!(sim.partition(scans).epoch > epoch);
+}
+
+/// A stated limit: no node that is heard differs from what it would be without the first skip.
+#[test]
+fn but_not_beyond_one_that_no_remaining_disk_has_stored() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
+    let backups = back_up_controllers(&mut sim);
+    sim.kill(A, Blackout);
+    start(&mut sim, &[&CONTROLLERS[..], &[A]].concat());
+    assert!(sim.recover_controllers(None));
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    resume_as_restored(&mut sim);
+    let first = sim.partition(scans).skips[0].to;
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    sim.bays(A).for_each(|bay| sim.wipe(bay));
+
+    start_all(&mut sim);
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    resume_as_restored(&mut sim);
+
+    assert_eq!(sim.write(&Parcel::plain(scans, "second")), first.get());
+}
+
+#[test]
+fn holders_that_kept_running_need_no_operator_if_a_third_is_emptied_with_the_controllers() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("before"));
+    lose(&mut sim, &CONTROLLERS);
+    sim.kill(A, PowerLoss);
+    sim.bays(A).for_each(|bay| sim.wipe(bay));
+
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    assert_eq!(sim.write(&truck.pack("after")), 1);
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+}
+
+#[test]
+fn a_second_cluster_that_restarts_does_not_wait_for_a_running_broker_of_the_first() {
+    let mut sim = Sim::with_brokers(2);
+    let billing = sim.create_partition([A]);
+    sim.write(&Parcel::plain(billing, "scan"));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    lose(&mut sim, &CONTROLLERS);
+    sim.bays(A).for_each(|bay| sim.break_disk(bay, Fault::Eio));
+    sim.bays(B).for_each(|bay| sim.wipe(bay));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.is_ready(A) && sim.is_ready(B));
+
+    sim.kill(A, Blackout);
+    sim.bays(A).for_each(|bay| sim.heal_disk(bay));
+    start_all(&mut sim);
+    sim.run_for(seconds(20));
+
+    let advice = sim.metadata_wait().unwrap().text;
+    assert!(advice.contains("disks of broker 1 have another history"), "{advice}");
+}
+
+#[test]
+fn a_salvage_releases_no_holder_that_every_commit_needed() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition_with([A, B, C], &[("min.insync.replicas", "3")]);
+    sim.write(&Parcel::plain(scans, "scan"));
+    let failed = [B, C].map(|node| sim.disk_holding(scans, node));
+    lose(&mut sim, &CONTROLLERS);
+    for bay in failed {
+        sim.kill(bay.node(), PowerLoss);
+        sim.break_disk(bay, Fault::Eio);
+    }
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    black_out_brokers(&mut sim);
+    sim.bays(A).for_each(|bay| sim.wipe(bay));
+    failed.into_iter().for_each(|bay| sim.heal_disk(bay));
+    start_all(&mut sim);
+    resume_without_empty_disks(&mut sim);
+
+    assert_eq!(sim.consume(scans), ["scan"]);
+    sim.audit();
+}
+
+/// See `journal/bugs/leader-is-lost-just-after-a-salvage.md`.
+#[test]
+#[should_panic(expected = "two holders kept running, and neither leads")]
+fn holders_that_kept_running_need_no_operator_if_their_leader_is_lost_just_after_a_salvage() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("before"));
+    lose(&mut sim, &CONTROLLERS);
+    let unheard = sim.lose(proposes_a_joiner);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until(|sim| sim.leader(scans).is_some());
+    let leader = sim.leader(scans).unwrap();
+
+    sim.kill(leader, PowerLoss);
+    sim.clear(unheard);
+    sim.run_for(seconds(30));
+
+    assert!(sim.leader(scans).is_some(), "two holders kept running, and neither leads");
+    assert_eq!(sim.write(&truck.pack("after")), 1);
+}

@@ -1,0 +1,99 @@
+//! Builds what a release ships: a static binary, a Debian package and a container image.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::Result;
+use hawser_stock::{cargo, require, root, run};
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+pub fn build() -> Result<()> {
+    let (target, out) = (root().join("target"), root().join("target/package"));
+    fs::create_dir_all(&out)?;
+    // With a target named, the flags spare the procedural macros, which cannot be static.
+    let triple = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
+    let mut compile = cargo(&format!("build --locked --profile ship --target {triple}"));
+    compile.arg("--target-dir").arg(&target).current_dir(root());
+    run(compile.env("RUSTFLAGS", "-C target-feature=+crt-static"))?;
+    let binary = out.join("hawser");
+    install(&target.join(triple).join("ship/hawser"), &binary, "755")?;
+    debian_package(&binary, &out)?;
+    image(&binary, &out)?;
+    for entry in fs::read_dir(out)? {
+        println!("{}", entry?.path().display());
+    }
+    Ok(())
+}
+
+fn debian_package(binary: &Path, out: &Path) -> Result<()> {
+    let (scratch, deploy) = (tempfile::tempdir()?, root().join("deploy"));
+    let tree = scratch.path().join("tree");
+    for (from, to, mode) in [
+        (binary.to_owned(), "usr/bin/hawser", "755"),
+        (deploy.join("hawser.service"), "usr/lib/systemd/system/hawser.service", "644"),
+        (deploy.join("alerts.yml"), "usr/share/hawser/alerts.yml", "644"),
+        (deploy.join("dashboard.json"), "usr/share/hawser/dashboard.json", "644"),
+        (root().join("LICENSE"), "usr/share/doc/hawser/copyright", "644"),
+        (deploy.join("debian/postinst"), "DEBIAN/postinst", "755"),
+        (deploy.join("debian/prerm"), "DEBIAN/prerm", "755"),
+    ] {
+        install(&from, &tree.join(to), mode)?;
+    }
+    let architecture = run(Command::new("dpkg").arg("--print-architecture"))?;
+    let control = format!(
+        "Package: hawser\nVersion: {VERSION}\nArchitecture: {}\nSection: net\nPriority: optional\n\
+         Maintainer: The Hawser authors\nDepends: passwd\n\
+         Description: message broker that speaks Kafka's protocol and keeps what it acknowledges\n",
+        architecture.trim()
+    );
+    fs::write(tree.join("DEBIAN/control"), control)?;
+    run(Command::new("dpkg-deb").args(["--root-owner-group", "--build"]).arg(tree).arg(out))
+        .map(drop)
+}
+
+/// An archive for `docker load` or `podman load`. Building it takes no container engine.
+fn image(binary: &Path, out: &Path) -> Result<()> {
+    require("buildah", "buildah")?;
+    let scratch = tempfile::tempdir()?;
+    let [context, store, state, archive] =
+        ["context", "store", "state", "archive"].map(|it| scratch.path().join(it));
+    install(binary, &context.join("hawser"), "755")?;
+    fs::create_dir(context.join("data"))?;
+    let mut buildah = Command::new("buildah");
+    buildah.args(["--storage-driver", "vfs", "--root"]).arg(store).arg("--runroot").arg(state);
+    buildah.args(["build", "--file"]).arg(root().join("deploy/Containerfile")).arg("--tag");
+    buildah.arg(format!("docker-archive:{}:hawser:{VERSION}", archive.display()));
+    run(buildah.arg(context))?;
+    install(&archive, &out.join(format!("hawser-{VERSION}-image.tar")), "644")
+}
+
+fn install(from: &Path, to: &Path, mode: &str) -> Result<()> {
+    run(Command::new("install").args(["-D", "--mode", mode]).args([from, to])).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_debian_package_puts_the_binary_where_its_unit_finds_it() -> Result<()> {
+        let out = tempfile::tempdir()?;
+        debian_package(Path::new("/bin/true"), out.path())?;
+
+        let package = fs::read_dir(&out)?.next().expect("one was made")?.path();
+        let files = run(Command::new("dpkg-deb").arg("--contents").arg(package))?;
+        let has = |mode, path| files.lines().any(|it| it.starts_with(mode) && it.ends_with(path));
+        assert!(has("-rwxr-xr-x root/root", "./usr/bin/hawser"), "{files}");
+        assert!(has("-rw-r--r-- root/root", "/systemd/system/hawser.service"), "{files}");
+        Ok(())
+    }
+
+    #[test]
+    fn the_compose_file_and_the_chart_name_this_version() {
+        let read = |name| fs::read_to_string(root().join("deploy").join(name)).unwrap();
+        assert!(read("compose.yaml").contains(&format!("image: hawser:{VERSION}\n")));
+        assert!(read("helm/Chart.yaml").contains(&format!("appVersion: \"{VERSION}\"\n")));
+    }
+}
