@@ -6,6 +6,6 @@ Fixed. Lost data.
 
 **Cause.** The source said that it was complete, since nobody had read its damage.
 
-**Fix.** The replica first fetches all that would replace its records, and stores none of it. That range crosses the network twice. [A source that is lost after this](stale-replica-discards-before-it-has-the-replacement.md) still costs records.
+**Fix.** The replica first fetched all that would replace its records, and stored none of it. It now [replaces them chunk by chunk](stale-replica-discards-before-it-has-the-replacement.md).
 
 **Tests.** `a_stale_replica_discards_nothing_for_a_source_with_unread_damage`.

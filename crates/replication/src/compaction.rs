@@ -11,6 +11,10 @@
 //! cancels it. So no deleted key comes back and no aborted record is read as committed. This
 //! depends only on the [`CompactionMarks`], not on what a leader says: they reach the disk before
 //! the batches that they describe, and are sent with every backfilled chunk.
+//!
+//! A replica that has missed a purge *replaces* its records with another's, from its start upward and
+//! a chunk at a time. Each step removes only records that the source shows to be cancelled, so the
+//! source may be lost at any moment.
 
 mod pause;
 
@@ -38,6 +42,18 @@ pub struct Compaction {
     /// What becomes `marks.agreed` once a controller has confirmed the time. Until then it may be too
     /// early, and a restart would leave nobody who knows.
     unconfirmed: Option<(Offset, Timestamp)>,
+    /// The front of the log, as far as other replicas' chunks have replaced it.
+    replaced: Option<Replaced>,
+    /// What `replaced` and `marks` become once the disk has stored the chunk that it was given. The
+    /// disk records those marks with the chunk, so no others may be written meanwhile.
+    replacing: Option<(Replaced, CompactionMarks)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Replaced {
+    end: Offset,
+    /// It has no record that a record or a marker before this offset cancels.
+    clean: Offset,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -216,7 +232,7 @@ impl Compaction {
 
     /// Checks a chunk that begins at `from` against the marks of the replica that served it.
     pub fn judge(&self, from: Offset, source: &CompactionMarks) -> Fit {
-        if source.clean.max(from) < self.marks.purged {
+        if source.clean.max(from) < self.marks.purged.max(source.purged) {
             Fit::SourceIsStale
         } else if from < source.purged && self.marks.clean < source.purged {
             Fit::OwnIsStaleBefore(source.purged)
@@ -225,9 +241,46 @@ impl Compaction {
         }
     }
 
-    /// Updates the marks to describe this replica with the chunk stored. The caller must first have
-    /// discarded any records that [`Self::judge`] found stale.
+    /// Where the replacement of stale records goes on, in a log that starts at `start`.
+    pub fn replace_from(&self, start: Offset, source: &CompactionMarks) -> Offset {
+        let usable = self.replaced.filter(|it| it.clean >= source.purged);
+        usable.map_or(start, |it| it.end.max(start))
+    }
+
+    /// Returns the marks of a log whose records have been replaced up to `end`, by a chunk that begins
+    /// no later than [`Self::replace_from`].
+    pub fn begin_replacing(&mut self, end: Offset, source: &CompactionMarks) -> CompactionMarks {
+        let earlier = self.replaced.filter(|it| it.clean >= source.purged);
+        let clean = earlier.map_or(source.clean, |it| it.clean.min(source.clean));
+        self.marks.goal = self.marks.goal.max(source.goal);
+        self.invalidate_pass();
+        let (own, reached) = (self.marks, end.min(source.purged));
+        let (purged, has_tombstones) = (own.purged.max(reached), true);
+        let marks =
+            CompactionMarks { purged, clean: own.clean.max(reached), has_tombstones, ..own };
+        self.replacing = Some((Replaced { end, clean }, marks));
+        marks
+    }
+
+    pub fn is_replacing(&self) -> bool {
+        self.replacing.is_some()
+    }
+
+    /// The offset before which a read may find tombstones and markers gone.
+    pub fn may_be_purged_before(&self) -> Offset {
+        self.replacing.map_or(self.marks, |(_, marks)| marks).purged
+    }
+
+    pub fn end_replacing(&mut self, is_stored: bool) {
+        if let Some((replaced, marks)) = self.replacing.take().filter(|_| is_stored) {
+            (self.replaced, self.marks) = (Some(replaced), marks);
+        }
+    }
+
+    /// Updates the marks to describe this replica with the chunk stored. It must hold no record that
+    /// [`Self::judge`] found stale.
     pub fn merge(&mut self, from: Offset, source: &CompactionMarks) {
+        self.replaced = None;
         let marks = &mut self.marks;
         if from < source.purged {
             marks.purged = marks.purged.max(source.purged);

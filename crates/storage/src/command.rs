@@ -59,6 +59,9 @@ pub enum Command {
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
     Fill { replica_id: ReplicaId, chunk: Chunk },
+    /// Like a fill, but the chunk takes the place of whatever the log has in its range, which must be
+    /// committed. The marks are recorded in the same step.
+    Replace { replica_id: ReplicaId, chunk: Chunk, marks: CompactionMarks },
     /// Like a fill, but stores the batch only if it has the very header of the one that was found
     /// corrupt there. The log is then as it was, however far the batch's source has been compacted.
     Mend { replica_id: ReplicaId, batch: Batch },
@@ -99,7 +102,7 @@ impl Command {
             | Self::ReadHeaders { .. }
             | Self::ReadPage { .. }
             | Self::FindTime { .. } => Some(WorkQueue::Reads),
-            Self::Fill { .. } | Self::Mend { .. } | Self::Compact { .. } => {
+            Self::Fill { .. } | Self::Replace { .. } | Self::Mend { .. } | Self::Compact { .. } => {
                 Some(WorkQueue::Maintenance)
             }
             Self::Metadata(_) => Some(WorkQueue::Metadata),

@@ -90,7 +90,10 @@ impl Machine {
                 self.reads.searches.add(Search::new(id, replica_id, range, query), out);
             }
             Command::Fill { replica_id, chunk } => {
-                self.maintenance.fills.add(replica_id, chunk, after)
+                self.maintenance.fills.add(replica_id, chunk, None, after)
+            }
+            Command::Replace { replica_id, chunk, marks } => {
+                self.maintenance.fills.add(replica_id, chunk, Some(marks), after)
             }
             Command::Mend { replica_id, batch } => {
                 let (log, range) =
@@ -101,6 +104,7 @@ impl Machine {
                     self.maintenance.fills.add(
                         replica_id,
                         Chunk { range, batches: vec![batch] },
+                        None,
                         after,
                     );
                 } else {

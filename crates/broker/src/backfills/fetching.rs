@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser_model::metadata::{OffsetSkip, Replica};
 use hawser_model::{Instant, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
+use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::{BackfillReport, StaleSource};
 use hawser_replication::{Backfill, Log};
 use hawser_storage::Command;
@@ -41,8 +41,8 @@ pub struct Job {
     pub lacks_source: bool,
     /// The replicas whose last chunk was refused, since they are not compacted far enough.
     pub stale: Vec<StaleSource>,
-    /// The stale records that a source has yet to show that it can replace. Empty once it has.
-    untested: Option<Range<Offset>>,
+    /// What the source last said of itself, while its records are replacing stale ones.
+    replacer: Option<Provenance>,
     reported_bytes: u64,
 }
 
@@ -82,7 +82,7 @@ impl Job {
             refused_at: None,
             lacks_source: false,
             stale: Vec::new(),
-            untested: None,
+            replacer: None,
             reported_bytes: 0,
         }
     }
@@ -113,7 +113,7 @@ impl Job {
                 if view.now() - *heard_at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
             {
                 self.plan.failed_by(request.source);
-                self.untested = None;
+                self.replacer = None;
             }
             _ => return false,
         }
@@ -144,9 +144,10 @@ impl Job {
             && self.refused_at.is_none_or(|at| now - at >= RETRY_WHILE_FULL_AFTER);
         // Filling that gap lets compaction free the disk.
         let in_the_way = log.gap_in_the_way().filter(|_| may_free);
-        let untested = self.untested.clone().filter(|it| !it.is_empty());
+        let stale = self.replacer.as_ref().and_then(|source| log.to_replace(source));
         let range = match self.storing {
-            None if untested.is_some() => untested,
+            None if stale.is_some() => stale,
+            Some(_) if self.replacer.is_some() => None,
             _ if in_the_way.is_some() => in_the_way.clone().filter(|_| self.storing.is_none()),
             Some(_) => self.plan.rest_of_window(log),
             None => {
@@ -166,7 +167,7 @@ impl Job {
             && let Some(chunk) = self.write_off_gap(view, replicas, range.start)
         {
             self.stage = Stage::AwaitingStore(None);
-            self.store(disks, chunk, now);
+            self.store(disks, Command::Fill { replica_id: self.replica_id, chunk }, now);
             return Turn::ChunkUnderWay;
         }
         if source.is_none() {
@@ -266,13 +267,13 @@ impl Job {
         if let Some(since) = self.storing.take() {
             rates.pacer.stored_after(now - since);
         }
+        let log = self.log(replicas);
         let Some(range) = stored else {
+            log.fill_refused();
             self.refused_at = Some(now);
             self.stage = Stage::Paused { until: now + RETRY_AFTER };
             return false;
         };
-        self.untested = None;
-        let log = self.log(replicas);
         log.filled(range);
         let Stage::AwaitingStore(reply) = &mut self.stage else { return false };
         match reply.take() {
@@ -283,29 +284,24 @@ impl Job {
     }
 
     fn admit(&mut self, log: &mut Log, disks: &mut Disks, reply: RangeReply, now: Instant) {
-        let RangeReply { request, chunk, mut provenance } = reply;
-        // A source that passes for complete may have damage that nobody has read yet. So stale records
-        // are discarded for it only once it has served all that would replace them.
-        let (untested, purged) = (self.untested.take(), provenance.marks.purged);
-        let tested_to = untested.as_ref().map_or(log.start(), |it| it.start.max(log.start()));
-        let needs_test =
-            provenance.is_complete && tested_to < purged && log.holds_any_before(purged);
-        provenance.is_complete &= !needs_test;
+        let (RangeReply { request, chunk, provenance }, replica_id) = (reply, self.replica_id);
         self.stale.retain(|it| it.replica_id != request.source);
+        self.replacer = None;
         match chunk {
-            Some(chunk) if untested.as_ref() == Some(&request.range) => {
-                self.untested = Some(chunk.range.end..request.range.end)
-                    .filter(|_| provenance.marks.purged >= request.range.end);
+            Some(chunk) if let Some(marks) = log.admit_replacement(&chunk, &provenance) => {
+                self.replacer = Some(provenance);
+                self.plan.received(request.source, &chunk);
+                self.store(disks, Command::Replace { replica_id, chunk, marks }, now);
             }
             Some(chunk) if log.admit(&chunk, &provenance) => {
                 self.plan.received(request.source, &chunk);
-                self.store(disks, chunk, now);
+                self.store(disks, Command::Fill { replica_id, chunk }, now);
             }
             Some(chunk) => {
                 let before = log.purged_beyond(&provenance);
-                match needs_test && before.is_none() && purged <= log.committed() {
-                    true => self.untested = Some(tested_to..purged),
-                    false => self.plan.failed_by(request.source),
+                match log.to_replace(&provenance) {
+                    Some(_) => self.replacer = Some(provenance),
+                    None => self.plan.failed_by(request.source),
                 }
                 self.stale.extend(
                     before.map(|before| StaleSource { replica_id: request.source, before }),
@@ -321,10 +317,10 @@ impl Job {
         self.stage = Stage::Queued;
     }
 
-    fn store(&mut self, disks: &mut Disks, chunk: Chunk, now: Instant) {
+    fn store(&mut self, disks: &mut Disks, command: Command, now: Instant) {
         assert!(self.storing.is_none(), "a replica stores one chunk at a time");
         (self.storing, self.lacks_source) = (Some(now), false);
-        disks.command(self.slot, Command::Fill { replica_id: self.replica_id, chunk });
+        disks.command(self.slot, command);
     }
 
     fn log<'a>(&self, replicas: &'a mut Replicas) -> &'a mut Log {

@@ -50,7 +50,10 @@ impl Log {
         retention: TombstoneRetention,
         now: ClusterNow,
     ) -> CompactionStep {
-        if self.producer_state_is_lost() || self.has_unmarked_transaction() {
+        if self.producer_state_is_lost()
+            || self.has_unmarked_transaction()
+            || self.compaction.is_replacing()
+        {
             return CompactionStep::Nothing;
         }
         let (earlier, stable) = (self.marks(), self.bounds().last_stable);
@@ -113,8 +116,9 @@ impl Log {
     /// Describes a chunk for the replica that backfills it. `earlier` is what this replica's marks
     /// were when the read of the chunk began.
     pub fn provenance(&self, earlier: CompactionMarks) -> Provenance {
-        let marks =
-            CompactionMarks { clean: earlier.clean.min(self.marks().clean), ..self.marks() };
+        let (clean, purged) =
+            (earlier.clean.min(self.marks().clean), self.compaction.may_be_purged_before());
+        let marks = CompactionMarks { clean, purged, ..self.marks() };
         Provenance { marks, is_complete: self.gaps().is_empty() }
     }
 
@@ -122,32 +126,79 @@ impl Log {
     /// the changes that this call queues.
     pub fn admit(&mut self, chunk: &Chunk, source: &Provenance) -> bool {
         let (from, earlier) = (chunk.range.start, self.marks());
-        let listed_from = self.aborted_listed_from();
-        if source.marks.clean.max(from) < listed_from {
-            return false;
-        }
-        // This makes what is withheld count as stale.
-        let purged = source.marks.purged.max(listed_from.min(source.marks.clean));
-        let source = &Provenance { marks: CompactionMarks { purged, ..source.marks }, ..*source };
-        match self.compaction.judge(from, &source.marks) {
+        let Some(marks) = self.marks_of(source, from) else { return false };
+        match self.compaction.judge(from, &marks) {
             Fit::Fits => {}
-            // Stale records are discarded only if the source can replace all of them.
-            Fit::OwnIsStaleBefore(before) if source.is_complete && before <= self.committed => {
-                self.note_commit();
-                self.save_beyond(before);
-                self.gaps.add(self.start..before);
-                self.forgotten = self.forgotten.max(before);
-                self.changes.push(Change::Forget { replica_id: self.replica_id, before });
+            // No other source fits afterwards, so this one must have every record.
+            Fit::OwnIsStaleBefore(before)
+                if source.is_complete
+                    && before <= self.committed
+                    && !self.holds_any_before(before) =>
+            {
+                self.discard_before(before)
             }
             Fit::OwnIsStaleBefore(_) | Fit::SourceIsStale => return false,
         }
-        self.save_beyond(source.marks.goal.min(chunk.range.end));
-        self.compaction.merge(from, &source.marks);
+        self.save_beyond(marks.goal.min(chunk.range.end));
+        self.compaction.merge(from, &marks);
         // Writing the marks, even unchanged, makes the disk abandon a pass that is under way.
         if self.marks() != earlier || self.compaction.is_underway() {
             self.note_marks();
         }
         true
+    }
+
+    /// The stale records that this source's must replace, before it can fill a gap among them.
+    pub fn to_replace(&self, source: &Provenance) -> Option<Range<Offset>> {
+        let marks = self.marks_of(source, self.start)?;
+        let Fit::OwnIsStaleBefore(before) = self.compaction.judge(self.start, &marks) else {
+            return None;
+        };
+        (before <= self.committed && self.holds_any_before(before))
+            .then(|| self.compaction.replace_from(self.start, &marks)..before)
+    }
+
+    /// Takes a chunk that covers the front of [`Self::to_replace`], and returns the marks that the
+    /// disk must record with it. The caller must send both after the changes that this call queues.
+    pub fn admit_replacement(
+        &mut self,
+        chunk: &Chunk,
+        source: &Provenance,
+    ) -> Option<CompactionMarks> {
+        let stale = self.to_replace(source)?;
+        let marks = self.marks_of(source, self.start)?;
+        if !chunk.range.contains(&stale.start) || chunk.range.end > self.committed {
+            return None;
+        }
+        // What is withheld lies in a gap, and a restart would withhold its replacement too.
+        let listed_from = self.aborted_listed_from();
+        if self.marks().clean.max(self.start) < listed_from {
+            self.discard_before(listed_from);
+            self.compaction.merge(self.start, &CompactionMarks { purged: listed_from, ..marks });
+        }
+        self.note_commit();
+        self.save_beyond(chunk.range.end);
+        let later = self.compaction.begin_replacing(chunk.range.end, &marks);
+        self.note_marks();
+        Some(later)
+    }
+
+    /// The marks by which to judge the source's chunk at `from`. `None` if none can be taken.
+    fn marks_of(&self, source: &Provenance, from: Offset) -> Option<CompactionMarks> {
+        let (marks, listed_from) = (source.marks, self.aborted_listed_from());
+        // This makes what is withheld count as stale.
+        let purged = marks.purged.max(listed_from.min(marks.clean));
+        (marks.clean.max(from) >= listed_from && !self.compaction.is_replacing())
+            .then_some(CompactionMarks { purged, ..marks })
+    }
+
+    /// Has the disk drop what it still has of the gap at the log's start.
+    fn discard_before(&mut self, before: Offset) {
+        assert!(!self.holds_any_before(before), "no record that can be served is discarded");
+        self.note_commit();
+        self.save_beyond(before);
+        self.forgotten = self.forgotten.max(before);
+        self.changes.push(Change::Forget { replica_id: self.replica_id, before });
     }
 
     /// The offset before which this replica takes no chunk from that source, if there is one.
@@ -156,7 +207,7 @@ impl Log {
         (source.marks.clean < purged).then_some(purged)
     }
 
-    pub fn holds_any_before(&self, offset: Offset) -> bool {
+    fn holds_any_before(&self, offset: Offset) -> bool {
         let first = self.gaps().first().filter(|gap| gap.start <= self.start);
         first.map_or(self.start, |gap| gap.end) < offset
     }

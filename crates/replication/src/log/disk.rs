@@ -72,7 +72,16 @@ impl Log {
         }
     }
 
+    /// The disk has not stored the chunk that it was last given.
+    pub fn fill_refused(&mut self) {
+        self.compaction.end_replacing(false);
+    }
+
     pub fn filled(&mut self, range: Range<Offset>) {
+        if self.compaction.is_replacing() {
+            self.compaction.end_replacing(true);
+            self.forget_before(range.end);
+        }
         self.gaps.remove(range);
         // The chunk may have been admitted before a jump.
         self.withhold_unlisted();

@@ -80,7 +80,7 @@ fn empty_chunk(from: u64) -> Chunk {
 fn jump_past_a_purge() -> Trio {
     let mut trio = abort_without_c();
     let log = &mut trio.replicas[A].log;
-    assert!(log.admit(&empty_chunk(0), &purged_to(3)));
+    assert!(log.admit_replacement(&empty_chunk(0), &purged_to(3)).is_some());
     log.filled(at(0)..at(3));
     log.compacted(None, Instant::default());
     trio.let_c_jump();

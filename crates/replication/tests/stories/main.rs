@@ -3,6 +3,7 @@
 mod aborted;
 mod archive;
 mod log_start;
+mod replacing;
 mod rereading;
 
 use std::time::Duration;

@@ -12,7 +12,7 @@ fn a_range_that_is_read_again_counts_unless_it_may_be_what_the_disk_was_told_to_
     let (log, end) = (&mut trio.replicas[A].log, at(5));
     let marks = CompactionMarks { purged: end, clean: end, goal: end, ..Default::default() };
     let chunk = Chunk { range: at(1)..at(2), batches: Vec::new() };
-    log.corrupt(at(1)..at(2));
+    log.corrupt(at(0)..end);
     assert!(log.admit(&chunk, &Provenance { marks, is_complete: true }));
 
     log.reread(at(1)..at(2));

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{CompactionMarks, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -22,7 +22,7 @@ use crate::files::Files;
 use crate::name::FileId;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
-use crate::record::Record;
+use crate::record::{LogEntry, Record};
 use crate::reserve::Grant;
 use crate::segment::{Origin, Segment};
 use crate::segment_file;
@@ -41,6 +41,8 @@ pub struct Fills {
 struct Fill {
     replica_id: ReplicaId,
     chunk: Chunk,
+    /// Set if the chunk replaces what the log has: the marks of the log that results.
+    marks: Option<CompactionMarks>,
     /// The fill begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
@@ -74,8 +76,21 @@ impl Fill {
 }
 
 impl Fills {
-    pub fn add(&mut self, replica_id: ReplicaId, chunk: Chunk, after: Serial) {
-        self.waiting.push_back(Fill { replica_id, chunk, after, is_cancelled: false, parts: None });
+    pub fn add(
+        &mut self,
+        replica_id: ReplicaId,
+        chunk: Chunk,
+        marks: Option<CompactionMarks>,
+        after: Serial,
+    ) {
+        self.waiting.push_back(Fill {
+            replica_id,
+            chunk,
+            marks,
+            after,
+            is_cancelled: false,
+            parts: None,
+        });
     }
 
     /// Keeps the replica's fills from storing anything, because it is about to lose its records.
@@ -105,8 +120,9 @@ impl Fills {
         let fill = self.waiting.front_mut()?;
         let is_refused = fill.is_refused(cx);
         if !is_refused && !fill.is_cancelled {
-            let (replica_id, chunk) = (fill.replica_id, &fill.chunk);
-            let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, cx));
+            let (replica_id, chunk, replaces) =
+                (fill.replica_id, &fill.chunk, fill.marks.is_some());
+            let parts = fill.parts.get_or_insert_with(|| plan(replica_id, chunk, replaces, cx));
             if let Some(part) = parts.iter().position(|part| !part.unwritten.is_empty()) {
                 let bytes = cx.catalog.options.fill_piece_bytes(cx.piece_bytes);
                 let batches = up_to_bytes(parts[part].unwritten.iter(), bytes as usize);
@@ -129,7 +145,8 @@ impl Fills {
 
     /// Ends the first fill: submits the record of what it has stored, or else discards its files.
     fn end_first(&mut self, has_space: bool, cx: &mut Context) {
-        let Some(Fill { replica_id, chunk, is_cancelled, parts, .. }) = self.waiting.pop_front()
+        let Some(Fill { replica_id, chunk, marks, is_cancelled, parts, .. }) =
+            self.waiting.pop_front()
         else {
             return;
         };
@@ -145,6 +162,8 @@ impl Fills {
                 cx.catalog.garbage.push(segment.name(replica_id));
             }
         }
+        let marks = marks.filter(|_| !records.is_empty());
+        records.extend(marks.map(|it| Record::of_replica(replica_id, LogEntry::Mark(it))));
         let answer = Completion::Filled { replica_id, range: chunk.range, stored: has_space };
         if has_space {
             cx.commits.submit(Request::internal(records, Some(answer)));
@@ -156,9 +175,12 @@ impl Fills {
 }
 
 /// Finds the gaps that the chunk covers, and chooses the segments for each.
-fn plan(replica_id: ReplicaId, chunk: &Chunk, cx: &mut Context) -> Vec<Part> {
+fn plan(replica_id: ReplicaId, chunk: &Chunk, replaces: bool, cx: &mut Context) -> Vec<Part> {
     let (policy, crowd) = (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
-    let gaps = cx.catalog.logs().get(&replica_id).map(|log| log.missing(chunk.range.clone()));
+    let gaps = cx.catalog.logs().get(&replica_id).map(|log| match replaces {
+        true => vec![chunk.range.clone()],
+        false => log.missing(chunk.range.clone()),
+    });
     let mut parts = Vec::new();
     for gap in gaps.into_iter().flatten() {
         let (log, options) = (&cx.catalog.logs()[&replica_id], &cx.catalog.options);

@@ -8,6 +8,7 @@ use hawser_model::{
     ReplicaId, Retention, Timestamp, TopicId,
 };
 use hawser_protocol::batch::{Batch, Builder, Compression, Kind, Outcome, Stamp, Submitted};
+use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
     Change, Command, Compacted, CompactionOrder, Completion, Options, ReadError, SavedState,
     WorkQueue,
@@ -577,4 +578,18 @@ fn compaction_frees_a_full_disk_after_the_largest_write_that_it_had_credit_for()
 
         assert!(contents(&mut rig, 3000).ends_with(&log[2990..]));
     }
+}
+
+#[test]
+fn a_replacement_and_its_marks_survive_a_crash_together_and_leave_the_rest_of_the_segment() {
+    let (mut rig, end) = holding(&long_log());
+    let [purged, clean, goal] = [Offset::new(8); 3];
+    let marks = CompactionMarks { purged, clean, goal, ..Default::default() };
+    let chunk = Chunk { range: offsets(0..8), batches: rig.read(5..6).unwrap() };
+
+    rig.submit(Command::Replace { replica_id: REPLICA, chunk, marks });
+    rig.run();
+
+    assert_eq!(rig.restart().replicas[0].marks, marks);
+    assert_eq!(contents(&mut rig, end), [&long_log()[5..6], &long_log()[8..]].concat());
 }

@@ -344,24 +344,31 @@ fn a_stale_replica_discards_nothing_for_a_source_with_unread_damage() {
 }
 
 #[test]
-#[should_panic(expected = "the last copy was discarded")]
-fn nor_for_one_that_is_lost_before_it_has_replaced_them() {
-    let (mut sim, parcels, _) = stale_leader_without_a_header();
-    // The first request from the start of the log only tests the source.
-    let asked = std::cell::Cell::new(0);
-    sim.lose(move |packet| {
-        matches!(&packet.message, Some(Message::RangeRequest(it)) if it.range.start.get() == 0)
-            && asked.replace(asked.get() + 1) > 0
-    });
-    _ = sim.fetch_at(B, parcels, 3);
-    sim.run_for(seconds(3));
+fn a_stale_replica_loses_no_record_at_whatever_moment_of_its_repair_the_source_is_lost() {
+    let mut ends = std::collections::BTreeSet::new();
+    for answered in 0..6 {
+        let (mut sim, parcels, _) = stale_leader_without_a_header();
+        let asked = std::cell::Cell::new(0);
+        sim.lose(move |packet| {
+            matches!(&packet.message, Some(Message::RangeRequest(_)))
+                && asked.replace(asked.get() + 1) >= answered
+        });
+        _ = sim.fetch_at(B, parcels, 3);
+        sim.run_for(seconds(3));
 
-    let lost = sim.disk_holding(parcels, A);
-    sim.kill(A, PowerLoss);
-    sim.wipe(lost);
-    sim.run_for(seconds(3));
+        let lost = sim.disk_holding(parcels, A);
+        sim.kill(A, PowerLoss);
+        sim.wipe(lost);
+        sim.run_for(seconds(3));
 
-    assert!(sim.fetch_at(B, parcels, 0).is_ok(), "the last copy was discarded");
+        let kept = sim.fetch_at(B, parcels, 0).expect("the last copy was discarded");
+        let offsets = Vec::from_iter(kept.iter().map(|it| it.header.base.get()));
+        assert_eq!(offsets[0], 0);
+        assert!(!offsets.contains(&1) || offsets.contains(&2), "a deleted key is back");
+        ends.insert(offsets);
+    }
+    // Untouched up to its gap, and repaired.
+    assert_eq!(ends, [vec![0, 1, 2], vec![0, 3, 4]].into());
 }
 
 #[test]
