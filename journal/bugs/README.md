@@ -5,6 +5,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
+- [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
 - [A replica from before a purge of tombstones discarded the only intact copy of a batch](stale-replica-discards-for-a-damaged-source.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
@@ -460,8 +462,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
-- [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [A partition waits for a command if a holder is lost just as the controllers recover lost decisions](leader-is-lost-just-after-a-salvage.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

@@ -119,6 +119,7 @@ schema! {
         0 commit_bounds: Vec<CommitBound>, 1 damaged_ends: Vec<ReplicaId>,
         3 severed: Vec<SeveredLog> [optional], 5 forced: Vec<ForcedElection> [optional],
         6 set_aside: Vec<SetAside> [optional], 7 may_list_former_holders: bool [optional],
+        8 stand_in: Option<ReplicaId> [optional],
     }
     struct ForcedElection {
         0 epoch: LeaderEpoch, 1 last_batch: LogPosition, 2 committed: Offset, 3 resumed_at: Offset,

@@ -122,14 +122,15 @@ pub fn may_have_committed_unheard(partition: &Partition, environment: &impl Envi
 }
 
 /// The replica that goes furthest beyond the best holder, which is at `position`. Its log is a part
-/// of the same leader's or a later one's, so it has every committed record that the holder has. If
-/// the holder's disk went back, it may have more.
+/// of the same leader's or a later one's, so it agrees with every committed record that the holder
+/// has, and can fill its gaps from there. If the holder's disk went back, it may have more.
 fn extension_of(
     position: LogPosition,
     reported: &[(Replica, Report)],
 ) -> Option<(ReplicaId, LogPosition)> {
     let extensions = reported.iter().filter(|(_, it)| {
-        it.complete && it.is_fsynced && it.position > position && it.position.end > position.end
+        it.is_fsynced && it.position > position && it.position.end > position.end
     });
-    extensions.map(|(replica, it)| (replica.id, it.position)).max_by_key(|it| it.1)
+    let furthest = extensions.max_by_key(|(_, it)| (it.position, it.complete));
+    furthest.map(|(replica, it)| (replica.id, it.position))
 }

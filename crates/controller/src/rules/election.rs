@@ -89,6 +89,10 @@ fn forget_spent_evidence(partition: &mut Partition) {
     evidence.may_list_former_holders &= leader.is_none();
     let state = |id| replicas.iter().find(|replica| replica.id == id).map(|replica| replica.state);
     evidence.commit_bounds.retain(|it| state(it.holder).is_some_and(ReplicaState::is_holder));
+    let has_not_joined = |it: ReplicaState| it.is_holder() && it != ReplicaState::InSync;
+    evidence
+        .stand_in
+        .take_if(|&mut id| *leader != Some(id) && !state(id).is_some_and(has_not_joined));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));
     evidence.severed.retain(|it| state(it.replica_id) == Some(ReplicaState::Doubtful));
     evidence.forced.retain(|it| it.resumed_at >= start.offset);

@@ -16,6 +16,9 @@ pub fn elect_winner(partition: &mut Partition, winner: ReplicaId, environment: &
     let report = partition.replica(winner).and_then(|it| environment.report(it));
     let report = report.expect("the winner has reported");
     let is_any_absent = partition.holders().any(|it| environment.health(it) <= Health::Away);
+    if !report.complete && partition.holders().all(|it| it.id != winner) {
+        partition.evidence.stand_in = Some(winner);
+    }
     set_leader(partition, Some(winner));
     let elected = partition.replicas.iter_mut().filter(|it| it.id == winner);
     elected.for_each(|it| it.state = ReplicaState::InSync);

@@ -25,6 +25,9 @@ pub struct Evidence {
     /// The controllers have lost decisions, and no leader has been elected since. So a holder may have
     /// been released, and lack committed records.
     pub may_list_former_holders: bool,
+    /// A replica that was elected for the end of its log, before it had fetched the rest. It leads only
+    /// until the others have that end.
+    pub stand_in: Option<ReplicaId>,
 }
 
 impl Evidence {

@@ -7,6 +7,8 @@
 //! *released* (becomes `Behind`) only when its leader asks for that while the ISR meets the
 //! minimum, or when its disk is proved to have lost data. So the controller may take any replica
 //! out of the ISR at any time: that alone never makes the replica ineligible to lead.
+//!
+//! A [stand-in](Evidence::stand_in) has yet to fetch some committed records, so it releases no holder.
 
 use std::ops::Range;
 

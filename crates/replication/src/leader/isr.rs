@@ -10,6 +10,7 @@
 //! answered. The controller's view of them may be out of date, and the holder may have the last
 //! intact copy. A move ends under min ISR only if the other holders that it keeps have answered too,
 //! and are outside the ISR because their disks are full. Only the end of a move may free those.
+//! A stand-in gives up no holder, and hands over as soon as it can.
 
 use std::time::Duration;
 
@@ -53,16 +54,19 @@ impl Leader {
                 peer.may_join(cluster) && (is_near || peer.holds_commits_at(log).is_some());
         }
         let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
-        let releases =
-            has_late || (self.needs_release(id, log, cluster) && self.have_all_answered());
+        let stands_in =
+            self.confirmed.evidence.stand_in == Some(self.replica_id) && !log.is_complete();
+        let releases = has_late
+            || (!stands_in && self.needs_release(id, log, cluster) && self.have_all_answered());
         let ends_move = self.confirmed.is_ready_to_shrink()
+            && !stands_in
             && !has_late
             && self.have_all_answered()
             && self.keeps_a_complete_replica(log)
             && self.confirmed.unproven_holders().all(|it| self.lacks_only_space(it, log, cluster));
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
-            || log.has_missing_page() && self.can_hand_over()
+            || (stands_in || log.has_missing_page()) && self.can_hand_over()
         {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
@@ -73,7 +77,7 @@ impl Leader {
         } else {
             return None;
         };
-        let (version, keeps_holders) = (self.confirmed.version, !releases);
+        let (version, keeps_holders) = (self.confirmed.version, stands_in || !releases);
         let proposal = Proposal { partition: id, version, join, keep, keeps_holders, ends_move };
         Some(self.proposal.insert(proposal))
     }

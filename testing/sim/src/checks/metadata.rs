@@ -373,8 +373,24 @@ impl Checks {
             let whole = trimmed.map_or(whole, |log| whole.max(log.end()));
             let is_salvaged =
                 self.metadata.has_lost_decisions && replica.state == ReplicaState::Doubtful;
+            // It may have a gap, but only beside a holder that has none and that it does not release.
+            let stands_in = after.evidence.stand_in == Some(replica.id) && whole < committed;
+            if stands_in {
+                let end = self.durable_log(replica.disk, replica.id).map(|log| log.end());
+                let is_kept = |it: &Replica| after.holders().any(|kept| kept.id == it.id);
+                let has_ended_move = before.moving.is_some()
+                    && after.moving.is_none()
+                    && after.leader == Some(replica.id)
+                    && after.replicas.len() < before.replicas.len();
+                assert!(!has_ended_move, "a stand-in has ended a move: {}", change());
+                assert!(
+                    was_holder || end >= Some(committed) && before.holders().all(is_kept),
+                    "a stand-in lacks the last commit, or has replaced a holder: {}",
+                    change()
+                );
+            }
             assert!(
-                was_holder || is_salvaged || whole >= committed,
+                was_holder || is_salvaged || stands_in || whole >= committed,
                 "{replica:?} became a holder with {whole} of {committed} offsets: {}",
                 change()
             );

@@ -53,7 +53,10 @@ fn a_plain_power_loss_skips_no_offset_though_the_new_replica_of_a_move_is_ahead(
     sim.drive(disk).pace = Pace::Normal;
     start_all(&mut sim);
 
-    assert_eq!(sim.write(&Parcel::plain(scans, "next")), 8);
+    assert_eq!(sim.write(&Parcel::plain(scans, "next")), 9);
+    sim.run_for(seconds(3));
+    assert_eq!(sim.leader(scans), Some(A));
+    assert_eq!(sim.consume(scans)[8..], ["never acknowledged", "next"]);
     sim.clear_all();
     sim.audit();
 }
@@ -103,15 +106,21 @@ fn a_new_replica_that_has_been_a_holder_shows_up_those_that_lack_a_commit_which_
     assert_eq!(sim.consume(scans)[8..], ["only", "on", "D", "new"]);
 }
 
-// journal/bugs/incomplete-replica-is-cut-beside-restored-holders.md
 #[test]
-#[should_panic(expected = "an offset was used twice")]
-fn a_new_replica_that_has_been_a_holder_casts_doubt_on_those_that_it_is_ahead_of() {
+fn a_replica_with_a_gap_that_is_ahead_of_every_holder_leads_until_they_have_its_last_records() {
     let (mut sim, scans, used) = behind_a_former_holder(&["only on D"]);
-    sim.checks.expect_loss_from(scans, Offset::new(used));
+    sim.lose(is_backfill);
     start_all(&mut sim);
 
     assert!(sim.write(&Parcel::plain(scans, "new")) > used, "an offset was used twice");
+    sim.run_for(seconds(3));
+    assert_ne!(sim.leader(scans), Some(D));
+    assert_ne!(sim.state(scans, D), Some(InSync));
+    assert!(sim.state(scans, A).is_some(), "the move ended before its new replica was complete");
+    assert_eq!(sim.consume(scans)[8..], ["only on D", "new"]);
+    sim.clear_all();
+    sim.run_until_settled();
+    sim.audit();
 }
 
 #[test]
