@@ -1,21 +1,24 @@
 //! The backfill benchmark: how fast replicas are moved or rebuilt under the fleet, and how much its
 //! writers feel that. Several generators can share the load, and the brokers keep all their data.
 
+mod cause;
+mod census;
+
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
-use hawser_harness::wait_for;
+use anyhow::Result;
+use clap::Args;
 use kafka_protocol::messages::{BrokerId, TopicName};
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{Admin, persist};
+use self::cause::{Cause, FAILOVER_TIME, SUBJECT};
+use crate::admin::{Admin, REPLICAS, persist};
 use crate::generator::{Generator, Pace, Second, Shared, replay};
 use crate::load::Load;
-use crate::rig::{Rig, RigOptions, System};
+use crate::rig::{Rig, RigOptions, System, in_own_thread};
 use crate::table::{Table, number, publish};
 use crate::team::{Team, TeamOptions};
 use crate::traffic::{self, LONG_RETENTION, STOCK_REQUEST_TIMEOUT};
@@ -24,13 +27,11 @@ use crate::unrest::{self, Unrest};
 /// The busy partition's replicas, and where they are after its move.
 const BUSY_HOLDERS: [BrokerId; 3] = [BrokerId(1), BrokerId(2), BrokerId(3)];
 const BUSY_TARGETS: [BrokerId; 3] = [BrokerId(1), BrokerId(2), BrokerId(4)];
-/// The broker that is drained or killed.
-const LEAVER: BrokerId = BrokerId(6);
 /// The seconds at the end of the calm that the backfill is compared with.
 const BASELINE_SECONDS: usize = 15;
-/// A failover has its own benchmark, so it is given this long to end before the rebuild begins.
-const FAILOVER_TIME: Duration = Duration::from_secs(3);
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// The moves are over once there has been none for this long.
+const REST: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
 pub struct Backfill {
@@ -38,6 +39,9 @@ pub struct Backfill {
     /// Events a second of the fleet.
     #[arg(long, default_value_t = 100_000.0)]
     rate: f64,
+    /// The fleet's partitions, half of which have a replica on each broker.
+    #[arg(long, default_value_t = 800)]
+    partitions: u32,
     /// The least size of the busy replica, if one moves.
     #[arg(long, default_value_t = 10.0)]
     gigabytes: f64,
@@ -56,19 +60,6 @@ pub struct Backfill {
     team: TeamOptions,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum Cause {
-    /// One replica of a large, busy partition moves.
-    Move,
-    /// All the replicas of broker 6 move to the others.
-    Drain,
-    /// Broker 6 is killed, and its replicas are rebuilt on the others. With --bootstrap, you must
-    /// kill it when the calm ends.
-    Rebuild,
-    /// A rebuild and a move at once, while each generator replays its share of the history.
-    BadDay,
-}
-
 /// What happened once the calm was over.
 #[derive(Debug, Serialize, Deserialize)]
 struct Course {
@@ -76,6 +67,8 @@ struct Course {
     began: usize,
     /// What the moving replicas held at that time.
     gigabytes: f64,
+    /// What the devices that received them had to spare in the calm, if each is capped.
+    spare_bytes_per_second: Option<f64>,
     /// `None` if the run ended first.
     seconds: Option<f64>,
     replayed_bytes: u64,
@@ -90,6 +83,7 @@ struct Outcome {
     course: Course,
     p99_ms_before: f64,
     p99_ms_during: f64,
+    worst_ms_during: f64,
     read_p99_ms_during: f64,
     generator_lag_p99_ms: f64,
     p99_ms_by_second: Vec<f64>,
@@ -98,7 +92,8 @@ struct Outcome {
 impl Backfill {
     pub fn run(&self, out: &Path) -> Result<()> {
         let (team, mut table) = (self.team.gather()?, Table::new(Outcome::COLUMNS));
-        let trials = self.rig.systems.iter().map(|&system| self.trial(system, &team));
+        let trials =
+            self.rig.systems.iter().map(|&system| in_own_thread(|| self.trial(system, &team)));
         let outcomes: Vec<_> = trials.collect::<Result<_>>()?;
         for it in &outcomes {
             table.push([it.system.to_string()].into_iter().chain(it.figures(self.seconds)));
@@ -107,12 +102,22 @@ impl Backfill {
     }
 
     fn trial(&self, system: System, team: &Team) -> Result<Outcome> {
-        let (load, dir) = (Load::fleet(6).with_stock_segments(), self.rig.scratch()?);
-        let mut rig = Rig::start(system, &load, &self.rig, dir.path())?;
+        let load = Load { partitions: self.partitions, ..Load::fleet(6).with_stock_segments() };
+        let (dir, mut options) = (self.rig.scratch()?, self.rig.clone());
+        if matches!(system, System::Hawser | System::HawserSecure) {
+            if system == System::Hawser && self.cause != Cause::Return {
+                options.set("controller.repair_grace", &format!("{}s", FAILOVER_TIME.as_secs()));
+            }
+            options.set("controller.auto_balance", "false");
+            if self.cause == Cause::RebuildDisk {
+                options.set("testing.fault_injection", "true");
+            }
+        }
+        let mut rig = Rig::start(system, &load, &options, dir.path())?;
         rig.team = team.clone();
         let has_busy = matches!(self.cause, Cause::Move | Cause::BadDay) && team.place == 0;
         let mut busy = has_busy.then(|| self.fill_busy_partition(&rig, &load)).transpose()?;
-        let mut fleet = traffic::generator(&rig, &load, LONG_RETENTION, STOCK_REQUEST_TIMEOUT)?;
+        let mut fleet = self.start_fleet(&rig, &load)?;
 
         let plan = |rate| traffic::plan(Pace::PerSecond(rate), self.calm + self.seconds);
         let busy_rate = self.megabytes_per_second * 1e6 / load.event_bytes as f64;
@@ -120,7 +125,8 @@ impl Backfill {
         let moved = moved.map(|it| (it.topic.clone(), it.gigabytes_acknowledged()));
         let (tally, course) = thread::scope(|scope| {
             let busy = busy.as_mut().map(|it| scope.spawn(|| it.run(plan(busy_rate), |_| Ok(()))));
-            let result = fleet.run(plan(self.rate), |shared| self.unfold(&rig, shared, moved));
+            let result = fleet
+                .run(plan(self.rate), |shared| self.unfold(&mut rig, dir.path(), shared, moved));
             busy.map(|it| it.join().expect("the busy partition's generator panicked"))
                 .transpose()?;
             result
@@ -137,11 +143,27 @@ impl Backfill {
             p99_ms_before: Second::sum(&calm[calm.len().saturating_sub(BASELINE_SECONDS)..])
                 .ack_ms(0.99),
             p99_ms_during: during.ack_ms(0.99),
+            worst_ms_during: during.ack_ms(1.0),
             read_p99_ms_during: during.read_ms(0.99),
             generator_lag_p99_ms: tally.lag.milliseconds(0.99, Second::sum(&tally.seconds).offered),
             p99_ms_by_second: tally.seconds.iter().map(|it| it.ack_ms(0.99)).collect(),
         };
         rig.finish().map(|()| outcome)
+    }
+
+    fn start_fleet(&self, rig: &Rig, load: &Load) -> Result<Generator> {
+        if self.cause != Cause::Fill {
+            return traffic::generator(rig, load, LONG_RETENTION, STOCK_REQUEST_TIMEOUT);
+        }
+        let admin = Admin::new(&rig.bootstrap())?;
+        let name = rig.team.once(|| {
+            let settings = traffic::topic_settings(load, LONG_RETENTION);
+            let name = traffic::topic_name();
+            cause::create_beside_subject(rig, &admin, &name, load.partitions, &settings)
+                .map(|()| name)
+        })?;
+        let (topic, team) = (TopicName(name.into()), rig.team.clone());
+        Generator::new(admin, topic, load.clone(), STOCK_REQUEST_TIMEOUT, team)
     }
 
     fn fill_busy_partition(&self, rig: &Rig, fleet: &Load) -> Result<Generator> {
@@ -156,36 +178,65 @@ impl Backfill {
 
     /// Every generator runs this. The first gives the orders, and it alone has `busy`: the busy
     /// topic, and the gigabytes that it was filled with.
-    fn unfold(&self, rig: &Rig, fleet: &Shared, busy: Option<(TopicName, f64)>) -> Result<Course> {
+    fn unfold(
+        &self,
+        rig: &mut Rig,
+        dir: &Path,
+        fleet: &Shared,
+        busy: Option<(TopicName, f64)>,
+    ) -> Result<Course> {
         let (start, team, admin) = (Instant::now(), &fleet.team, &fleet.admin);
         let end = start + Duration::from_secs(self.calm + self.seconds);
-        let moves = if self.cause == Cause::Move { Vec::new() } else { moves_off_leaver(fleet)? };
-        sleep(Duration::from_secs(self.calm));
-        if matches!(self.cause, Cause::Rebuild | Cause::BadDay) {
-            team.once(|| kill_leaver(rig, admin, end))?;
-        }
-        let moving_bytes = moves.iter().map(|(index, _)| fleet.bytes_read(index.cast_unsigned()));
-        let moving_bytes: u64 = team.exchange(moving_bytes.sum::<u64>())?.into_iter().sum();
+        let baseline = Duration::from_secs(self.calm.min(BASELINE_SECONDS as u64));
+        sleep(Duration::from_secs(self.calm) - baseline);
+        let first_samples = census::samples(rig)?;
+        sleep(baseline);
+        let last_samples = census::samples(rig)?;
+        let spare = self
+            .rig
+            .device
+            .map(|it| census::spare(it.bytes_per_second(), &first_samples, &last_samples));
+        let (layout, placed) = (persist(|| admin.layout(&fleet.topic))?, census::replicas(fleet)?);
+        team.once(|| {
+            if rig.system != System::Outside {
+                rig.evict_page_cache(dir)?;
+            }
+            self.cause.strike(rig, fleet, end)
+        })?;
+        let sizes =
+            team.exchange(Vec::from_iter((0..self.partitions).map(|it| fleet.bytes_read(it))))?;
 
         let follow = || {
-            let (began, mut gigabytes) = (Instant::now(), moving_bytes as f64 / 1e9);
+            let (began, mut gigabytes, mut targets) = (Instant::now(), 0.0, BTreeSet::new());
             let calm = began - start;
             if let Some((topic, filled)) = &busy {
                 gigabytes += filled + self.megabytes_per_second / 1e3 * calm.as_secs_f64();
+                targets.insert(BUSY_TARGETS[2]);
                 admin.reassign(topic, &[(0, BUSY_TARGETS.to_vec())])?;
             }
-            if !moves.is_empty() {
-                admin.reassign(&fleet.topic, &moves)?;
-            }
-            thread::scope(|scope| {
+            let (seconds, unrest) = thread::scope(|scope| {
                 let unrest = scope.spawn(|| unrest::watch(fleet, end));
-                let seconds = wait_for("the moves", end - began, || {
-                    sleep(LOOK_INTERVAL);
-                    (admin.moves_under_way().ok()? == 0).then(|| began.elapsed().as_secs_f64())
-                });
-                let unrest = unrest.join().expect("the watcher panicked")?;
-                let (began, seconds) = (calm.as_secs() as usize, seconds.ok());
-                Ok(Course { began, gigabytes, seconds, replayed_bytes: 0, unrest })
+                let order = scope.spawn(|| self.cause.order(rig, fleet, &layout));
+                let ended = self.await_end(fleet, || order.is_finished(), end);
+                order.join().expect("the order panicked")?;
+                let seconds = ended.map(|at| (at - began).as_secs_f64());
+                anyhow::Ok((seconds, unrest.join().expect("the watcher panicked")?))
+            })?;
+            for &(partition, broker, _) in census::replicas(fleet)?.difference(&placed) {
+                gigabytes +=
+                    sizes.iter().map(|it| it[partition as usize]).sum::<u64>() as f64 / 1e9;
+                targets.insert(broker);
+            }
+            let spare_bytes_per_second =
+                spare.as_ref().map(|spare| targets.iter().filter_map(|it| spare.get(it)).sum());
+            let began = calm.as_secs() as usize;
+            Ok(Course {
+                began,
+                gigabytes,
+                spare_bytes_per_second,
+                seconds,
+                replayed_bytes: 0,
+                unrest,
             })
         };
         let replay_time = match self.cause {
@@ -199,59 +250,70 @@ impl Backfill {
         let course = course?;
         Ok(Course { replayed_bytes: team.exchange(replayed)?.into_iter().sum(), ..course })
     }
-}
 
-/// The new holders of each partition that has a replica on [`LEAVER`].
-fn moves_off_leaver(fleet: &Shared) -> Result<Vec<(i32, Vec<BrokerId>)>> {
-    let layout = persist(|| fleet.admin.layout(&fleet.topic))?;
-    let affected = layout.partitions.iter().filter(|it| it.replica_nodes.contains(&LEAVER));
-    let mut others = layout.brokers.keys().cycle();
-    let moves = affected.map(|partition| {
-        let holders = &partition.replica_nodes;
-        let target = others.find(|it| !holders.contains(it)).expect("there are six brokers");
-        let replaced = holders.iter().map(|&it| if it == LEAVER { *target } else { it });
-        (partition.partition_index, replaced.collect())
-    });
-    Ok(moves.collect())
-}
-
-fn kill_leaver(rig: &Rig, admin: &Admin, deadline: Instant) -> Result<()> {
-    match rig.system {
-        System::Outside => eprintln!("waiting for you to kill broker {}", LEAVER.0),
-        _ => rig.signal(LEAVER.0.cast_unsigned(), Signal::KILL)?,
+    /// When the cluster came to rest for good. Controllers start moves in waves, and the command
+    /// that orders them returns a while after the last. `None` if that was not before `end`.
+    fn await_end(
+        &self,
+        fleet: &Shared,
+        is_ordered: impl Fn() -> bool,
+        end: Instant,
+    ) -> Option<Instant> {
+        let mut rested_at = None;
+        while Instant::now() < end {
+            sleep(LOOK_INTERVAL);
+            match self.is_at_rest(fleet).unwrap_or(false) {
+                true => rested_at = rested_at.or(Some(Instant::now())),
+                false => rested_at = None,
+            }
+            if is_ordered() && rested_at.is_some_and(|at| at.elapsed() >= REST) {
+                return rested_at;
+            }
+        }
+        None
     }
-    wait_for("its death", deadline.saturating_duration_since(Instant::now()), || {
-        sleep(LOOK_INTERVAL);
-        (!admin.brokers().ok()?.contains(&LEAVER)).then_some(())
-    })
-    .with_context(|| format!("broker {} is still in the cluster", LEAVER.0))?;
-    sleep(FAILOVER_TIME);
-    Ok(())
+
+    fn is_at_rest(&self, fleet: &Shared) -> Result<bool> {
+        let mut partitions = fleet.admin.layout(&fleet.topic)?.partitions.into_iter();
+        let is_whole = partitions.all(|it| {
+            let is_led = it.leader_id == SUBJECT || it.replica_nodes[0] != SUBJECT;
+            it.isr_nodes.len() == REPLICAS as usize && (is_led || self.cause != Cause::Return)
+        });
+        // Kafka's list of reassignments leaves out moves within a broker.
+        let is_left = |it: &census::Placed| it.1 == SUBJECT && it.2.ends_with("disk-0");
+        Ok(is_whole
+            && fleet.admin.moves_under_way()? == 0
+            && (self.cause != Cause::DrainDisk || !census::replicas(fleet)?.iter().any(is_left)))
+    }
 }
 
 impl Outcome {
-    const COLUMNS: [&str; 10] = [
+    const COLUMNS: [&str; 12] = [
         "system",
         "GB",
         "seconds",
         "MB/s",
+        "spare MB/s",
         "p99 before",
         "during",
+        "worst",
         "read p99",
         "shrunk",
         "replayed MB/s",
         "gen lag",
     ];
 
-    fn figures(&self, run_seconds: u64) -> [String; 9] {
+    fn figures(&self, run_seconds: u64) -> [String; 11] {
         let Course { gigabytes, seconds, replayed_bytes, unrest, .. } = self.course;
         let seconds = seconds.unwrap_or(f64::INFINITY);
         [
             gigabytes,
             seconds,
             gigabytes * 1e3 / seconds,
+            self.course.spare_bytes_per_second.map_or(f64::NAN, |it| it / 1e6),
             self.p99_ms_before,
             self.p99_ms_during,
+            self.worst_ms_during,
             self.read_p99_ms_during,
             unrest.shrunk as f64,
             replayed_bytes as f64 / 1e6 / run_seconds as f64,

@@ -106,6 +106,13 @@ impl RigOptions {
         })
     }
 
+    /// Adds a setting, unless the command line gives it.
+    pub fn set(&mut self, key: &str, value: &str) {
+        if !self.settings.iter().any(|it| it.split('=').next() == Some(key)) {
+            self.settings.push(format!("{key}={value}"));
+        }
+    }
+
     pub fn has_device_for_each_broker(&self) -> bool {
         !self.hosts.is_empty() || self.device.is_some() && self.bootstrap.is_none()
     }
@@ -184,6 +191,14 @@ impl Rig {
             std::thread::sleep(REMOTE_EVICTION_INTERVAL);
         }
         Ok(page_cache::evict(dir).map(drop)?)
+    }
+
+    /// The cluster, if it is a Hawser of ours that takes commands without credentials.
+    pub fn hawser(&self) -> Option<&Cluster> {
+        match &self.nodes {
+            Nodes::Hawser(cluster) if self.system == System::Hawser => Some(cluster),
+            _ => None,
+        }
     }
 
     pub fn bootstrap(&self) -> String {
