@@ -90,9 +90,9 @@ impl Default for Settings {
             auto_balance: true,
             balance_delay: Duration::from_secs(60),
             auto_leader_rebalance: true,
-            leader_rebalance_delay: Duration::from_secs(10),
+            leader_rebalance_delay: Duration::from_secs(5),
             moves_per_disk: 2,
-            moves_per_broker: 8,
+            moves_per_broker: 48,
             copyset_peers: 14,
             snapshot_bytes: 1 << 20,
         }

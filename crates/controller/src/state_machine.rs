@@ -85,7 +85,7 @@ use crate::served::{self, is_harmless_to_repeat};
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_millis(200);
-const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
+const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(100);
 const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// Within this time of a takeover, every running broker has reported the sizes of its replicas and
 /// disks.

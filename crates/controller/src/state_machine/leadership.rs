@@ -1,32 +1,28 @@
 //! Preferred leader election, done gradually, and the balancing of which replicas are preferred.
 
+use hawser_model::PartitionId;
 use hawser_model::metadata::MoveReason;
-use hawser_model::{Map, NodeId, PartitionId};
 
 use super::mover::{Mover, target_places};
 use super::pending::PendingImage;
 use crate::rules;
 
-/// Limits how many leaderships one broker gets back in one pass. Each handover costs its clients a
-/// retry, and a broker that has just started has cold caches.
-const RETURNS_PER_BROKER_PER_PASS: u32 = 8;
+/// Brokers apply a pass's elections in one step, during which they serve nothing. This many take
+/// about 10 ms.
+const RETURNS_PER_PASS: usize = 512;
 
 pub fn elect_preferred_leaders(pending: &mut PendingImage) {
     if !pending.settings().auto_leader_rebalance {
         return;
     }
-    let mut returns = Map::<NodeId, u32>::default();
     let is_due = |&(&id, &since): &(&PartitionId, &_)| {
         pending.now() - since >= pending.settings().leader_rebalance_delay
             && !is_preferred_stranded(pending, id)
-            && {
-                let count = returns.entry(pending.partition(id).replicas[0].node).or_default();
-                *count += 1;
-                *count <= RETURNS_PER_BROKER_PER_PASS
-            }
     };
-    let due: Vec<_> = pending.displaced().iter().filter(is_due).map(|(&id, _)| id).collect();
-    due.into_iter().for_each(|id| elect_preferred(pending, id));
+    let due = pending.displaced().iter().filter(is_due).map(|(&id, _)| id);
+    Vec::from_iter(due.take(RETURNS_PER_PASS))
+        .into_iter()
+        .for_each(|id| elect_preferred(pending, id));
 }
 
 /// Whether broken links would keep the partition under min ISR if its preferred replica led.

@@ -13,11 +13,11 @@ use super::placement::{healthy_disks, peer_limit};
 use super::racks::in_rack_of;
 use crate::rules::{self, Health};
 
-/// The concurrency limits are counted in slots. A replica smaller than this is copied in a moment,
-/// and takes one slot.
-const SMALL_REPLICA_BYTES: u64 = 32 << 20;
-/// A replica that is not small takes this many slots.
-const SLOTS_PER_MOVE: u32 = 16;
+/// The concurrency limits are counted in slots, one for each so many bytes of a replica. Beginning and
+/// ending a move takes a while whatever its size, so only many small ones together keep a disk busy.
+const BYTES_PER_SLOT: u64 = 8 << 20;
+/// No replica takes more slots than this.
+const SLOTS_PER_MOVE: u32 = 64;
 /// Beside the peers of a partition's other replicas, this many of the emptiest brokers are tried.
 const LIGHT_BROKERS_CONSIDERED: usize = 16;
 /// A move leaves a twentieth of a disk free, or this much if that is less.
@@ -107,7 +107,7 @@ impl<'a> Mover<'a> {
     }
 
     fn book(&mut self, plan: &PlannedMove, takes_slots: bool) {
-        let slots = if plan.bytes < SMALL_REPLICA_BYTES { 1 } else { SLOTS_PER_MOVE };
+        let slots = plan.bytes.div_ceil(BYTES_PER_SLOT).clamp(1, SLOTS_PER_MOVE.into()) as u32;
         let slots = if takes_slots { slots } else { 0 };
         for place in &plan.joining {
             let disk = self.disks.entry(*place).or_default();

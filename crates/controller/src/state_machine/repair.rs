@@ -29,6 +29,8 @@ const NEW_REPLICA_GRACE: Duration = Duration::from_secs(30);
 const MASS_OUTAGE_ONE_IN: usize = 3;
 /// Bounds the work of one pass. The partitions that it skips come first in a later one.
 const FAILURES_PER_PASS: usize = 64;
+/// Bounds the change of the metadata that one pass makes, which each broker applies in one step.
+const MOVES_PER_PASS: usize = 512;
 
 #[derive(Default)]
 pub struct Repair {
@@ -165,6 +167,9 @@ impl Repair {
             class.rotate_left(first);
             let mut failures = 0;
             for (id, places) in class {
+                if mover.started.len() >= MOVES_PER_PASS {
+                    return;
+                }
                 let outcome = evacuate(mover, id, places);
                 match outcome {
                     Err(Obstacle::Nowhere) => self.unplaceable.insert(id),

@@ -189,18 +189,21 @@ fn the_brokers_own_topics_gain_replicas_when_the_default_is_raised() {
 }
 
 #[test]
-fn preferred_leaders_are_elected_gradually_and_only_after_a_while() {
+fn preferred_leaders_are_elected_gradually_after_a_while_and_all_within_ten_seconds() {
     let mut world = World::with_brokers(3);
-    world.create_topic("scans", 300);
+    world.create_topic("scans", 6000);
     world.kill(A);
     world.start(A);
 
-    world.run_for(seconds(10));
-    assert_eq!(world.leaders_on(A), 0);
-    world.run_for(seconds(2));
-    assert!((1..100).contains(&world.leaders_on(A)));
-    world.settle();
-    assert_eq!(world.leaders_on(A), 100);
+    world.run_for(seconds(5));
+    let mut led = vec![world.leaders_on(A)];
+    for _ in 0..100 {
+        world.run_for(seconds(1) / 20);
+        led.push(world.leaders_on(A));
+    }
+
+    assert_eq!((led[0], led[100]), (0, 2000));
+    assert!(led.windows(2).all(|it| it[1] - it[0] <= 512), "{led:?}");
 }
 
 #[test]
