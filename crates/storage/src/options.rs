@@ -31,8 +31,8 @@ pub struct Options {
     pub scrub_period: Duration,
     /// The longest pause between one pass of the scrub and the next.
     pub scrub_pause: Duration,
-    /// The least that a fill writes between two fsyncs, so that a repair's share of a busy device is
-    /// not spent on those.
+    /// The least that a job of a fill writes, so that a repair's share of a busy device is not spent on
+    /// small writes.
     pub fill_bytes: u64,
     /// For simulations, which must be repeatable: the secret that a disk takes for its key. Any
     /// other disk draws one at random.

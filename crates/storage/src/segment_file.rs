@@ -10,12 +10,13 @@
 
 use std::io;
 
-use bytes::BytesMut;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use hawser_model::{ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
 use crate::folder::Folder;
-use crate::frame::{self, MOST_HEADER_BYTES};
+use crate::frame::{self, MOST_HEADER_BYTES, Salt};
+use crate::fs::BLOCK_BYTES;
 use crate::record::Entry;
 use crate::reserve::Grant;
 use crate::segment::{Origin, Segment, Sorted};
@@ -28,17 +29,8 @@ pub fn append(
     segment: &Segment,
     batches: &[Batch],
 ) -> io::Result<Sorted> {
-    let (name, position, mut sorted) =
-        (segment.name(replica_id), segment.sorted.bytes, segment.sorted);
-    let most_bytes = batches.iter().map(|batch| MOST_HEADER_BYTES + batch.body.len()).sum();
-    let (salt, mut frames) = (folder.salt(name), BytesMut::with_capacity(most_bytes));
-    for Batch { header, body } in batches {
-        let time = header.contents.max_timestamp;
-        sorted.greatest_time = sorted.greatest_time.max(time);
-        let entry = Entry::Sorted(*header, sorted.greatest_time.get().abs_diff(time.get()));
-        sorted.bytes = frame::encode(salt, position, &entry, body, &mut frames).end;
-        sorted.end = header.end();
-    }
+    let (name, position) = (segment.name(replica_id), segment.sorted.bytes);
+    let (frames, sorted) = encode(folder.salt(name), segment, batches);
     if !frames.is_empty() {
         let write = || folder.write(name, position, &frames);
         let file = folder.reserve.spend(grant, frames.len() as u64, write)?;
@@ -48,6 +40,25 @@ pub fn append(
         }
     }
     Ok(sorted)
+}
+
+/// The frames that continue the file, and its state with them. They lie in memory as they will in the
+/// file's blocks, as direct I/O demands.
+pub fn encode(salt: Salt, segment: &Segment, batches: &[Batch]) -> (Bytes, Sorted) {
+    let (position, mut sorted) = (segment.sorted.bytes, segment.sorted);
+    let most_bytes: usize = batches.iter().map(|batch| MOST_HEADER_BYTES + batch.body.len()).sum();
+    let mut frames = BytesMut::with_capacity(BLOCK_BYTES + most_bytes);
+    let skip = (position as usize).wrapping_sub(frames.as_ptr().addr()) % BLOCK_BYTES;
+    frames.put_bytes(0, skip);
+    frames.advance(skip);
+    for Batch { header, body } in batches {
+        let time = header.contents.max_timestamp;
+        sorted.greatest_time = sorted.greatest_time.max(time);
+        let entry = Entry::Sorted(*header, sorted.greatest_time.get().abs_diff(time.get()));
+        sorted.bytes = frame::encode(salt, position, &entry, body, &mut frames).end;
+        sorted.end = header.end();
+    }
+    (frames.freeze(), sorted)
 }
 
 /// The greatest timestamp in the file up to and including a batch, from its [`Entry::Sorted`].

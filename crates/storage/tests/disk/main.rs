@@ -4,6 +4,7 @@ mod compaction;
 mod corrupt;
 mod damage;
 mod faults;
+mod fills;
 mod forgery;
 mod freeing;
 mod gaps;
