@@ -128,7 +128,7 @@ impl Maintenance {
             free_space: FreeSpace::default(),
             retainer: Retainer::default(),
             fills: Fills::default(),
-            compactor: Compactor::default(),
+            compactor: Compactor::new(label.key),
             checkpointer: Checkpointer::new(label.clone(), checkpoint_files),
             sorter: Sorter::new(catalog, now),
             scrub: Scrub::new(bookmark, label.disk, &catalog.options, now),

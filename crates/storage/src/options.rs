@@ -21,7 +21,7 @@ pub struct Options {
     pub sort_delay: Duration,
     /// The most that a segment holds, whatever its topic allows.
     pub segment_bytes: u64,
-    /// The most keys that one pass of compaction holds, at about 30 bytes each.
+    /// The most keys that one pass of compaction holds in memory, at about 30 bytes each.
     pub compaction_keys: usize,
     /// How often free space, retention and sizes are checked.
     pub tick: Duration,

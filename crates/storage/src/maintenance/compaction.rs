@@ -1,9 +1,9 @@
 //! Compacts a few replicas of different topics side by side, a piece of one on each turn. So a topic
 //! that is slow to compact holds up no other.
 //!
-//! A pass first builds a map of each key's latest offset in the dirty range, as far as memory
-//! allows. It then copies the log up to there into new segments, leaving out superseded and aborted
-//! records. On a disk that is short of space it is [sparing].
+//! A pass first notes the [keys] of the dirty range, and those of the clean one too if they have
+//! outgrown memory. It then copies the log into new segments, leaving out superseded and aborted
+//! records. On a disk that is short of space it is [sparing], and goes only as far as memory allows.
 //!
 //! # Invariant
 //!
@@ -13,6 +13,7 @@
 //! cancels it. Nothing more of a pass is recorded once a change to the replica's compaction marks has
 //! been submitted.
 
+mod keys;
 mod sieve;
 mod sparing;
 
@@ -22,6 +23,7 @@ use std::io;
 use hawser_model::{Offset, ReplicaId, TopicId};
 use hawser_protocol::batch::Batch;
 
+use self::keys::{Keys, Spill};
 use self::sieve::Sieve;
 use self::sparing::{Sparing, Trial};
 use super::context::Context;
@@ -29,7 +31,9 @@ use crate::allocator::Class;
 use crate::command::{Compacted, CompactionOrder, Completion};
 use crate::commits::{Request, Serial};
 use crate::files::Files;
+use crate::frame::Key;
 use crate::fs::Access;
+use crate::name::Name;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
 use crate::record::Record;
@@ -46,8 +50,8 @@ const LAST_RECORD_LOOKBACK_OFFSETS: u64 = 1000;
 /// Each pass has a map of keys in memory.
 const MOST_PASSES: usize = 4;
 
-#[derive(Default)]
 pub struct Compactor {
+    secret: Key,
     waiting: VecDeque<Order>,
     /// The orders whose passes take turns. A job is always of the first.
     begun: VecDeque<Order>,
@@ -77,6 +81,8 @@ struct Pass {
     next: Offset,
     end: Offset,
     cursor: Option<Cursor>,
+    /// Where the clean range ends, while its keys are being noted.
+    clean_end: Option<Offset>,
     /// The segment that is being written. `None` while the map of keys is being built, and in a trial.
     output: Option<Segment>,
     /// Batches that are to be kept, and have not been written yet.
@@ -86,10 +92,23 @@ struct Pass {
 
 pub struct Job {
     pass: Box<Pass>,
-    walk: Option<Walk>,
+    step: Step,
+}
+
+enum Step {
+    /// Notes keys or sifts batches, if there is a walk, and then writes those that are kept.
+    Read(Option<Box<Walk>>),
+    Spill,
+    /// Reads this many bytes of the spill back. `None` once it has been found damaged.
+    ReadBack(Option<u64>),
 }
 
 impl Compactor {
+    pub fn new(secret: Key) -> Self {
+        let (waiting, begun, short_of_space, last_recorded) = Default::default();
+        Self { secret, waiting, begun, short_of_space, last_recorded }
+    }
+
     pub fn add(
         &mut self,
         replica_id: ReplicaId,
@@ -152,36 +171,50 @@ impl Compactor {
             let (policy, crowd) =
                 (cx.catalog.policy(replica_id), cx.catalog.crowd_around(replica_id));
             let limits = policy.limits_when_compacting(&cx.catalog.options, crowd);
-            let (cursor, output, kept) = Default::default();
+            let (cursor, clean_end, output, kept) = Default::default();
             let is_sparing = cx.allocator.is_full() || self.short_of_space.contains(&replica_id);
             Box::new(Pass {
                 replica_id,
-                sieve: Sieve::new(order),
+                sieve: Sieve::new(order, Keys::new(self.secret)),
                 limits,
                 next,
                 end,
                 cursor,
+                clean_end,
                 output,
                 kept,
                 sparing: is_sparing.then(Sparing::default),
             })
         });
         pass.next = pass.next.max(log.start);
-        let mut walk = None;
-        if pass.kept.is_empty() && pass.next < pass.stop() {
-            walk = Walk::plan(log, replica_id, pass.next..pass.stop(), cx.piece_bytes);
-            let Some(walk) = &mut walk else { return self.abandon(cx) };
-            (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
-        }
-        Some(Job { pass: first.pass.take()?, walk })
+        let (has_read, keys) = (pass.next >= pass.stop(), &mut pass.sieve.keys);
+        let is_full = keys.in_memory() >= cx.catalog.options.compaction_keys.max(1);
+        let step = match &keys.spill {
+            None if is_full && !has_read && pass.output.is_none() && pass.sparing.is_none() => {
+                let name = Name::Segment(replica_id, cx.catalog.new_stored_file_id());
+                keys.spill = Some(Spill::new(name));
+                Step::Spill
+            }
+            Some(_) if is_full || has_read && keys.in_memory() > 0 => Step::Spill,
+            Some(_) if has_read && pass.clean_end.is_some() => Step::ReadBack(Some(cx.piece_bytes)),
+            _ if has_read || !pass.kept.is_empty() => Step::Read(None),
+            _ => {
+                let walk = Walk::plan(log, replica_id, pass.next..pass.stop(), cx.piece_bytes);
+                let Some(mut walk) = walk else { return self.abandon(cx) };
+                (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
+                Step::Read(Some(Box::new(walk)))
+            }
+        };
+        Some(Job { pass: first.pass.take()?, step })
     }
 
-    pub fn finish(&mut self, Job { pass, walk }: Job, had_space: bool, cx: &mut Context) {
-        if let Some(mut walk) = walk {
+    pub fn finish(&mut self, Job { pass, step }: Job, had_space: bool, cx: &mut Context) {
+        let is_damaged = matches!(step, Step::ReadBack(None));
+        if let Step::Read(Some(mut walk)) = step {
             walk.report_corruption(cx.catalog);
         }
         let first = self.begun.front_mut().expect("a job is of the first pass");
-        let (is_cancelled, pass) = (first.is_cancelled, first.pass.insert(pass));
+        let (is_cancelled, pass) = (first.is_cancelled || is_damaged, first.pass.insert(pass));
         if !had_space {
             return drop(self.abandon_for_space(cx));
         }
@@ -190,10 +223,21 @@ impl Compactor {
         if pass.sparing.is_some() {
             return self.go_on_sparingly(start, cx);
         }
+        if let Some(spill) = pass.sieve.keys.spill.take_if(|it| it.is_read_back()) {
+            cx.catalog.garbage.push(spill.name);
+            (pass.next, pass.clean_end) = (pass.end, None);
+        }
+        let has_spill = pass.sieve.keys.spill.is_some();
         let mut begin_at = |start| {
             Some(Segment::empty(cx.catalog.new_stored_file_id(), Origin::Compaction, start))
         };
         match (pass.output, pass.kept.first()) {
+            // The clean records cannot be looked up in what has been spilled, so they are noted too.
+            _ if has_spill && pass.clean_end.is_none() && pass.next >= pass.end => {
+                pass.clean_end = Some(std::mem::take(&mut pass.sieve.noted_from));
+                (pass.next, pass.cursor) = (start, None);
+            }
+            _ if has_spill => {}
             // The map of keys is complete, so copying begins, from the log start offset.
             (None, _) if pass.next >= pass.end => {
                 (pass.output, pass.next, pass.cursor) = (begin_at(start), start, None)
@@ -275,6 +319,7 @@ impl Compactor {
     fn abandon(&mut self, cx: &mut Context) -> Option<Job> {
         let Order { replica_id, pass, .. } = self.begun.pop_front()?;
         if let Some(pass) = pass {
+            cx.catalog.garbage.extend(pass.sieve.keys.spill.map(|it| it.name));
             let written = pass.sparing.into_iter().flat_map(|it| it.copies).chain(pass.output);
             cx.catalog.garbage.extend(written.map(|segment| segment.name(replica_id)));
         }
@@ -289,12 +334,20 @@ impl Job {
     }
 
     pub fn run(&mut self, files: &Files, grant: Grant) -> io::Result<Cost> {
-        let Self { pass, walk } = self;
+        let Self { pass, step } = self;
         let mut read_bytes = 0;
-        if let Some(walk) = walk {
-            pass.sieve.decoded_bytes = 0;
-            walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
-            (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
+        match step {
+            Step::Spill => return pass.sieve.keys.spill(&files.folder, grant).map(Cost::of_write),
+            Step::ReadBack(bytes) => {
+                *bytes = pass.sieve.keys.read_back(&files.folder, bytes.unwrap_or_default())?;
+                return Ok(Cost { read_bytes: bytes.unwrap_or_default(), ..Cost::default() });
+            }
+            Step::Read(None) => {}
+            Step::Read(Some(walk)) => {
+                pass.sieve.decoded_bytes = 0;
+                walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
+                (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
+            }
         }
         Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files, grant)?) })
     }
@@ -305,7 +358,7 @@ impl Pass {
     fn stop(&self) -> Offset {
         let sifting =
             self.sparing.as_ref().filter(|it| it.trial.is_some() || self.output.is_some());
-        sifting.map_or(self.end, |it| it.extent.end)
+        sifting.map_or(self.clean_end.unwrap_or(self.end), |it| it.extent.end)
     }
 
     fn answer(&self) -> Completion {
@@ -313,7 +366,7 @@ impl Pass {
         Completion::Compacted { replica_id: self.replica_id, done: Some(done) }
     }
 
-    /// Notes a batch's keys, or sifts it. If the map of keys is full, the pass ends with the batch.
+    /// Notes a batch's keys, or sifts it. If the map of keys is full, a sparing pass ends with the batch.
     fn take(&mut self, batch: &Batch, most_keys: usize) -> Flow {
         let is_last = batch.header.end() >= self.end;
         if let Some(trial) = self.sparing.as_mut().and_then(|it| it.trial.as_mut()) {
@@ -322,8 +375,11 @@ impl Pass {
             self.kept.extend(self.sieve.sift(batch, is_last));
         } else {
             self.sieve.note_keys(batch);
-            if self.sieve.keys() >= most_keys || batch.header.end() > self.end {
+            let is_full = self.sieve.keys.in_memory() >= most_keys;
+            if is_full && self.sparing.is_some() || batch.header.end() > self.end {
                 self.end = batch.header.end();
+                return Flow::Break(());
+            } else if is_full {
                 return Flow::Break(());
             }
         }

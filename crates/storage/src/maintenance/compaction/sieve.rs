@@ -12,25 +12,21 @@
 //! minus one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
-use hawser_model::{Map, Offset, ProducerId};
+use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Kind, Record};
 
+use super::keys::Keys;
 use crate::command::CompactionOrder;
 
-/// A hash that stands for a key. It is seeded at random, so that no client can make two keys
-/// collide.
-type Digest = [u64; 2];
-
 pub struct Sieve {
-    digesters: [RandomState; 2],
-    latest: Map<Digest, Offset>,
+    pub keys: Keys,
     /// Each aborted transaction's marker, by its producer and first offset.
     aborted: BTreeMap<(ProducerId, Offset), Offset>,
     written_off: Vec<Range<Offset>>,
-    dirty_start: Offset,
+    /// The keys of the records from here on are noted. Those before it are only looked up.
+    pub noted_from: Offset,
     purge_before: Offset,
     /// The offset of the last record that [`Self::note_keys`] has seen.
     last_record: Option<Offset>,
@@ -51,26 +47,21 @@ pub struct OpenTransactions {
 }
 
 impl Sieve {
-    pub fn new(order: CompactionOrder) -> Self {
+    pub fn new(order: CompactionOrder, keys: Keys) -> Self {
         let aborted = order.aborted.into_iter();
         Self {
-            digesters: Default::default(),
-            latest: Map::default(),
+            keys,
             aborted: aborted
                 .map(|(producer, range)| ((producer, range.start), range.end))
                 .collect(),
             written_off: order.written_off,
-            dirty_start: order.dirty.start,
+            noted_from: order.dirty.start,
             purge_before: order.purge_before,
             last_record: None,
             open: OpenTransactions::default(),
             has_tombstones: false,
             decoded_bytes: 0,
         }
-    }
-
-    pub fn keys(&self) -> usize {
-        self.latest.len()
     }
 
     pub fn note_keys(&mut self, batch: &Batch) {
@@ -80,9 +71,10 @@ impl Sieve {
         let Ok(records) = batch.records() else { return };
         for record in records.iter() {
             self.decoded_bytes += record.encoded.len();
-            self.last_record = Some(record.offset);
-            let dirty_key = record.key.filter(|_| batch.header.end() > self.dirty_start);
-            self.latest.extend(dirty_key.map(|key| (self.digest(key), record.offset)));
+            self.last_record = self.last_record.max(Some(record.offset));
+            if let Some(key) = record.key.filter(|_| batch.header.end() > self.noted_from) {
+                self.keys.note(key, record.offset);
+            }
         }
     }
 
@@ -137,7 +129,8 @@ impl Sieve {
             // This does not set `has_tombstones`. The pass that compacts a later record will.
             return true;
         }
-        let is_replaced = self.latest.get(&self.digest(key)).is_some_and(|&at| at > record.offset);
+        let is_replaced = self.keys.is_superseded(record.offset)
+            || record.offset < self.noted_from && self.keys.has_later(key, record.offset);
         let is_tombstone = record.value.is_none();
         let is_dropped = is_replaced || is_tombstone && record.offset < self.purge_before;
         self.has_tombstones |= is_tombstone && !is_dropped;
@@ -150,9 +143,5 @@ impl Sieve {
         let begun = |id| self.aborted.range((id, Offset::ZERO)..=(id, base)).next_back();
         stamp.and_then(|stamp| begun(stamp.id)).is_some_and(|(_, &marker)| base < marker)
             || self.written_off.iter().any(|gap| gap.contains(&base))
-    }
-
-    fn digest(&self, key: &[u8]) -> Digest {
-        self.digesters.each_ref().map(|digester| digester.hash_one(key))
     }
 }
