@@ -66,8 +66,10 @@ impl Keys {
     }
 
     /// Records may be noted in any order.
-    pub fn note(&mut self, key: &[u8], offset: Offset) {
-        self.insert(self.digester.hash(key).as_u64(), offset);
+    pub fn note<'a>(&mut self, keys: impl Iterator<Item = (&'a [u8], Offset)>) {
+        // With no other work between the insertions, their cache misses overlap.
+        let digests = Vec::from_iter(keys.map(|(key, at)| (self.digester.hash(key).as_u64(), at)));
+        digests.into_iter().for_each(|(digest, offset)| self.insert(digest, offset));
     }
 
     /// For a record that has been noted. Any spill must have been read back.

@@ -69,13 +69,12 @@ impl Sieve {
             return;
         }
         let Ok(records) = batch.records() else { return };
-        for record in records.iter() {
+        let is_noted = batch.header.end() > self.noted_from;
+        self.keys.note(records.iter().filter_map(|record| {
             self.decoded_bytes += record.encoded.len();
             self.last_record = self.last_record.max(Some(record.offset));
-            if let Some(key) = record.key.filter(|_| batch.header.end() > self.noted_from) {
-                self.keys.note(key, record.offset);
-            }
-        }
+            Some((record.key.filter(|_| is_noted)?, record.offset))
+        }));
     }
 
     /// Returns what is kept of a batch. Batches must come in order. The last is kept even if it is
