@@ -3,6 +3,7 @@
 mod admin;
 mod backfill;
 mod bad_day;
+mod breadth;
 mod cold_reads;
 mod costs;
 mod crowd;
@@ -61,6 +62,8 @@ struct Arguments {
 enum Benchmark {
     /// How many events a second are acknowledged, how soon, and at what cost.
     Speed(speed::Speed),
+    /// The rate and the CPU of many small loads of stock clients.
+    Breadth(breadth::Breadth),
     /// How long writes wait when a broker or a disk fails under load.
     Stalls(stalls::Stalls),
     /// How soon a killed broker serves again.
@@ -108,6 +111,7 @@ fn main() -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     match benchmark {
         Benchmark::Speed(speed) => speed.run(&out),
+        Benchmark::Breadth(breadth) => breadth.run(&out),
         Benchmark::Stalls(stalls) => stalls.run(&out),
         Benchmark::Restart(restart) => restart.run(&out),
         Benchmark::Scale(scale) => scale.run(&out),

@@ -73,7 +73,7 @@ pub struct RigOptions {
     warm_up: Option<u64>,
     /// A setting for every node that is started, so best used with one system.
     #[arg(long = "set", value_name = "KEY=VALUE")]
-    settings: Vec<String>,
+    pub settings: Vec<String>,
 }
 
 pub struct Rig {

@@ -72,3 +72,15 @@ fn stubs_hand_every_acknowledged_event_to_the_readers() -> Result<()> {
     assert!(printed?.lines().last().is_some_and(|line| line.starts_with("outside: ")));
     Ok(())
 }
+
+#[test]
+fn the_breadth_comparison_checks_and_times_its_loads() -> Result<()> {
+    let (cluster, out) = (Cluster::builder().start()?, tempfile::tempdir()?);
+    let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+    bench.current_dir(out.path()).args(["breadth", "fan-out,compaction", "--out", "."]);
+    run(bench.args(["--turns=1", "--scale=0.003", "--bootstrap", cluster.bootstrap()]))?;
+
+    let rows: Vec<Value> = serde_json::from_slice(&fs::read(out.path().join("breadth.json"))?)?;
+    assert_eq!(rows.iter().filter(|row| row["rate"].as_f64() > Some(0.0)).count(), 3, "{rows:?}");
+    cluster.finish()
+}
