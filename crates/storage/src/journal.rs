@@ -16,6 +16,7 @@
 
 pub mod group_commit;
 mod index;
+mod index_cache;
 mod indexes;
 mod outline;
 pub mod replay;

@@ -349,6 +349,7 @@ impl Job {
         let (reserve, grant) = (&files.folder.reserve, self.grant);
         self.cost = match &mut self.work {
             Work::Tick { space, has_index } => {
+                files.indexes.tick();
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
                 reserve.fit(grant, space.free_bytes).map(|()| Cost::default())?
             }

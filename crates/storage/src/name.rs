@@ -18,7 +18,7 @@ pub const CHECKPOINT_FILES: [&str; 2] = ["a.checkpoint", "b.checkpoint"];
 pub struct FileId(pub u64);
 
 /// Numbers the journal's files in the order of their use. A crash may leave a number unused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JournalId(pub u64);
 
 /// A place in the journal. What was written later has a greater position.

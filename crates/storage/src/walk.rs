@@ -16,6 +16,7 @@
 use std::io;
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
@@ -253,7 +254,8 @@ impl Walker<'_> {
         while cursor.low < cursor.high {
             let (middle, mut found) = ((cursor.low + cursor.high).div_ceil(2), None);
             for file in middle..=cursor.high {
-                let Some(runs) = self.runs(unsorted, file)? else { return Ok(Flow::Break(())) };
+                let Some(runs) = self.runs(JournalId(file))? else { return Ok(Flow::Break(())) };
+                let runs = Run::within(&runs, JournalId(file), unsorted);
                 found = runs.first().map(|first| (file, first.stretch.offsets.start));
                 if found.is_some() {
                     break;
@@ -284,8 +286,9 @@ impl Walker<'_> {
             if matches!(self.walk.purpose, Purpose::Sorting(before) if file >= before) {
                 return Ok(Flow::Break(()));
             }
-            let Some(runs) = self.runs(unsorted, file.0)? else { return Ok(Flow::Break(())) };
-            let flow = self.walk_runs(file, &runs, *cursor, end)?;
+            let Some(runs) = self.runs(file)? else { return Ok(Flow::Break(())) };
+            let runs = Run::within(&runs, file, unsorted);
+            let flow = self.walk_runs(file, runs, *cursor, end)?;
             if flow.is_break() || self.next() >= end {
                 return Ok(flow);
             }
@@ -358,17 +361,9 @@ impl Walker<'_> {
         Ok(scanner)
     }
 
-    /// The segment's runs in one journal file. `None` while the file's index is being rebuilt.
-    fn runs(&self, unsorted: Unsorted, file: u64) -> io::Result<Option<Vec<Run>>> {
-        let (Files { folder, indexes, .. }, file) = (self.files, JournalId(file));
-        let mut runs = indexes.runs(folder, file, self.walk.replica_id)?;
-        let is_own = |Run { stretch, .. }: &Run| {
-            unsorted.overlaps(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1))
-        };
-        if let Some(runs) = &mut runs {
-            runs.retain(is_own);
-        }
-        Ok(runs)
+    /// The replica's runs in one journal file. `None` while the file's index is being rebuilt.
+    fn runs(&self, file: JournalId) -> io::Result<Option<Arc<[Run]>>> {
+        self.files.indexes.runs(&self.files.folder, file, self.walk.replica_id)
     }
 
     /// Goes through the batches that begin before `end`. What it does not take stays in `rest`.

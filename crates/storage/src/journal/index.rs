@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use hawser_format::FeatureLevel;
@@ -18,7 +19,9 @@ use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
 use crate::frame::{self, BARE_HEADER_BYTES, Salt, Scanner, Stretch};
+use crate::name::JournalId;
 use crate::record::Entry;
+use crate::segment::Unsorted;
 
 /// A replica's id (8) and the position of its frame (8). The size is fixed so that the directory can
 /// be bisected without being decoded.
@@ -37,6 +40,10 @@ pub struct Index {
     pub runs: BTreeMap<ReplicaId, Vec<Run>>,
 }
 
+/// The first frame of an index's file.
+#[derive(Clone)]
+pub struct Directory(Arc<[u8]>);
+
 /// A run, relative to the one before it, which keeps the numbers short.
 pub struct StoredRun {
     skipped_bytes: u64,
@@ -48,6 +55,18 @@ pub struct StoredRun {
 
 hawser_format::schema! {
     fixed StoredRun { skipped_bytes: u64, bytes: u64, skipped_offsets: i64, offsets: u64, later_by: i64 }
+}
+
+impl Run {
+    /// Those of a replica's runs in one journal file that may hold this part of a segment.
+    pub fn within(runs: &[Self], file: JournalId, part: Unsorted) -> &[Self] {
+        let runs = &runs[runs.partition_point(|it| file.at(it.stretch.bytes.end) <= part.first)..];
+        &runs[..runs.partition_point(|it| file.at(it.stretch.bytes.start) <= part.last)]
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.stretch.bytes.end - self.stretch.bytes.start
+    }
 }
 
 impl Index {
@@ -98,23 +117,47 @@ impl Index {
         file
     }
 
-    /// Reads the runs of one replica, or of all. `None` if the index is corrupt.
-    pub fn read(scanner: &mut Scanner, only: Option<ReplicaId>) -> io::Result<Option<Self>> {
-        let Some((directory, _)) = scanner.bare_at(0)? else { return Ok(None) };
-        let (mut entries, _) = directory.as_chunks::<DIRECTORY_ENTRY_BYTES>();
-        let decode = |mut entry: &[u8]| (ReplicaId::new(entry.get_u64_le()), entry.get_u64_le());
-        if let Some(replica_id) = only {
-            let found = entries.binary_search_by_key(&replica_id, |entry| decode(entry).0);
-            entries = found.map_or(&[], |at| &entries[at..=at]);
-        }
+    /// `None` if the index is corrupt.
+    pub fn read(scanner: &mut Scanner) -> io::Result<Option<Self>> {
+        let Some(directory) = Directory::read(scanner)? else { return Ok(None) };
         let mut runs = BTreeMap::new();
-        for (replica_id, position) in entries.iter().map(|entry| decode(entry)) {
-            let found = scanner.bare_at(position)?.and_then(|(body, _)| decode_runs(&body));
-            let Some(found) = found else { return Ok(None) };
+        for (replica_id, position) in directory.entries().iter().map(decode_entry) {
+            let Some(found) = read_runs(scanner, position)? else { return Ok(None) };
             runs.insert(replica_id, found);
         }
         Ok(Some(Self { runs }))
     }
+}
+
+impl Directory {
+    /// `None` if it is corrupt.
+    pub fn read(scanner: &mut Scanner) -> io::Result<Option<Self>> {
+        Ok(scanner.bare_at(0)?.map(|(entries, _)| Self(Arc::from(&entries[..]))))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Where the frame with the replica's runs is, if it has any.
+    pub fn find(&self, replica_id: ReplicaId) -> Option<u64> {
+        let found = self.entries().binary_search_by_key(&replica_id, |it| decode_entry(it).0);
+        Some(decode_entry(&self.entries()[found.ok()?]).1)
+    }
+
+    fn entries(&self) -> &[[u8; DIRECTORY_ENTRY_BYTES]] {
+        self.0.as_chunks().0
+    }
+}
+
+fn decode_entry(entry: &[u8; DIRECTORY_ENTRY_BYTES]) -> (ReplicaId, u64) {
+    let mut fields = &entry[..];
+    (ReplicaId::new(fields.get_u64_le()), fields.get_u64_le())
+}
+
+/// The runs in the frame at this position. `None` if that is corrupt.
+pub fn read_runs(scanner: &mut Scanner, position: u64) -> io::Result<Option<Vec<Run>>> {
+    Ok(scanner.bare_at(position)?.and_then(|(body, _)| decode_runs(&body)))
 }
 
 fn encode_runs(runs: &[Run]) -> Bytes {

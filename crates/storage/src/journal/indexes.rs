@@ -13,10 +13,11 @@ use std::sync::Arc;
 use hawser_model::ReplicaId;
 use parking_lot::Mutex;
 
-use super::index::{Index, Run};
+use super::index::{Directory, Index, Run, read_runs};
+use super::index_cache::IndexCache;
 use crate::folder::Folder;
 use crate::frame::{Frame, Scanner};
-use crate::fs::{Access, BLOCK_BYTES};
+use crate::fs::{Access, BLOCK};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::record::{Entry, Record};
@@ -26,6 +27,7 @@ pub struct Indexes {
     in_memory: Mutex<BTreeMap<JournalId, Arc<Index>>>,
     /// Indexes that are being rebuilt, each with the position that it has come to.
     unfinished: Mutex<BTreeMap<JournalId, (Index, u64)>>,
+    cache: Mutex<IndexCache>,
     /// Where the files end that recovery has found. Batches beyond that are not indexed, since they
     /// may have the same offsets as those of a log. A file outside the journal's chain ends at 0.
     pub ends: BTreeMap<JournalId, u64>,
@@ -52,9 +54,9 @@ impl Rescan {
 
 impl Indexes {
     pub fn new(options: &Options) -> Self {
-        let (in_memory, unfinished, ends) = Default::default();
+        let (in_memory, unfinished, cache, ends) = Default::default();
         let (piece_bytes, most_run_bytes) = (options.piece_bytes(), options.seek_bytes());
-        Self { in_memory, unfinished, ends, piece_bytes, most_run_bytes }
+        Self { in_memory, unfinished, cache, ends, piece_bytes, most_run_bytes }
     }
 
     /// Indexes the batches of a group commit.
@@ -74,18 +76,35 @@ impl Indexes {
         folder: &Folder,
         file: JournalId,
         replica_id: ReplicaId,
-    ) -> io::Result<Option<Vec<Run>>> {
+    ) -> io::Result<Option<Arc<[Run]>>> {
         if let Some(index) = self.in_memory.lock().get(&file) {
-            return Ok(Some(index.runs.get(&replica_id).cloned().unwrap_or_default()));
+            return Ok(Some(
+                index.runs.get(&replica_id).map_or_else(Arc::default, |it| it[..].into()),
+            ));
         }
-        let index = self.load(folder, file, Some(replica_id))?;
-        Ok(index.map(|mut index| index.runs.remove(&replica_id).unwrap_or_default()))
+        self.load(folder, file, || self.stored_runs(folder, file, replica_id))
     }
 
-    /// Like [`Self::runs`], for all replicas.
+    /// Like [`Self::runs`], for all replicas, and never from the cache.
     pub fn whole(&self, folder: &Folder, file: JournalId) -> io::Result<Option<Index>> {
-        let in_memory = self.in_memory.lock().get(&file).cloned();
-        in_memory.map_or_else(|| self.load(folder, file, None), |it| Ok(Some((*it).clone())))
+        if let Some(index) = self.in_memory.lock().get(&file).cloned() {
+            return Ok(Some((*index).clone()));
+        }
+        self.load(folder, file, || Index::read(&mut open(folder, file, self.piece_bytes)?))
+    }
+
+    /// Hints that many replicas are about to be looked up in this file's index.
+    pub fn prefetch(&self, folder: &Folder, file: JournalId) -> io::Result<()> {
+        if !self.in_memory.lock().contains_key(&file) {
+            let index = folder.open(Name::Index(file), Access::Buffered)?;
+            index.inspect(|it| it.prefetch(0..self.piece_bytes));
+        }
+        Ok(())
+    }
+
+    /// Frees the memory of the lookups that have not been repeated since the last tick.
+    pub fn tick(&self) {
+        self.cache.lock().age();
     }
 
     /// Indexes a journal file afresh, up to the position `end`.
@@ -132,6 +151,7 @@ impl Indexes {
         let bytes = index.encode(folder.salt(Name::Index(id)));
         // A torn write over an earlier index could give one replica the runs of another.
         folder.remove(Name::Index(id))?;
+        self.cache.lock().forget(id);
         folder.write(Name::Index(id), 0, &bytes)?;
         self.in_memory.lock().remove(&id);
         Ok(Some((id, bytes.len() as u64)))
@@ -146,25 +166,57 @@ impl Indexes {
         self.ends.get(&file).copied().unwrap_or(u64::MAX)
     }
 
-    fn load(
+    /// `None` if the index's file is corrupt or missing.
+    fn stored_runs(
         &self,
         folder: &Folder,
         file: JournalId,
-        only: Option<ReplicaId>,
-    ) -> io::Result<Option<Index>> {
+        replica_id: ReplicaId,
+    ) -> io::Result<Option<Arc<[Run]>>> {
+        const READ_AHEAD_BYTES: u64 = 2 * BLOCK;
+        let mut cache = self.cache.lock();
+        if let Some(runs) = cache.runs((file, replica_id)) {
+            return Ok(Some(runs));
+        }
+        let (version, cached, mut scanner) = (cache.version, cache.directory(file), None);
+        drop(cache);
+        let directory = match cached {
+            Some(directory) => directory,
+            None => {
+                let scanner = scanner.insert(open(folder, file, READ_AHEAD_BYTES)?);
+                let Some(directory) = Directory::read(scanner)? else { return Ok(None) };
+                self.cache.lock().keep_directory(version, file, &directory);
+                directory
+            }
+        };
+        let Some(position) = directory.find(replica_id) else { return Ok(Some(Arc::default())) };
+        let mut scanner = scanner.map_or_else(|| open(folder, file, READ_AHEAD_BYTES), Ok)?;
+        let runs = read_runs(&mut scanner, position)?.map(Arc::from);
+        let mut cache = self.cache.lock();
+        if cache.version != version {
+            // The directory may be that of an earlier file, whose frames lay elsewhere.
+            drop(cache);
+            return self.stored_runs(folder, file, replica_id);
+        }
+        Ok(runs.inspect(|runs| cache.keep_runs(version, (file, replica_id), runs)))
+    }
+
+    /// What `read` finds in the index's file. If it finds that corrupt, a piece is rebuilt instead.
+    fn load<T: Default>(
+        &self,
+        folder: &Folder,
+        file: JournalId,
+        read: impl FnOnce() -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let end = self.end_of(file);
         if end == 0 {
-            return Ok(Some(Index::default()));
+            return Ok(Some(T::default()));
         }
-        let mut scanner =
-            Scanner::open(folder, Name::Index(file), Access::Buffered, u32::MAX.into())?;
-        scanner.read_ahead_bytes =
-            if only.is_some() { 2 * BLOCK_BYTES as u64 } else { self.piece_bytes };
-        if let Some(index) = Index::read(&mut scanner, only)? {
-            return Ok(Some(index));
+        if let Some(found) = read()? {
+            return Ok(Some(found));
         }
         match folder.size(Name::Journal(file))?.min(end) {
-            0 => Ok(Some(Index::default())),
+            0 => Ok(Some(T::default())),
             size => self.rebuild_piece(folder, file, size).map(|_| None),
         }
     }
@@ -214,4 +266,10 @@ impl Indexes {
         }
         Ok(position)
     }
+}
+
+fn open(folder: &Folder, file: JournalId, read_ahead_bytes: u64) -> io::Result<Scanner> {
+    let mut scanner = Scanner::open(folder, Name::Index(file), Access::Buffered, u32::MAX.into())?;
+    scanner.read_ahead_bytes = read_ahead_bytes;
+    Ok(scanner)
 }
