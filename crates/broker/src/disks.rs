@@ -25,11 +25,11 @@ use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{DiskId, Instant, Offset};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
-use hawser_storage::{Command, Priority, ReadError, TimeQuery, WorkQueue};
+use hawser_storage::{Command, FetchPart, Priority, ReadError, TimeQuery, WorkQueue};
 
 use crate::clock::Every;
 use crate::env::Env;
-use crate::event::{ConnectionId, DiskSlot, Effect};
+use crate::event::{ConnectionId, DiskSlot, Effect, RequestId};
 use crate::metadata_copy::FoundCopy;
 use crate::outbox::Outbox;
 use crate::replicas::Hosted;
@@ -61,10 +61,12 @@ pub enum Query {
         max_bytes: u32,
         priority: Priority,
     },
-    /// The same for a consumer, whose reads take turns with those of other connections.
+    /// The same for a consumer, whose requests take turns with those of other connections. All the
+    /// reads of a request on this disk share `disk_bytes`, and some may be passed over.
     Fetch {
         max_bytes: u32,
-        connection: ConnectionId,
+        request: RequestId,
+        disk_bytes: u32,
     },
     Headers,
     Time(TimeQuery),
@@ -246,10 +248,9 @@ impl Disks {
         };
         let (reads, replica_id) = (self.get_mut(hosted.slot).reads(), hosted.replica.id);
         let command = match query {
-            Query::Fetch { max_bytes, connection } => {
-                let priority = Priority::Client;
-                let read = |id| Command::Read { id, replica_id, range, max_bytes, priority };
-                return reads.hold(connection, waiter, read);
+            Query::Fetch { max_bytes, request, disk_bytes } => {
+                let part = |id| FetchPart { id, replica_id, range, max_bytes };
+                return reads.hold(request, disk_bytes, waiter, part);
             }
             Query::Batches { max_bytes, priority } => {
                 Command::Read { id: reads.begin(waiter), replica_id, range, max_bytes, priority }

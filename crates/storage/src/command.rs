@@ -49,6 +49,10 @@ pub enum Command {
         max_bytes: u32,
         priority: Priority,
     },
+    /// The reads of one Fetch request, which return about `max_bytes` together. Each is answered like a
+    /// [`Command::Read`] for a client, but may be *passed over*, with an empty range: if the others
+    /// have used up the bytes or the time, or if it has run ahead of another in the journal.
+    Fetch { parts: Vec<FetchPart>, max_bytes: u32 },
     /// Searches the range by timestamp, for Kafka's ListOffsets request.
     FindTime { id: ReadId, replica_id: ReplicaId, range: Range<Offset>, query: TimeQuery },
     /// Verifies the first few megabytes of the range, and returns their batch headers. It skips
@@ -99,6 +103,7 @@ impl Command {
                 Some(WorkQueue::Journal)
             }
             Self::Read { .. }
+            | Self::Fetch { .. }
             | Self::ReadHeaders { .. }
             | Self::ReadPage { .. }
             | Self::FindTime { .. } => Some(WorkQueue::Reads),
@@ -109,6 +114,14 @@ impl Command {
             Self::SetTime(_) | Self::SetLeaderGaps { .. } | Self::Retain { .. } => None,
         }
     }
+}
+
+#[derive(Clone, Debug)]
+pub struct FetchPart {
+    pub id: ReadId,
+    pub replica_id: ReplicaId,
+    pub range: Range<Offset>,
+    pub max_bytes: u32,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -265,7 +278,7 @@ pub enum Completion {
     },
     Metadata(MetadataOutcome),
     /// Every byte of the chunk has passed its checksum. Its range begins at or before the offset
-    /// asked for and ends after it.
+    /// asked for and ends after it, unless a [`Command::Fetch`] has passed the read over.
     Read {
         id: ReadId,
         result: Result<Chunk, ReadError>,

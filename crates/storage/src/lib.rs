@@ -37,6 +37,7 @@
 //! | fill | The storing of batches that backfill has fetched for a gap |
 //! | stretch, run | Consecutive frames of one replica's batches in one file. A run is a stretch that a journal file's index lists |
 //! | extent | A range of offsets that is read from one segment |
+//! | sweep | One pass over a stretch of the journal, which serves all the reads whose batches lie there |
 //! | turn, piece | Long work is done as a series of short jobs. Each job is a turn, and the bytes that it handles are a piece |
 
 mod allocator;
@@ -78,7 +79,7 @@ pub use command::{
     Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
 };
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
-pub use command::{MetadataChange, MetadataOutcome, SavedMetadata};
+pub use command::{FetchPart, MetadataChange, MetadataOutcome, SavedMetadata};
 pub use disk::Disk;
 pub use inspection::Inspection;
 pub use journal::table::RECOVERY_TABLE;

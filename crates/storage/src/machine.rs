@@ -73,15 +73,12 @@ impl Machine {
             }
             Command::Metadata(change) => self.catalog.metadata_file.add(change),
             Command::Read { id, replica_id, range, max_bytes, priority } => {
-                self.reads.add(Read {
-                    id,
-                    replica_id,
-                    range,
-                    wanted: Wanted::Batches { max_bytes, priority },
-                });
+                let wanted = Wanted::Batches { max_bytes, priority };
+                self.reads.add(Read::new(id, replica_id, range, wanted));
             }
+            Command::Fetch { parts, max_bytes } => self.reads.add_fetch(parts, max_bytes),
             Command::ReadHeaders { id, replica_id, range } => {
-                self.reads.add(Read { id, replica_id, range, wanted: Wanted::Headers });
+                self.reads.add(Read::new(id, replica_id, range, Wanted::Headers));
             }
             Command::ReadPage { id, replica_id, number } => {
                 self.reads.pages.push_back(PageRead::new(id, replica_id, number));

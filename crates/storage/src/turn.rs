@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crate::folder::Folder;
 
-const LONGEST: Duration = Duration::from_millis(200);
+pub const LONGEST: Duration = Duration::from_millis(200);
 
+#[derive(Clone, Copy)]
 pub struct Turn<'a> {
     folder: &'a Folder,
     began_at: Duration,

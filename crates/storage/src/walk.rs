@@ -18,6 +18,7 @@ use std::mem::take;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 
@@ -26,7 +27,7 @@ use crate::files::Files;
 use crate::frame::{Frame, Scanner, Step, Stretch};
 use crate::fs::Access;
 use crate::journal::Run;
-use crate::name::{FileId, JournalId, Name};
+use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::record::Entry;
 use crate::segment::{BEFORE_ALL_TIME, Segment, Unsorted};
 use crate::segment_file::greatest_time_through;
@@ -51,6 +52,11 @@ pub struct Walk {
     pub cursor: Option<Cursor>,
     /// The bytes of the batches that have been gone through.
     pub bytes: u64,
+    /// Runs that have been read for it already, by position. If there are any, it stops at the first
+    /// run that is not among them.
+    pub gathered: Vec<(JournalPosition, Bytes)>,
+    /// Whether it has stopped for that reason.
+    pub has_outrun_gathered: bool,
     /// Whether it has stopped at batches that should be in the journal, but that no index lists.
     pub has_met_unlisted: bool,
     corruption: Vec<Corruption>,
@@ -114,6 +120,8 @@ impl Walk {
             purpose: Purpose::Reading,
             cursor: None,
             bytes: 0,
+            gathered: Vec::new(),
+            has_outrun_gathered: false,
             has_met_unlisted: false,
             corruption: Vec::new(),
         }
@@ -143,6 +151,32 @@ impl Walk {
             Flow::Continue(())
         })?;
         Ok(batches)
+    }
+
+    /// The front of the range, as far as that is all in the journal: each segment's part, and its end.
+    pub fn unsorted_parts(&self) -> impl Iterator<Item = (Unsorted, Offset)> {
+        let mut next = self.range.start;
+        self.sources.iter().map_while(move |source| {
+            let Source::Segment { segment, end } = source else { return None };
+            let is_unsorted = segment.sorted.end <= std::mem::replace(&mut next, *end);
+            Some((segment.unsorted.filter(|_| is_unsorted)?, self.range.end.min(*end)))
+        })
+    }
+
+    /// For a walk that begins in the journal: the first file that may have its next batch. `None` if
+    /// that takes more than this turn to find.
+    pub fn locate(&mut self, files: &Files, turn: Turn) -> io::Result<Option<JournalId>> {
+        let Some(&Source::Segment { segment, .. }) = self.sources.first() else { return Ok(None) };
+        let Some(unsorted) = segment.unsorted else { return Ok(None) };
+        let mut walker = Walker { walk: self, files, turn, visit: &mut |_| Flow::Break(()) };
+        let mut cursor = walker.cursor_in_journal(&segment, unsorted);
+        let flow = walker.find_journal_file(unsorted, &mut cursor)?;
+        self.cursor = Some(cursor);
+        Ok(flow.is_continue().then_some(JournalId(cursor.low)))
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        self.max_bytes.saturating_sub(self.bytes)
     }
 
     /// The first offset that is neither gone through nor found corrupt.
@@ -204,7 +238,8 @@ impl Walker<'_> {
         self.pass(cursor.offset.min(end));
         // A search by time usually ends at once, so it reads little ahead.
         let is_search = self.walk.earliest > BEFORE_ALL_TIME;
-        let wanted = if is_search { self.files.options.seek_bytes() } else { self.bytes_left() };
+        let wanted =
+            if is_search { self.files.options.seek_bytes() } else { self.walk.bytes_left() };
         scanner.read_ahead_bytes = cursor.high - cursor.low + wanted + wanted / 8;
         let offsets = cursor.offset..segment.sorted.end;
         let mut rest = Stretch { bytes: cursor.low..bytes, offsets };
@@ -239,8 +274,7 @@ impl Walker<'_> {
         unsorted: Unsorted,
         end: Offset,
     ) -> io::Result<Flow> {
-        let (first, last) = (unsorted.first.file.0, unsorted.last.file.0);
-        let mut cursor = self.cursor_in(segment, true, first..last, segment.sorted.end);
+        let mut cursor = self.cursor_in_journal(segment, unsorted);
         let flow = match self.find_journal_file(unsorted, &mut cursor)? {
             Flow::Continue(()) => self.walk_journal_files(unsorted, &mut cursor, end)?,
             over => over,
@@ -316,8 +350,8 @@ impl Walker<'_> {
         if let Some(last) = behind.last() {
             (reached, earliest_file) = (last.stretch.offsets.end, file);
         }
-        let mut scanner = None;
-        for Run { stretch, greatest_time } in ahead {
+        let (salt, mut on_file) = (self.files.folder.salt(Name::Journal(file)), None);
+        for run @ Run { stretch, greatest_time } in ahead {
             if self.next() >= end {
                 break;
             } else if stretch.offsets.start > self.next() {
@@ -328,18 +362,32 @@ impl Walker<'_> {
                 self.pass(reached.min(end));
                 continue;
             }
-            let scanner = match &mut scanner {
-                Some(scanner) => scanner,
-                None => scanner.insert(self.open_journal(file, ahead, end)?),
+            let mut in_memory;
+            let scanner = match (self.gathered(file, run), &mut on_file) {
+                (Some(bytes), _) => {
+                    in_memory = Scanner::over(salt, stretch.bytes.start, bytes);
+                    &mut in_memory
+                }
+                _ if !self.walk.gathered.is_empty() && self.walk.bytes > 0 => {
+                    self.walk.has_outrun_gathered = true;
+                    return Ok(Flow::Break(()));
+                }
+                (_, Some(scanner)) => scanner,
+                (_, none) => none.insert(self.open_journal(file, ahead, end)?),
             };
-            (scanner.end, scanner.read_ahead_bytes) =
-                (stretch.bytes.end, stretch.bytes.end - stretch.bytes.start);
+            (scanner.end, scanner.read_ahead_bytes) = (stretch.bytes.end, run.bytes());
             let site = Site::Journal(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1));
             if self.walk_stretch(scanner, &mut stretch.clone(), end, site)?.is_break() {
                 return Ok(Flow::Break(()));
             }
         }
         Ok(Flow::Continue(()))
+    }
+
+    fn gathered(&self, file: JournalId, run: &Run) -> Option<Bytes> {
+        let (gathered, position) = (&self.walk.gathered, file.at(run.stretch.bytes.start));
+        let (_, bytes) = &gathered[gathered.binary_search_by_key(&position, |it| it.0).ok()?];
+        (bytes.len() as u64 == run.bytes()).then(|| bytes.clone())
     }
 
     /// Each run may be a read of its own from the device, so they are all asked for at once.
@@ -351,7 +399,7 @@ impl Walker<'_> {
         if let Some(file) = scanner.file.as_ref().filter(|_| is_plain_read) {
             let mut bytes = 0;
             for Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
-                if bytes >= self.bytes_left() || stretch.offsets.start >= end {
+                if bytes >= self.walk.bytes_left() || stretch.offsets.start >= end {
                     break;
                 }
                 file.prefetch(stretch.bytes.clone());
@@ -405,6 +453,11 @@ impl Walker<'_> {
         Ok(Flow::Continue(()))
     }
 
+    fn cursor_in_journal(&self, segment: &Segment, unsorted: Unsorted) -> Cursor {
+        let files = unsorted.first.file.0..unsorted.last.file.0;
+        self.cursor_in(segment, true, files, segment.sorted.end)
+    }
+
     /// The walk's cursor if that is in this part of the segment, and otherwise all of the part.
     fn cursor_in(
         &self,
@@ -437,7 +490,7 @@ impl Walker<'_> {
             return ControlFlow::Continue(false);
         }
         self.pass(header.base);
-        let has_enough = || size > self.bytes_left() || self.turn.is_over();
+        let has_enough = || size > self.walk.bytes_left() || self.turn.is_over();
         if self.walk.range.is_empty() || self.walk.bytes > 0 && has_enough() {
             return ControlFlow::Break(());
         }
@@ -487,9 +540,5 @@ impl Walker<'_> {
     /// The first offset that has not been gone through yet.
     fn next(&self) -> Offset {
         self.walk.range.start
-    }
-
-    fn bytes_left(&self) -> u64 {
-        self.walk.max_bytes.saturating_sub(self.walk.bytes)
     }
 }

@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use hawser_storage::{Command, ReadError, ReadId};
+use hawser_storage::{Command, FetchPart, ReadError, ReadId};
 
-use crate::event::ConnectionId;
+use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Outbox;
 use crate::waiter::{Outcome, Waiter};
 
-/// Enough to keep a disk busy while its answers are on their way.
+/// Enough to keep a disk busy while its answers are on their way. One request may take it beyond that.
 const MOST_FETCH_READS: usize = 64;
 
 #[derive(Default)]
@@ -28,8 +28,15 @@ pub struct Reads {
     silence: Duration,
     /// Those among them that are for fetches.
     for_fetches: BTreeSet<ReadId>,
-    held: BTreeMap<ConnectionId, VecDeque<(ReadId, Command)>>,
+    held: BTreeMap<ConnectionId, VecDeque<Held>>,
     last_served: Option<ConnectionId>,
+}
+
+/// What one Fetch request reads from the disk.
+struct Held {
+    request: RequestId,
+    parts: Vec<FetchPart>,
+    max_bytes: u32,
 }
 
 impl Reads {
@@ -54,15 +61,21 @@ impl Reads {
         self.register(waiter)
     }
 
-    /// Keeps a read for a fetch until [`Self::release`] returns it.
+    /// Keeps a read for a fetch until [`Self::release`] returns it, with the request's other reads.
+    /// Together they return about `max_bytes`.
     pub fn hold(
         &mut self,
-        connection: ConnectionId,
+        request: RequestId,
+        max_bytes: u32,
         waiter: Waiter,
-        command: impl FnOnce(ReadId) -> Command,
+        part: impl FnOnce(ReadId) -> FetchPart,
     ) {
-        let id = self.register(waiter);
-        self.held.entry(connection).or_default().push_back((id, command(id)));
+        let part = part(self.register(waiter));
+        let queue = self.held.entry(request.connection).or_default();
+        match queue.back_mut().filter(|last| last.request == request) {
+            Some(held) => held.parts.push(part),
+            None => queue.push_back(Held { request, parts: vec![part], max_bytes }),
+        }
     }
 
     fn register(&mut self, waiter: Waiter) -> ReadId {
@@ -71,7 +84,7 @@ impl Reads {
         ReadId(self.last_id)
     }
 
-    /// The next held read, if the disk has room for it.
+    /// The reads of the next held request, if the disk has room for them.
     pub fn release(&mut self) -> Option<Command> {
         if self.for_fetches.len() >= MOST_FETCH_READS {
             return None;
@@ -80,19 +93,19 @@ impl Reads {
         let (&connection, _) =
             self.held.range((after, Bound::Unbounded)).chain(&self.held).next()?;
         let mut queue = self.held.remove(&connection)?;
-        let (id, command) = queue.pop_front()?;
+        let Held { parts, max_bytes, .. } = queue.pop_front()?;
         if !queue.is_empty() {
             self.held.insert(connection, queue);
         }
-        (self.last_served, self.owed) = (Some(connection), self.owed + 1);
-        self.for_fetches.insert(id);
-        Some(command)
+        (self.last_served, self.owed) = (Some(connection), self.owed + parts.len());
+        self.for_fetches.extend(parts.iter().map(|part| part.id));
+        Some(Command::Fetch { parts, max_bytes })
     }
 
     /// Fails the held reads of a connection that has closed.
     pub fn withdraw(&mut self, out: &mut Outbox, connection: ConnectionId) {
         let held = self.held.remove(&connection).into_iter().flatten();
-        for waiter in held.filter_map(|(id, _)| self.waiting.remove(&id)) {
+        for waiter in held.flat_map(|it| it.parts).filter_map(|it| self.waiting.remove(&it.id)) {
             out.wake(waiter, Outcome::ReadFailed(ReadError::Missing));
         }
     }
@@ -123,14 +136,19 @@ mod tests {
     #[test]
     fn a_connection_with_many_reads_takes_turns_with_the_others() {
         let mut reads = Reads::default();
-        let read = |id| Command::ReadPage { id, replica_id: Default::default(), number: 0 };
-        (0..100).for_each(|_| reads.hold(ConnectionId(1), Waiter::Nobody, read));
-        reads.hold(ConnectionId(2), Waiter::Nobody, read);
+        let mut hold = |connection, serial| {
+            let (replica_id, range) = Default::default();
+            let request = RequestId { connection: ConnectionId(connection), serial };
+            let part = |id| FetchPart { id, replica_id, range, max_bytes: 1 };
+            reads.hold(request, 1, Waiter::Nobody, part);
+        };
+        (0..100).for_each(|serial| hold(1, serial));
+        hold(2, 0);
 
         let released = Vec::from_iter(std::iter::from_fn(|| reads.release()));
 
         assert_eq!(released.len(), MOST_FETCH_READS);
-        assert!(matches!(released[1], Command::ReadPage { id: ReadId(101), .. }));
+        assert!(matches!(&released[1], Command::Fetch { parts, .. } if parts[0].id == ReadId(101)));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod empty;
 mod look;
 mod memory;
 mod session;
+mod sources;
 
 use std::time::Duration;
 

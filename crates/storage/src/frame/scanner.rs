@@ -63,6 +63,13 @@ impl Scanner {
         Ok(Self { file, salt, access, end, read_ahead_bytes: 0, covered, window, corrections })
     }
 
+    /// For bytes that have been read from this position of a file already.
+    pub fn over(salt: Salt, position: u64, window: Bytes) -> Self {
+        let (access, end) = (Access::Buffered, position + window.len() as u64);
+        let (covered, corrections) = (position..end, Vec::new());
+        Self { file: None, salt, access, end, read_ahead_bytes: 0, covered, window, corrections }
+    }
+
     /// The bytes in the range, unchecked, as far as the file reaches.
     pub fn bytes(&mut self, range: Range<u64>) -> io::Result<Bytes> {
         let within = self.load(range)?;

@@ -267,18 +267,9 @@ impl Checks {
                 changes.iter().for_each(|change| self.change_given(disk, change));
             }
             Command::Metadata(MetadataChange::Remove) => shadow.copied = Position::default(),
-            Command::Read { id, replica_id, .. } => {
-                let partition = shadow.given.get(replica_id).map(|log| log.partition);
-                // Such a replica is read only to copy aside what the partition has lost.
-                let is_passed_over = |id: &PartitionId| {
-                    self.histories.get(id).is_some_and(|it| it.given_up.is_some())
-                        && self
-                            .cluster()
-                            .partition(*id)
-                            .is_some_and(|it| it.replica(*replica_id).is_none())
-                };
-                let read = partition.filter(|it| !is_passed_over(it)).map(|it| (*id, it));
-                self.disks.entry(disk).or_default().reading.extend(read);
+            Command::Read { id, replica_id, .. } => self.read_given(disk, *id, *replica_id),
+            Command::Fetch { parts, .. } => {
+                parts.iter().for_each(|part| self.read_given(disk, part.id, part.replica_id))
             }
             Command::Compact { order, .. } => {
                 self.coverage.count_if(order.purge_before > Offset::ZERO, "compaction: purged");
@@ -291,6 +282,17 @@ impl Checks {
             }
             _ => {}
         }
+    }
+
+    fn read_given(&mut self, disk: DiskId, id: ReadId, replica_id: ReplicaId) {
+        let partition = self.disks[&disk].given.get(&replica_id).map(|log| log.partition);
+        // Such a replica is read only to copy aside what the partition has lost.
+        let is_passed_over = |id: &PartitionId| {
+            self.histories.get(id).is_some_and(|it| it.given_up.is_some())
+                && self.cluster().partition(*id).is_some_and(|it| it.replica(replica_id).is_none())
+        };
+        let read = partition.filter(|it| !is_passed_over(it)).map(|it| (id, it));
+        self.disks.entry(disk).or_default().reading.extend(read);
     }
 
     fn change_given(&mut self, disk: DiskId, change: &Change) {

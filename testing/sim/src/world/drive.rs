@@ -145,9 +145,10 @@ impl Sim {
         let work_queue = match command {
             Command::Write { .. } => WorkQueue::Journal,
             Command::Metadata(_) => WorkQueue::Metadata,
-            Command::Read { .. } | Command::ReadPage { .. } | Command::FindTime { .. } => {
-                WorkQueue::Reads
-            }
+            Command::Read { .. }
+            | Command::Fetch { .. }
+            | Command::ReadPage { .. }
+            | Command::FindTime { .. } => WorkQueue::Reads,
             _ => WorkQueue::Maintenance,
         };
         self.broker(node).disks[&slot].disk.submit(command);

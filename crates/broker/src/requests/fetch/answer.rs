@@ -10,67 +10,35 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal, Response};
+use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
 use hawser_storage::ReadError;
 
 use super::empty::{self, Sifted};
-use super::look::{Look, Records, look};
+use super::look::Records;
 use super::memory::Grant;
-use super::session::{Fetches, Open, Place, Reader, Session, Wanted};
+use super::session::{Fetches, Open};
+use super::sources::{self, READING_BYTES, Share, Source};
 use crate::disks::Query;
-use crate::event::ConnectionId;
+use crate::event::RequestId;
 use crate::requests::context::{Context, Progress};
 use crate::waiter::{Outcome, SessionKey};
-
-/// The memory for all responses that wait for disks.
-const READING_BYTES: usize = 256 << 20;
-/// A fetch may always read this much of one partition. A disk does only a few such reads at a time.
-const UNCHARGED_READ_BYTES: usize = 1 << 20;
 
 /// A response that waits for reads from disk, or for leaders to be confirmed.
 #[derive(Debug)]
 pub struct Answer {
+    id: RequestId,
     response: Response,
+    max_bytes: usize,
+    /// The size of the records that it has.
+    bytes: usize,
     /// The partitions that are being read, by their place in the response.
     reads: BTreeMap<usize, (Records, Share)>,
-    /// For the records that it has, and the shares of those reads.
+    /// For the records that it has, and what those reads may return.
     grant: Grant,
     /// The first partition, if its batch found no memory to wait in. It is read again after all others.
     put_off: Option<(usize, Records, Share)>,
-    connection: ConnectionId,
-}
-
-/// Where one partition's part of the response comes from.
-enum Source {
-    Known(Result<Fetched, Refusal>),
-    Memory(Records, Vec<Batch>),
-    Disk(Records, Share),
-    /// A result that is sent only if this replica is confirmed as the leader.
-    IfLeading(ReplicaId, Result<Fetched, Refusal>),
-}
-
-/// One partition's share of the response's size limit.
-#[derive(Clone, Copy, Debug)]
-struct Share {
-    bytes: usize,
-    is_first: bool,
-}
-
-impl Share {
-    fn read(self, cx: &mut Context, connection: ConnectionId, place: usize, records: &Records) {
-        let query = Query::Fetch { max_bytes: self.bytes as u32, connection };
-        cx.read(place, records.replica_id, records.range.clone(), query);
-    }
-
-    fn of(self, mut batches: Vec<Batch>) -> Vec<Batch> {
-        if !self.is_first && batches.first().is_some_and(|first| first.size() > self.bytes) {
-            batches.clear();
-        }
-        batches
-    }
 }
 
 impl Answer {
@@ -86,13 +54,21 @@ impl Answer {
     ) -> Progress<Self> {
         cx.out().cancel(open.timer);
         let session_id = fetches.get(key).id;
-        let mut grant = fetches.get(key).new_grant();
-        let sources = choose_sources(cx, fetches, key, &open, &mut grant, in_doubt);
+        let chosen = sources::choose(cx, fetches, key, &open, in_doubt);
         if session_id == 0 {
             fetches.close(key);
         }
-        let (connection, mut reads) = (open.id.connection, BTreeMap::new());
-        let partitions = sources.into_iter().enumerate().map(|(place, (wanted, source))| {
+        let partitions = Vec::with_capacity(chosen.sources.len());
+        let mut answer = Self {
+            id: open.id,
+            response: Response { session_id, partitions, ..Response::default() },
+            max_bytes: open.max_bytes,
+            bytes: chosen.memory_bytes,
+            reads: BTreeMap::new(),
+            grant: chosen.grant,
+            put_off: None,
+        };
+        for (place, (wanted, source)) in chosen.sources.into_iter().enumerate() {
             let result = match source {
                 Source::Known(result) => result,
                 Source::Memory(records, batches) => {
@@ -107,18 +83,16 @@ impl Answer {
                     cx.confirm_leader(place, replica_id);
                     result
                 }
-                Source::Disk(records, share) => {
-                    share.read(cx, connection, place, &records);
-                    reads.insert(place, (records, share));
+                Source::Disk(records, share, disk) => {
+                    answer.read(cx, place, records, share, chosen.disks[&disk].granted_bytes);
                     // This stands unless the read succeeds.
                     Err(ErrorCode::KafkaStorageError.into())
                 }
             };
-            PartitionResult { topic: wanted.topic, index: wanted.index, result }
-        });
-        let response =
-            Response { session_id, partitions: partitions.collect(), ..Response::default() };
-        Self { response, reads, grant, put_off: None, connection }.complete(cx, fetches)
+            let (topic, index) = (wanted.topic, wanted.index);
+            answer.response.partitions.push(PartitionResult { topic, index, result });
+        }
+        answer.complete(cx, fetches)
     }
 
     pub fn resume(
@@ -130,30 +104,30 @@ impl Answer {
     ) -> Progress<Self> {
         let result = &mut self.response.partitions[place].result;
         match (self.reads.remove(&place), outcome) {
-            (Some((mut records, share)), Outcome::Read(chunk)) => {
+            (Some((mut records, share)), Outcome::Read(chunk)) if !chunk.range.is_empty() => {
                 let batches = match empty::sift_read(cx, &records, chunk.batches, chunk.range.end) {
                     Sifted::Batches(batches) => share.of(batches),
                     Sifted::ReadOn(from) => {
                         records.range.start = from;
-                        share.read(cx, self.connection, place, &records);
-                        self.reads.insert(place, (records, share));
+                        self.read(cx, place, records, share, share.bytes);
                         return self.complete(cx, fetches);
                     }
                 };
-                // A first batch may be larger than its share.
-                let excess =
-                    batches.iter().map(Batch::size).sum::<usize>().saturating_sub(share.bytes);
-                let bytes = self.grant.bytes() + excess;
-                if cx.waits() > 0 && !fetches.reading.resize(&mut self.grant, bytes, READING_BYTES)
+                // A disk's last batch may take it beyond what it was granted.
+                let bytes = self.bytes + batches.iter().map(Batch::size).sum::<usize>();
+                let needed = bytes.max(self.grant.bytes());
+                if cx.waits() == 0 || fetches.reading.resize(&mut self.grant, needed, READING_BYTES)
                 {
+                    (*result, self.bytes) = (Ok(fetched(cx, &records, batches)), bytes);
+                } else if share.is_first {
                     self.put_off = Some((place, records, share));
                 } else {
-                    *result = Ok(fetched(cx, &records, batches));
+                    *result = Ok(fetched(cx, &records, Vec::new()));
                 }
             }
-            // The range was deleted, or the replica is gone. The next fetch will get the right
-            // error.
-            (Some((records, _)), Outcome::ReadFailed(ReadError::Gone)) => {
+            // The disk has passed it over. Or the range was deleted, or the replica is gone, and the
+            // next fetch will get the right error.
+            (Some((records, _)), Outcome::Read(_) | Outcome::ReadFailed(ReadError::Gone)) => {
                 *result = Ok(fetched(cx, &records, Vec::new()));
             }
             (Some(_), Outcome::ReadFailed(ReadError::Missing))
@@ -163,138 +137,33 @@ impl Answer {
         self.complete(cx, fetches)
     }
 
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        place: usize,
+        records: Records,
+        share: Share,
+        disk_bytes: usize,
+    ) {
+        let (max_bytes, disk_bytes) = (share.bytes as u32, disk_bytes as u32);
+        let query = Query::Fetch { max_bytes, request: self.id, disk_bytes };
+        cx.read(place, records.replica_id, records.range.clone(), query);
+        self.reads.insert(place, (records, share));
+    }
+
     fn complete(mut self, cx: &mut Context, fetches: &mut Fetches) -> Progress<Self> {
         if let Some((place, records, share)) = self.put_off.take_if(|_| cx.waits() == 0) {
-            share.read(cx, self.connection, place, &records);
-            self.reads.insert(place, (records, share));
+            self.read(cx, place, records, share, share.bytes);
         }
         if cx.waits() == 0 {
             fetches.reading.release(&mut self.grant);
         }
-        cx.complete(self, |it| it.response)
-    }
-}
-
-/// Divides the response's size limit among the partitions that have changed, and records in the
-/// session which offsets the client will have been told.
-fn choose_sources(
-    cx: &Context,
-    fetches: &mut Fetches,
-    key: SessionKey,
-    open: &Open,
-    grant: &mut Grant,
-    in_doubt: bool,
-) -> Vec<(Wanted, Source)> {
-    let (mut remaining_bytes, mut first_served) = (open.max_bytes, None);
-    let (mut sources, mut idle) = (Vec::new(), Vec::new());
-    for (place, wanted, look) in
-        look_over(cx, fetches.get(key), &open.reader, open.is_full || in_doubt)
-    {
-        let share = Share {
-            bytes: remaining_bytes.min(wanted.max_bytes),
-            is_first: first_served.is_none(),
-        };
-        if let Look::Nothing { partition, bounds, .. } = look {
-            idle.push((place, partition, Some(bounds)));
-        }
-        let mut source = source_for(cx, look, share, in_doubt);
-        let bytes = open.max_bytes - remaining_bytes + source.bytes();
-        if (matches!(source, Source::Disk(..)) || grant.bytes() > 0)
-            && !fetches.reading.resize(grant, bytes, READING_BYTES)
-        {
-            (source, remaining_bytes) = (source.uncharged(), 0);
-        }
-        let has_new_bounds = fetches.session(key).tell(place, source.bounds());
-        if let bytes @ 1.. = source.bytes() {
-            remaining_bytes = remaining_bytes.saturating_sub(bytes);
-            first_served.get_or_insert(place);
-        }
-        if open.is_full || has_new_bounds || !source.has_only_bounds() {
-            sources.push((wanted, source));
-        }
-    }
-    if fetches.get(key).id != 0 {
-        if let Some(place) = first_served {
-            fetches.session(key).send_to_back(place);
-        }
-        fetches.watch(key, idle);
-    }
-    sources
-}
-
-/// Examines all of a session's partitions if `at_all` is set, and otherwise only those that are
-/// due.
-fn look_over(
-    cx: &Context,
-    session: &Session,
-    reader: &Reader,
-    at_all: bool,
-) -> Vec<(Place, Wanted, Look)> {
-    let look_at = |(place, wanted): (_, &Wanted)| (place, wanted.clone(), look(cx, wanted, reader));
-    if at_all { session.all().map(look_at).collect() } else { session.due().map(look_at).collect() }
-}
-
-fn source_for(cx: &Context, look: Look, share: Share, in_doubt: bool) -> Source {
-    let nothing = |bounds| Ok(Fetched { bounds, ..Fetched::default() });
-    match look {
-        Look::Now(result) => Source::Known(result),
-        Look::NotYet(_) => Source::Known(Err(ErrorCode::NotLeaderOrFollower.into())),
-        Look::PastTheEnd(replica_id) => {
-            Source::IfLeading(replica_id, Err(ErrorCode::OffsetOutOfRange.into()))
-        }
-        Look::Nothing { bounds, leader: Some(replica_id), .. } if in_doubt => {
-            Source::IfLeading(replica_id, nothing(bounds))
-        }
-        Look::Nothing { bounds, .. } => Source::Known(nothing(bounds)),
-        Look::Records(records) if share.bytes == 0 && !share.is_first => {
-            Source::Known(nothing(records.bounds))
-        }
-        Look::Records(records) => {
-            let log = cx.replicas().log(records.replica_id);
-            match log.and_then(|log| log.in_memory(records.range.clone())) {
-                Some(found) => {
-                    let batches = empty::sift_tail(cx, &records, found, share.bytes);
-                    Source::Memory(records, share.of(batches))
-                }
-                None => Source::Disk(records, share),
+        cx.complete(self, |Self { mut response, bytes, max_bytes, .. }| {
+            if bytes > max_bytes {
+                response.cut_to(max_bytes);
             }
-        }
-    }
-}
-
-impl Source {
-    /// What is left of it when there is no memory to wait with.
-    fn uncharged(self) -> Self {
-        match self {
-            Self::Disk(records, Share { bytes, is_first: true }) => Self::Disk(
-                records,
-                Share { bytes: bytes.min(UNCHARGED_READ_BYTES), is_first: true },
-            ),
-            Self::Disk(records, _) | Self::Memory(records, _) => {
-                Self::Known(Ok(Fetched { bounds: records.bounds, ..Fetched::default() }))
-            }
-            other => other,
-        }
-    }
-
-    fn bounds(&self) -> Option<Bounds> {
-        match self {
-            Self::Known(result) | Self::IfLeading(_, result) => Some(result.as_ref().ok()?.bounds),
-            Self::Memory(records, _) | Self::Disk(records, _) => Some(records.bounds),
-        }
-    }
-
-    fn has_only_bounds(&self) -> bool {
-        matches!(self, Self::Known(Ok(Fetched { read_from: None, .. })))
-    }
-
-    /// How many bytes this counts against the response's size limit.
-    fn bytes(&self) -> usize {
-        match self {
-            Self::Known(_) | Self::IfLeading(..) => 0,
-            Self::Memory(_, batches) => batches.iter().map(Batch::size).sum(),
-            Self::Disk(_, share) => share.bytes.max(1),
-        }
+            response
+        })
     }
 }
 

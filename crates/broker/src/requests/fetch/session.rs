@@ -7,7 +7,7 @@
 //! its log or its leader changes. A partition that is not due has nothing that the client has not
 //! been told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_access::Rights;
@@ -36,6 +36,8 @@ const ENTRY_BYTES: usize = 256;
 
 /// Identifies a partition within a session. A session never reuses a place.
 pub type Place = u64;
+/// Orders the partitions that are due. Each that becomes due gets a greater one than all before.
+type Turn = u64;
 
 pub struct Fetches {
     sessions: BTreeMap<SessionKey, Session>,
@@ -56,7 +58,8 @@ pub struct Session {
     entries: BTreeMap<Place, Entry>,
     places: BTreeMap<(TopicRef, i32), Place>,
     last_place: Place,
-    due: VecDeque<Place>,
+    due: BTreeMap<Turn, Place>,
+    last_turn: Turn,
     is_woken: bool,
     bytes: usize,
     grant: Grant,
@@ -124,7 +127,8 @@ pub struct Wanted {
 struct Entry {
     wanted: Wanted,
     told: Option<Bounds>,
-    is_due: bool,
+    /// `None` unless it is due.
+    turn: Option<Turn>,
     watched: Option<PartitionId>,
 }
 
@@ -143,7 +147,8 @@ impl Session {
             entries: BTreeMap::new(),
             places: BTreeMap::new(),
             last_place: 0,
-            due: VecDeque::new(),
+            due: BTreeMap::new(),
+            last_turn: 0,
             is_woken: false,
             bytes: 0,
             grant: Grant::empty(payer),
@@ -165,10 +170,13 @@ impl Session {
         let name = (wanted.topic.clone(), wanted.index);
         let place = *self.places.entry(name).or_insert(self.last_place);
         if let Some(entry) = self.entries.get_mut(&place) {
-            entry.wanted = wanted;
+            // It has been served, so those that have not go first.
+            if std::mem::replace(&mut entry.wanted, wanted).offset != entry.wanted.offset {
+                self.send_to_back(place);
+            }
         } else {
             self.bytes += wanted.memory_bytes();
-            self.entries.insert(place, Entry { wanted, told: None, is_due: false, watched: None });
+            self.entries.insert(place, Entry { wanted, told: None, turn: None, watched: None });
         }
         self.make_due(place);
     }
@@ -177,11 +185,12 @@ impl Session {
         let place = self.places.remove(&(topic, index))?;
         let entry = self.entries.remove(&place)?;
         self.bytes -= entry.wanted.memory_bytes();
+        entry.turn.and_then(|turn| self.due.remove(&turn));
         Some((place, entry))
     }
 
     pub fn due(&self) -> impl Iterator<Item = (Place, &Wanted)> {
-        self.due.iter().filter_map(|&place| Some((place, &self.entries.get(&place)?.wanted)))
+        self.due.values().map(|&place| (place, &self.entries[&place].wanted))
     }
 
     pub fn all(&self) -> impl Iterator<Item = (Place, &Wanted)> {
@@ -196,19 +205,19 @@ impl Session {
             .is_some_and(|it| std::mem::replace(&mut it.told, bounds) != bounds)
     }
 
-    /// Moves the partition that came first in a response to the back of the queue. Only the first is
-    /// sure to be sent a batch, however large, so every partition must come first in its turn.
-    pub fn send_to_back(&mut self, first_served: Place) {
-        let position = self.due.iter().position(|&place| place == first_served);
-        let removed = position.and_then(|position| self.due.remove(position));
-        self.due.extend(removed);
+    /// Makes a partition the last that is due. Only the first in a response is sure to be sent a batch,
+    /// however large, so every partition must come first in its turn.
+    pub fn send_to_back(&mut self, place: Place) {
+        let turn = self.entries.get_mut(&place).and_then(|entry| entry.turn.take());
+        turn.and_then(|turn| self.due.remove(&turn));
+        self.make_due(place);
     }
 
     fn make_due(&mut self, place: Place) {
-        if let Some(entry) = self.entries.get_mut(&place)
-            && !std::mem::replace(&mut entry.is_due, true)
-        {
-            self.due.push_back(place);
+        if let Some(Entry { turn: turn @ None, .. }) = self.entries.get_mut(&place) {
+            self.last_turn += 1;
+            *turn = Some(self.last_turn);
+            self.due.insert(self.last_turn, place);
         }
     }
 }
@@ -232,6 +241,10 @@ impl Fetches {
 
     pub fn session(&mut self, key: SessionKey) -> &mut Session {
         self.sessions.get_mut(&key).expect("a closed session is not used")
+    }
+
+    pub fn with_reading_memory(&mut self, key: SessionKey) -> (&Session, &mut Memory) {
+        (&self.sessions[&key], &mut self.reading)
     }
 
     pub fn open_requests(&self) -> u64 {
@@ -329,12 +342,12 @@ impl Fetches {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         for (place, partition, bounds) in idle {
             let Some(entry) = session.entries.get_mut(&place) else { continue };
-            entry.is_due &= bounds.is_none() || (session.id != 0 && bounds != entry.told);
+            let is_told = bounds.is_some() && (session.id == 0 || bounds == entry.told);
+            entry.turn.take_if(|_| is_told).and_then(|turn| session.due.remove(&turn));
             if entry.watched.replace(partition) != Some(partition) {
                 self.watchers.entry(partition).or_default().push((key, place));
             }
         }
-        session.due.retain(|place| session.entries.get(place).is_some_and(|entry| entry.is_due));
     }
 
     pub fn wake(&mut self, partition: PartitionId) {

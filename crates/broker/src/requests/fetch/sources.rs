@@ -1,0 +1,245 @@
+//! Chooses where each partition's part of a Fetch response comes from, and divides the size limit.
+//!
+//! Only a disk knows how many bytes a range of offsets has. So each disk gets a part of the limit for
+//! all its partitions together, and serves as many of them as fit.
+//!
+//! # Invariant
+//!
+//! Of the partitions that cannot be served from memory at once, a fetch in a session examines at most
+//! [`MOST_WAITING`], however many there are. Those that it does not serve come first in the next.
+
+use std::collections::BTreeMap;
+
+use hawser_model::ReplicaId;
+use hawser_protocol::batch::Batch;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
+
+use super::empty;
+use super::look::{Look, Records, look};
+use super::memory::{Grant, Memory};
+use super::session::{Fetches, Open, Place, Wanted};
+use crate::event::DiskSlot;
+use crate::requests::context::Context;
+use crate::waiter::SessionKey;
+
+/// The memory for all responses that wait for disks.
+pub const READING_BYTES: usize = 256 << 20;
+/// A fetch may always read this much of one partition. A disk does only a few such reads at a time.
+const UNCHARGED_READ_BYTES: usize = 1 << 20;
+/// Bounds the work on partitions that may turn out not to fit, to about a millisecond.
+const MOST_WAITING: usize = 1000;
+
+/// Where one partition's part of the response comes from.
+pub enum Source {
+    Known(Result<Fetched, Refusal>),
+    Memory(Records, Vec<Batch>),
+    Disk(Records, Share, DiskSlot),
+    /// A result that is sent only if this replica is confirmed as the leader.
+    IfLeading(ReplicaId, Result<Fetched, Refusal>),
+}
+
+/// The most that one partition may return.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub bytes: usize,
+    pub is_first: bool,
+}
+
+pub struct Chosen {
+    pub sources: Vec<(Wanted, Source)>,
+    pub disks: BTreeMap<DiskSlot, DiskShare>,
+    /// The size of the batches that come from memory.
+    pub memory_bytes: usize,
+    pub grant: Grant,
+    max_bytes: usize,
+    /// The part of the size limit that has been given out.
+    given_bytes: usize,
+    first_served: Option<Place>,
+    /// How many partitions with records are to be read from disk, or have had no room.
+    waiting: usize,
+    is_out_of_memory: bool,
+}
+
+#[derive(Default)]
+pub struct DiskShare {
+    pub granted_bytes: usize,
+    /// What its partitions could return, beyond that.
+    further_bytes: usize,
+}
+
+/// Examines the partitions that may have changed, or all of them in a full fetch, and records in the
+/// session which offsets the client will have been told.
+pub fn choose(
+    cx: &Context,
+    fetches: &mut Fetches,
+    key: SessionKey,
+    open: &Open,
+    in_doubt: bool,
+) -> Chosen {
+    let (session, memory) = fetches.with_reading_memory(key);
+    let mut chosen = Chosen::new(session.new_grant(), open.max_bytes);
+    let (mut examined, mut idle, at_all) = (Vec::new(), Vec::new(), open.is_full || in_doubt);
+    let (all, due) = (at_all.then(|| session.all()), (!at_all).then(|| session.due()));
+    for (place, wanted) in all.into_iter().flatten().chain(due.into_iter().flatten()) {
+        let look = look(cx, wanted, &open.reader);
+        if let Look::Nothing { partition, bounds, .. } = look {
+            idle.push((place, partition, Some(bounds)));
+        }
+        let source = match look {
+            Look::Records(records) => chosen.share_out(cx, memory, place, wanted, records),
+            Look::Now(result) => Source::Known(result),
+            Look::NotYet(_) => Source::Known(Err(ErrorCode::NotLeaderOrFollower.into())),
+            Look::PastTheEnd(replica_id) => {
+                Source::IfLeading(replica_id, Err(ErrorCode::OffsetOutOfRange.into()))
+            }
+            Look::Nothing { bounds, leader: Some(replica_id), .. } if in_doubt => {
+                Source::IfLeading(replica_id, nothing(bounds))
+            }
+            Look::Nothing { bounds, .. } => Source::Known(nothing(bounds)),
+        };
+        examined.push((place, wanted.clone(), source));
+        if chosen.waiting >= MOST_WAITING && !at_all {
+            break;
+        }
+    }
+    chosen.give_rest_to_disks(memory);
+
+    let session = fetches.session(key);
+    for (place, wanted, source) in examined {
+        let has_new_bounds = session.tell(place, source.bounds());
+        if open.is_full || has_new_bounds || !source.has_only_bounds() {
+            chosen.sources.push((wanted, source));
+        }
+    }
+    if session.id != 0 {
+        chosen.first_served.into_iter().for_each(|place| session.send_to_back(place));
+        fetches.watch(key, idle);
+    }
+    chosen
+}
+
+fn nothing(bounds: Bounds) -> Result<Fetched, Refusal> {
+    Ok(Fetched { bounds, ..Fetched::default() })
+}
+
+impl Chosen {
+    fn new(grant: Grant, max_bytes: usize) -> Self {
+        Self {
+            sources: Vec::new(),
+            disks: BTreeMap::new(),
+            memory_bytes: 0,
+            grant,
+            max_bytes,
+            given_bytes: 0,
+            first_served: None,
+            waiting: 0,
+            is_out_of_memory: false,
+        }
+    }
+
+    fn share_out(
+        &mut self,
+        cx: &Context,
+        memory: &mut Memory,
+        place: Place,
+        wanted: &Wanted,
+        records: Records,
+    ) -> Source {
+        let (bounds, is_first) = (records.bounds, self.first_served.is_none());
+        let rest = self.max_bytes.saturating_sub(self.given_bytes);
+        let share = Share { bytes: rest.min(wanted.max_bytes), is_first };
+        let hosted = cx.replicas().get(records.replica_id).expect("it has just been examined");
+        let source = match hosted.replica.log.in_memory(records.range.clone()) {
+            _ if self.is_out_of_memory => None,
+            Some(_) if share.bytes == 0 && !is_first => None,
+            Some(found) => {
+                let batches = share.of(empty::sift_tail(cx, &records, found, share.bytes));
+                let bytes = batches.iter().map(Batch::size).sum();
+                let fits = self.give(memory, bytes, self.grant.bytes() > 0);
+                self.memory_bytes += if fits { bytes } else { 0 };
+                fits.then_some(Source::Memory(records, batches))
+            }
+            None if self.waiting >= MOST_WAITING && !is_first => None,
+            None => {
+                let share = self.share_of_disk(memory, hosted.slot, share, wanted.max_bytes);
+                share.map(|share| Source::Disk(records, share, hosted.slot))
+            }
+        };
+        let is_served = matches!(&source, Some(Source::Memory(_, batches)) if !batches.is_empty());
+        if is_served || matches!(source, Some(Source::Disk(..))) {
+            self.first_served.get_or_insert(place);
+        }
+        self.waiting += usize::from(!is_served);
+        source.unwrap_or(Source::Known(nothing(bounds)))
+    }
+
+    /// A disk's first partition takes its share of the size limit. The others join in that.
+    fn share_of_disk(
+        &mut self,
+        memory: &mut Memory,
+        slot: DiskSlot,
+        mut share: Share,
+        max_bytes: usize,
+    ) -> Option<Share> {
+        if let Some(disk) = self.disks.get_mut(&slot) {
+            let bytes = max_bytes.min(self.max_bytes);
+            disk.further_bytes += bytes;
+            return (bytes > 0).then_some(Share { bytes, is_first: false });
+        } else if share.bytes == 0 && !share.is_first {
+            return None;
+        } else if !self.give(memory, share.bytes.max(1), true) {
+            share = Some(share).filter(|it| it.is_first)?;
+            share.bytes = share.bytes.min(UNCHARGED_READ_BYTES);
+        }
+        self.disks.entry(slot).or_default().granted_bytes = share.bytes;
+        Some(share)
+    }
+
+    /// Takes a part of the size limit. False if the response must wait, and has no memory for that.
+    fn give(&mut self, memory: &mut Memory, bytes: usize, must_wait: bool) -> bool {
+        self.given_bytes += bytes;
+        self.is_out_of_memory |=
+            must_wait && !memory.resize(&mut self.grant, self.given_bytes, READING_BYTES);
+        !self.is_out_of_memory
+    }
+
+    /// Each disk gets a part of what is left that goes by what its partitions could return.
+    fn give_rest_to_disks(&mut self, memory: &mut Memory) {
+        let further_bytes: usize = self.disks.values().map(|disk| disk.further_bytes).sum();
+        let most = self.max_bytes.saturating_sub(self.given_bytes).min(further_bytes);
+        let mut halves =
+            std::iter::successors(Some(most), |it| Some(it / 2)).take_while(|&it| it > 0);
+        let fits =
+            |rest: &usize| memory.resize(&mut self.grant, self.given_bytes + rest, READING_BYTES);
+        if !self.is_out_of_memory
+            && let Some(rest) = halves.find(fits)
+        {
+            for disk in self.disks.values_mut() {
+                disk.granted_bytes += rest * disk.further_bytes / further_bytes;
+            }
+        }
+    }
+}
+
+impl Share {
+    pub fn of(self, mut batches: Vec<Batch>) -> Vec<Batch> {
+        if !self.is_first && batches.first().is_some_and(|first| first.size() > self.bytes) {
+            batches.clear();
+        }
+        batches
+    }
+}
+
+impl Source {
+    fn bounds(&self) -> Option<Bounds> {
+        match self {
+            Self::Known(result) | Self::IfLeading(_, result) => Some(result.as_ref().ok()?.bounds),
+            Self::Memory(records, _) | Self::Disk(records, ..) => Some(records.bounds),
+        }
+    }
+
+    fn has_only_bounds(&self) -> bool {
+        matches!(self, Self::Known(Ok(Fetched { read_from: None, .. })))
+    }
+}

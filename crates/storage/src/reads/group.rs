@@ -1,0 +1,162 @@
+//! Reads that wait together: those of one Fetch, or all those of backfill. They are done in *rounds*,
+//! each of which is a walk for the first read, or a sweep for all whose batches are unsorted.
+//!
+//! # Invariant
+//!
+//! A Fetch passes a read over only once another has found something. It ends when it has its bytes, or
+//! has taken a turn's time. A read for backfill is never passed over: it stays on from sweep to sweep,
+//! so that its target gets large chunks.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use super::read::{Cursors, Read, Wanted};
+use super::read_ahead::ReadAhead;
+use super::sweep::{self, Fate, Reach, Reading};
+use crate::catalog::Catalog;
+use crate::command::{Completion, FetchPart, Priority};
+use crate::files::Files;
+use crate::turn;
+
+/// A read for backfill that has found something is answered after this long, however little that is.
+const LONGEST_SWEPT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Group {
+    reads: VecDeque<Read>,
+    /// `None` unless it is a Fetch.
+    allowance: Option<Allowance>,
+}
+
+struct Allowance {
+    bytes_left: u64,
+    spent: Duration,
+    /// The most that one of its reads has returned. Zero until one has made progress.
+    largest_bytes: u64,
+}
+
+pub struct Round {
+    readings: Vec<Reading>,
+    /// `None` unless it is a sweep.
+    reach: Option<Reach>,
+}
+
+impl Group {
+    pub fn of_one(read: Read) -> Self {
+        Self { reads: [read].into(), allowance: None }
+    }
+
+    pub fn of_fetch(parts: Vec<FetchPart>, max_bytes: u32) -> Self {
+        let read = |FetchPart { id, replica_id, range, max_bytes }| {
+            let wanted = Wanted::Batches { max_bytes, priority: Priority::Client };
+            Read::new(id, replica_id, range, wanted)
+        };
+        let allowance =
+            Allowance { bytes_left: max_bytes.into(), spent: Duration::ZERO, largest_bytes: 0 };
+        Self { reads: parts.into_iter().map(read).collect(), allowance: Some(allowance) }
+    }
+
+    pub fn add(&mut self, read: Read) {
+        self.reads.push_back(read);
+    }
+
+    pub fn len(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// `None` if it has no reads, or has answered the first without any I/O.
+    pub fn next_round(
+        &mut self,
+        catalog: &Catalog,
+        cursors: &mut Cursors,
+        out: &mut Vec<Completion>,
+    ) -> Option<Round> {
+        let most_bytes = self.allowance.as_ref().map_or(u64::MAX, |it| it.bytes_left);
+        let mut plan = |mut read: Read| match read.plan(catalog, cursors, most_bytes) {
+            Some(walk) => Some(Reading { read, walk, fate: Fate::Untouched }),
+            None => {
+                out.push(read.answer(catalog, cursors));
+                None
+            }
+        };
+        let first = plan(self.reads.pop_front()?)?;
+        if !first.read.may_share(catalog) {
+            return Some(Round { readings: vec![first], reach: None });
+        }
+        let reach = match first.read.is_for_client() {
+            true => Reach::UpTo { bytes: most_bytes },
+            false => Reach::Short,
+        };
+        let mut readings = vec![first];
+        for read in std::mem::take(&mut self.reads) {
+            match read.may_share(catalog) {
+                true => readings.extend(plan(read)),
+                false => self.reads.push_back(read),
+            }
+        }
+        Some(Round { readings, reach: Some(reach) })
+    }
+
+    /// Answers the reads that are done, and returns how many bytes the round has found.
+    pub fn finish(
+        &mut self,
+        round: Round,
+        took: Duration,
+        catalog: &mut Catalog,
+        cursors: &mut Cursors,
+        out: &mut Vec<Completion>,
+    ) -> u64 {
+        let (answered, mut bytes, mut last) = (out.len(), 0, Vec::new());
+        for Reading { mut read, mut walk, fate } in round.readings {
+            walk.report_corruption(catalog);
+            let found_bytes = walk.bytes - read.bytes;
+            let is_cut_short = walk.has_outrun_gathered && found_bytes > 0;
+            read.follow(&walk);
+            bytes += found_bytes;
+            if let Some(allowance) = self.allowance.as_mut().filter(|_| read.has_progressed()) {
+                allowance.bytes_left = allowance.bytes_left.saturating_sub(found_bytes);
+                allowance.largest_bytes = allowance.largest_bytes.max(found_bytes).max(1);
+            }
+            read.is_solitary |= fate == Fate::Solitary;
+            read.swept_for += took;
+            let stays_on = !read.is_for_client() && read.swept_for < LONGEST_SWEPT;
+            let is_done = fate == Fate::Walked && !is_cut_short || !stays_on;
+            match fate {
+                _ if is_done && read.has_progressed() => out.push(read.answer(catalog, cursors)),
+                Fate::HeldBack if self.allowance.is_some() => out.push(read.pass_over(cursors)),
+                Fate::Untouched | Fate::Solitary => self.reads.push_back(read),
+                // If it has nothing, its turn ended before its first batch, or that has moved or is corrupt.
+                Fate::Walked | Fate::HeldBack => last.push(read),
+            }
+        }
+        self.reads.extend(last);
+        if let Some(allowance) = &mut self.allowance {
+            allowance.spent += took;
+            if self.reads.front().is_some_and(|next| allowance.ends_before(next)) {
+                out.extend(self.reads.drain(..).map(|read| read.pass_over(cursors)));
+            }
+        }
+        if out.len() == answered {
+            out.push(Completion::Searching);
+        }
+        bytes
+    }
+}
+
+impl Allowance {
+    /// A read's first batch is read whatever its size, and would be dropped if it did not fit.
+    fn ends_before(&self, next: &Read) -> bool {
+        let expected_bytes = self.largest_bytes.min(next.max_bytes()).max(1);
+        self.largest_bytes > 0 && (self.bytes_left < expected_bytes || self.spent > turn::LONGEST)
+    }
+}
+
+impl Round {
+    pub fn run(&mut self, files: &Files, read_ahead: &mut ReadAhead) -> io::Result<()> {
+        match self.reach {
+            Some(reach) => sweep::run(files, &mut self.readings, reach, read_ahead),
+            None => self.readings.iter_mut().try_for_each(|it| it.walk(files)),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Has the kernel read the journal ahead of the sweeps, for all who read the same stretch of it.
+//!
+//! The members of a consumer group each read some of a disk's replicas, in sweeps of their own.
+//! Whichever comes to a *step* of the journal first asks for the runs of all, with few and large reads.
+//! The others then find theirs in the page cache, and so catch up.
+//!
+//! # Invariant
+//!
+//! It gives only hints, and keeps no data. A step is asked for once for each replica.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{Map, ReplicaId};
+
+use crate::files::Files;
+use crate::fs::Access;
+use crate::name::{JournalId, JournalPosition, Name};
+use crate::options::Options;
+
+/// Readers that are within this many journal files of each other are kept together: usually 1 GiB.
+pub const NEAR_FILES: u64 = 16;
+/// A replica that has not been read for this long is no longer read ahead for.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// Runs are read together with what lies between them if that is less. A rented volume takes as long
+/// for one more operation as for about 40 KiB.
+const LARGEST_GAP_BYTES: u64 = 32 << 10;
+const MOST_STEPS_AHEAD: usize = 4;
+/// No further step is asked for once this many reads are ahead, since writes may queue behind them.
+const ENOUGH_READS_AHEAD: usize = 64;
+
+#[derive(Default)]
+pub struct ReadAhead {
+    trails: Map<ReplicaId, Trail>,
+    /// How many reads the last step took that was asked for.
+    reads_per_step: usize,
+}
+
+struct Trail {
+    /// The step that the replica was last read in.
+    at: Step,
+    seen_at: Duration,
+    /// The steps from there on that have been asked for.
+    asked: BTreeSet<Step>,
+}
+
+/// A stretch of a journal file: usually 4 MiB.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Step {
+    pub file: JournalId,
+    start: u64,
+    end: u64,
+}
+
+impl Step {
+    pub fn around(position: JournalPosition, options: &Options) -> Self {
+        let bytes = (4 * options.piece_bytes()).max(4 * LARGEST_GAP_BYTES);
+        let start = position.byte / bytes * bytes;
+        Self { file: position.file, start, end: start + bytes }
+    }
+
+    pub fn end(self) -> JournalPosition {
+        self.file.at(self.end)
+    }
+}
+
+impl ReadAhead {
+    /// Notes that these replicas are about to be read in a step, and sees to it that this has been
+    /// asked for. If they may be read further, up to the file `last`, so have the next steps.
+    pub fn come_to(
+        &mut self,
+        files: &Files,
+        mut step: Step,
+        replicas: &[ReplicaId],
+        last: Option<JournalId>,
+    ) -> io::Result<()> {
+        let now = files.folder.fs.stopwatch();
+        for &replica_id in replicas {
+            let new = || Trail { at: step, seen_at: now, asked: BTreeSet::new() };
+            let trail = self.trails.entry(replica_id).or_insert_with(new);
+            (trail.at, trail.seen_at) = (step, now);
+            while trail.asked.first().is_some_and(|&it| it < step) {
+                trail.asked.pop_first();
+            }
+        }
+        let open = |file| files.folder.open(Name::Journal(file), Access::Buffered);
+        let mut journal = open(step.file)?;
+        for ahead in 0..=MOST_STEPS_AHEAD {
+            let Some(file) = &journal else { break };
+            if replicas.iter().any(|it| !self.trails[it].asked.contains(&step)) {
+                self.trails.retain(|_, trail| now - trail.seen_at < LONGEST_PAUSE);
+                let extents = self.extents(files, step)?;
+                self.reads_per_step = extents.len();
+                extents.into_iter().for_each(|extent| file.prefetch(extent));
+                if step.start == 0 && last > Some(step.file) {
+                    files.indexes.prefetch(&files.folder, step.file.next())?;
+                }
+            }
+            if last.is_none() || ahead * self.reads_per_step >= ENOUGH_READS_AHEAD {
+                break;
+            } else if step.end < file.size()? {
+                step = Step::around(step.end(), &files.options);
+            } else if last > Some(step.file) {
+                step = Step::around(step.file.next().at(0), &files.options);
+                journal = open(step.file)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// What to read of a step, for all the replicas that are on their way to it.
+    fn extents(&mut self, files: &Files, step: Step) -> io::Result<Vec<Range<u64>>> {
+        let mut wanted = Vec::new();
+        for (&replica_id, trail) in &mut self.trails {
+            let is_coming = trail.at <= step && step.file.0 - trail.at.file.0 <= NEAR_FILES;
+            if !is_coming || !trail.asked.insert(step) {
+                continue;
+            }
+            let Some(runs) = files.indexes.runs(&files.folder, step.file, replica_id)? else {
+                break;
+            };
+            let runs =
+                runs[runs.partition_point(|it| it.stretch.bytes.start < step.start)..].iter();
+            let runs = runs.map(|it| it.stretch.bytes.clone());
+            wanted.extend(runs.take_while(|it| it.start < step.end));
+        }
+        wanted.sort_unstable_by_key(|it| it.start);
+        wanted.dedup_by(|next, extent| {
+            let is_near = next.start <= extent.end + LARGEST_GAP_BYTES;
+            extent.end = if is_near { next.end } else { extent.end };
+            is_near
+        });
+        Ok(wanted)
+    }
+}

@@ -1,0 +1,231 @@
+//! Serves many reads of unsorted batches by one pass over the journal.
+//!
+//! A replica's small batches lie among those of all the others, so by itself it would take a read of
+//! the device for each. A sweep begins at the read that is furthest behind, and goes on step by step. It
+//! reads neighbouring runs together, and gives each to its walk, which verifies it as if it had read it.
+//!
+//! A quiet replica's megabyte spans far more of the journal than a busy one's. So that the same stretch
+//! is not read again and again, a sweep ends soon after its first read is full, and *holds back* the
+//! reads that are ahead of it.
+//!
+//! # Invariant
+//!
+//! A read is held back only for one that is less than [`NEAR_FILES`] behind it, and whose reader moves
+//! on. Each sweep gets at least one read further. It keeps no more bytes than its reads asked for, but
+//! for one run each.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::read::Read;
+use super::read_ahead::{NEAR_FILES, ReadAhead, Step};
+use super::route::Route;
+use crate::files::Files;
+use crate::fs::Access;
+use crate::name::{JournalId, Name};
+use crate::turn::Turn;
+use crate::walk::{Flow, Walk};
+
+/// Runs of this size keep a device busy by themselves.
+const LARGE_RUN_BYTES: u64 = 64 << 10;
+/// How far a sweep goes beyond the step in which a read became full.
+const STEPS_OF_LEAD: usize = 3;
+/// Copying this much from the page cache costs as much as another system call.
+const LARGEST_GAP_BYTES: u64 = 8 << 10;
+/// What is read at once should stay in a core's own cache.
+const BUFFER_BYTES: u64 = 256 << 10;
+
+pub struct Reading {
+    pub read: Read,
+    pub walk: Walk,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// It is for another sweep.
+    Untouched,
+    /// It is for a walk of its own.
+    Solitary,
+    HeldBack,
+    Walked,
+}
+
+/// How far a sweep goes, at most.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    /// Until its reads have this much together.
+    UpTo { bytes: u64 },
+    /// A few steps, so that a read which has been answered can soon be followed by the next.
+    Short,
+}
+
+/// A run to be read, and the number of the reading that it is for.
+type Stop = (Range<u64>, usize);
+
+impl Reading {
+    pub fn walk(&mut self, files: &Files) -> io::Result<()> {
+        let batches = &mut self.read.batches;
+        batches.reserve(self.walk.gathered.len());
+        self.fate = Fate::Walked;
+        self.walk.run(files, &mut |batch| {
+            batches.push(batch);
+            Flow::Continue(())
+        })
+    }
+}
+
+/// Sweeps the part of the journal that the first reading is in or near.
+pub fn run(
+    files: &Files,
+    readings: &mut [Reading],
+    reach: Reach,
+    read_ahead: &mut ReadAhead,
+) -> io::Result<()> {
+    let turn = Turn::begin(&files.folder);
+    let mut routes = find_routes(files, turn, readings)?;
+    let Some((hindmost, _)) = routes.iter().min_by_key(|(_, route)| route.position()) else {
+        return readings[0].walk(files);
+    };
+    let (hindmost, mut reached) = (*hindmost, JournalId(0));
+    let (mut bytes_left, mut steps_left) = match reach {
+        Reach::UpTo { bytes } => (bytes, usize::MAX),
+        Reach::Short => (u64::MAX, 1 + STEPS_OF_LEAD),
+    };
+    let mut buffer = Vec::new();
+    while let Some(next) = routes.iter().filter_map(|(_, route)| route.position()).min() {
+        let step = Step::around(next, &files.options);
+        let (mut stops, mut replicas, mut last) = (Vec::new(), Vec::new(), None);
+        for (number, route) in &mut routes {
+            let (before, last_file) = (stops.len(), route.last_file());
+            while let Some(run) = route.take(files, step.end())? {
+                stops.push((run, *number));
+            }
+            if stops.len() > before {
+                replicas.push(route.replica_id);
+                // One who reads here and there would not come to what is read ahead.
+                let goes_on = route.position().is_some() || readings[*number].read.is_sequel;
+                last = last.max(last_file.filter(|_| goes_on));
+            }
+        }
+        reached = step.file;
+        if !stops.is_empty() {
+            read_ahead.come_to(files, step, &replicas, last)?;
+            stops.sort_unstable_by_key(|(run, _)| run.start);
+            let gathering = Gathering { files, turn, file: step.file, buffer: &mut buffer };
+            if gathering.run(&stops, readings, &mut bytes_left)?.is_break() {
+                break;
+            }
+            steps_left -= 1;
+        }
+        if routes.iter().any(|(_, route)| route.is_full) {
+            steps_left = steps_left.min(STEPS_OF_LEAD);
+        }
+        if steps_left == 0 || turn.is_over() {
+            break;
+        }
+    }
+
+    let mut is_followed = false;
+    for reading in readings.iter_mut().filter(|it| !it.walk.gathered.is_empty()) {
+        reading.walk(files)?;
+        is_followed |= reading.read.is_sequel && reading.walk.range.start > reading.read.reached();
+    }
+    if readings.iter().all(|it| it.fate != Fate::Walked) {
+        return readings[hindmost].walk(files);
+    }
+    // A reader that asks for the same batches for ever must not use up the bytes of the others.
+    if bytes_left == 0 && !is_followed && readings[0].fate != Fate::Walked {
+        readings[0].walk(files)?;
+    }
+    for (number, route) in routes {
+        let fate = &mut readings[number].fate;
+        match route.position() {
+            _ if *fate == Fate::Walked => {}
+            None if bytes_left > 0 => *fate = Fate::Solitary,
+            Some(at) if is_followed && at.file.0 <= reached.0 + NEAR_FILES => {
+                *fate = Fate::HeldBack
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The routes of the readings that have small runs and are not far behind the first, with their
+/// numbers. There are none unless the first has one.
+fn find_routes(
+    files: &Files,
+    turn: Turn,
+    readings: &mut [Reading],
+) -> io::Result<Vec<(usize, Route)>> {
+    let large_bytes = LARGE_RUN_BYTES.min(files.options.piece_bytes());
+    let (mut routes, mut first_file) = (Vec::new(), None);
+    for (number, reading) in readings.iter_mut().enumerate() {
+        let file = reading.walk.locate(files, turn)?;
+        let is_near = |file: &JournalId| file.0 + NEAR_FILES >= first_file.get_or_insert(*file).0;
+        if let Some(file) = file.filter(is_near) {
+            let mut route = Route::new(&reading.walk, file);
+            route.look_up(files)?;
+            match route.usual_run_bytes() < Some(large_bytes) && route.position().is_some() {
+                true => routes.push((number, route)),
+                false => reading.fate = Fate::Solitary,
+            }
+        }
+        if routes.is_empty() || turn.is_over() {
+            break;
+        }
+    }
+    Ok(routes)
+}
+
+/// Reads one step's runs, and hands them to their walks.
+struct Gathering<'a> {
+    files: &'a Files,
+    turn: Turn<'a>,
+    file: JournalId,
+    buffer: &'a mut Vec<u8>,
+}
+
+impl Gathering<'_> {
+    /// Breaks if it has run out of bytes or time, but not before the first run. Each run is copied, or a
+    /// response would keep the whole buffer, with what belongs to others.
+    fn run(
+        self,
+        mut stops: &[Stop],
+        readings: &mut [Reading],
+        bytes_left: &mut u64,
+    ) -> io::Result<Flow> {
+        let opened = self.files.folder.open(Name::Journal(self.file), Access::Buffered)?;
+        let Some(file) = opened else { return Ok(Flow::Break(())) };
+        while let Some(&(Range { start, .. }, _)) = stops.first() {
+            let is_near = |pair: &&[Stop]| {
+                pair[1].0.start <= pair[0].0.end + LARGEST_GAP_BYTES
+                    && pair[1].0.end - start <= BUFFER_BYTES
+            };
+            let together;
+            (together, stops) = stops.split_at(1 + stops.windows(2).take_while(is_near).count());
+            let size = (together[together.len() - 1].0.end - start) as usize;
+            self.buffer.resize(size.max(self.buffer.len()), 0);
+            let read = file.read_at(start, &mut self.buffer[..size])?;
+            for (run, number) in together {
+                let within = (run.start - start) as usize..(run.end - start) as usize;
+                let Some(bytes) = self.buffer[..read].get(within) else {
+                    return Ok(Flow::Break(()));
+                };
+                let gathered = (self.file.at(run.start), Bytes::copy_from_slice(bytes));
+                readings[*number].walk.gathered.push(gathered);
+                *bytes_left = bytes_left.saturating_sub(run.end - run.start);
+                if *bytes_left == 0 {
+                    return Ok(Flow::Break(()));
+                }
+            }
+            if self.turn.is_over() {
+                return Ok(Flow::Break(()));
+            }
+        }
+        Ok(Flow::Continue(()))
+    }
+}
