@@ -14,6 +14,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::peer::pull::{Follow, Step};
 use hawser_replication::{Leader, LocalReplica, Log};
+use hawser_storage::Neighbourhood;
 
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
@@ -29,6 +30,7 @@ pub struct Hosted {
     pub compacting: Compacting,
     pub retention: Option<Retention>,
     pub leader_gaps: LeaderGaps,
+    pub neighbourhood: Option<Neighbourhood>,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
     pub settled_bounds: Bounds,
@@ -86,6 +88,7 @@ impl Hosted {
             compacting: Compacting::default(),
             retention: None,
             leader_gaps: LeaderGaps::default(),
+            neighbourhood: None,
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,
             is_scanning: false,

@@ -19,7 +19,7 @@ use hawser_model::{
     BrokerEpoch, ClusterNow, LeaderEpoch, LeaderGaps, Offset, PartitionId, ReplicaId, Retention,
     Timestamp,
 };
-use hawser_model::{Compaction, CompactionMarks, ProducerId};
+use hawser_model::{Compaction, CompactionMarks, NodeId, ProducerId, TopicId};
 use hawser_protocol::batch::{Batch, BatchHeader};
 use hawser_protocol::peer::backfill::Chunk;
 
@@ -78,6 +78,9 @@ pub enum Command {
     /// Says which of a replica's stamps may be too early. It is not remembered across a restart,
     /// and must be given before [`Command::Retain`].
     SetLeaderGaps { replica_id: ReplicaId, gaps: LeaderGaps },
+    /// Says beside which others a replica's batches are put in a group commit. It is not remembered
+    /// across a restart.
+    SetNeighbourhood { replica_id: ReplicaId, neighbourhood: Neighbourhood },
     /// Sets a replica's retention settings, which are not remembered across a restart. Until this
     /// is given, none of the replica's records expire.
     Retain {
@@ -111,9 +114,23 @@ impl Command {
                 Some(WorkQueue::Maintenance)
             }
             Self::Metadata(_) => Some(WorkQueue::Metadata),
-            Self::SetTime(_) | Self::SetLeaderGaps { .. } | Self::Retain { .. } => None,
+            Self::SetTime(_)
+            | Self::SetLeaderGaps { .. }
+            | Self::SetNeighbourhood { .. }
+            | Self::Retain { .. } => None,
         }
     }
+}
+
+/// Replicas are likely to be read together as far as these fields agree, the first above all. Consumers
+/// read a topic's leaders, and a repair reads what one broker had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Neighbourhood {
+    /// The broker of the preferred leader. `None` if that is this replica.
+    pub leader: Option<NodeId>,
+    pub topic: TopicId,
+    /// Stands for the set of brokers that have a replica.
+    pub copyset: u32,
 }
 
 #[derive(Clone, Debug)]

@@ -11,6 +11,7 @@
 
 mod aside;
 mod brake;
+mod order;
 mod request;
 pub mod rewrite;
 
@@ -24,6 +25,7 @@ use hawser_format::FeatureLevel;
 use hawser_model::{Instant, ReplicaId};
 
 use self::brake::Brake;
+use self::order::Order;
 pub use self::request::{Request, Serial};
 use crate::allocator::{Allocator, Class};
 use crate::catalog::Catalog;
@@ -64,6 +66,7 @@ pub struct Commits {
     /// The replicas whose uncommitted batches are to be [written again](rewrite).
     pub stranded: Vec<ReplicaId>,
     pub brake: Brake,
+    pub order: Order,
     buffer: BytesMut,
     /// The cluster's feature level. No request is written until the disk has reached it.
     level: FeatureLevel,
@@ -85,6 +88,7 @@ pub struct Job {
     layout: Layout,
     buffer: BytesMut,
     kind: Kind,
+    order: Order,
     grant: Grant,
 }
 
@@ -122,6 +126,7 @@ impl Commits {
             must_free_space: false,
             stranded: Vec::new(),
             brake: Brake::default(),
+            order: Order::default(),
             buffer: BytesMut::new(),
             level: catalog.contents.level,
         }
@@ -218,6 +223,7 @@ impl Commits {
             layout: Layout::default(),
             buffer,
             kind,
+            order: self.order.alternate(),
             grant: allocator.grant(class),
         })
     }
@@ -366,7 +372,7 @@ impl Commits {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
-        let Self { open, head, layout, buffer, kind, grant } = self;
+        let Self { open, head, layout, buffer, kind, order, grant } = self;
         let folder = &files.folder;
         let mut write = |open: &mut OpenFile, records: &[Record]| {
             folder.reserve.spend(*grant, 0, || open.commit(folder, *head, records, buffer))
@@ -380,7 +386,7 @@ impl Job {
                 for (replica_id, batches) in &group.asides {
                     aside::set_aside(folder, *grant, *replica_id, batches)?;
                 }
-                group.arrange();
+                group.arrange(order);
                 *layout = write(open, &group.records)?;
                 files.indexes.add(head.file, &group.records, &layout.frames);
             }

@@ -79,7 +79,7 @@ pub use command::{
     Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
 };
 pub use command::{Compacted, CompactionOrder, Ticket, TimeMatch, TimeQuery};
-pub use command::{FetchPart, MetadataChange, MetadataOutcome, SavedMetadata};
+pub use command::{FetchPart, MetadataChange, MetadataOutcome, Neighbourhood, SavedMetadata};
 pub use disk::Disk;
 pub use inspection::Inspection;
 pub use journal::table::RECOVERY_TABLE;

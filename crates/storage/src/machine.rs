@@ -120,6 +120,9 @@ impl Machine {
             Command::SetLeaderGaps { replica_id, gaps } => {
                 self.maintenance.retainer.set_leader_gaps(replica_id, gaps)
             }
+            Command::SetNeighbourhood { replica_id, neighbourhood } => {
+                self.commits.order.set(replica_id, neighbourhood)
+            }
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });
                 self.maintenance.retainer.note_new_policy(replica_id);
@@ -165,6 +168,7 @@ impl Machine {
         }
         if let Change::Delete { replica_id } = change {
             self.catalog.policies.remove(replica_id);
+            self.commits.order.forget(*replica_id);
             self.maintenance.retainer.forget(*replica_id);
         }
     }

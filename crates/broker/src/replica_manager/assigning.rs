@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_model::metadata::Topic;
 use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
-use hawser_storage::Command;
+use hawser_storage::{Command, Neighbourhood};
 
 use super::ReplicaManager;
 use crate::env::Env;
@@ -129,6 +129,15 @@ impl ReplicaManager {
             let gaps = partition.leader_gaps.clone();
             hosted.leader_gaps = gaps.clone();
             self.disks.command(hosted.slot, Command::SetLeaderGaps { replica_id, gaps });
+        }
+        let neighbourhood = Neighbourhood {
+            leader: partition.replicas.first().filter(|it| it.id != replica_id).map(|it| it.node),
+            topic: id.topic,
+            copyset: partition.replicas.iter().fold(0, |set, it| set | 1 << (it.node.get() % 32)),
+        };
+        if hosted.neighbourhood.replace(neighbourhood) != Some(neighbourhood) {
+            self.disks
+                .command(hosted.slot, Command::SetNeighbourhood { replica_id, neighbourhood });
         }
         hosted.replica.log.set_timestamp_kind(topic.settings.timestamps);
         let retention = topic.settings.effective_retention();

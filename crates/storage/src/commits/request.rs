@@ -5,6 +5,7 @@ use hawser_model::ReplicaId;
 use hawser_model::metadata::Witness;
 use hawser_protocol::batch::Batch;
 
+use super::order::Order;
 use crate::catalog::Catalog;
 use crate::command::{Change, Completion, Ticket};
 use crate::journal::Size;
@@ -60,10 +61,10 @@ impl Request {
 
     /// Puts each replica's records side by side, so that its batches can be read in one piece. A
     /// group commit is durable as a whole or not at all, so the order among replicas is free.
-    pub fn arrange(&mut self) {
+    pub fn arrange(&mut self, order: &Order) {
         // An earlier attempt, which found no space, may have left its summary.
         self.records.retain(|record| record.entry.replica_id().is_some());
-        self.records.sort_by_cached_key(|record| record.entry.replica_id());
+        self.records.sort_by_cached_key(|record| record.entry.replica_id().map(|it| order.key(it)));
         self.records.extend(self.writes.map(|(writes, _)| Record::bare(Entry::Writes(writes))));
     }
 
