@@ -40,7 +40,7 @@ use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
 pub use self::reader::Overtaken;
 use self::reader::Reader;
-pub use self::replay::{ensure_expired, read_back, replay};
+pub use self::replay::{ensure_expired, read_back, read_back_as_group, replay};
 use self::routes::Routes;
 pub use self::socket::Socket;
 pub use self::straggler::Straggler;

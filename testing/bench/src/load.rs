@@ -129,6 +129,17 @@ impl Load {
         Self { poll_interval: Duration::ZERO, fetch_sessions: false, ..self }
     }
 
+    /// The same load for each broker, on this many.
+    pub fn on(self, brokers: u16) -> Self {
+        let scaled = |count: u32| count * u32::from(brokers) / u32::from(self.brokers);
+        Self {
+            brokers,
+            partitions: scaled(self.partitions),
+            producers: scaled(self.producers),
+            ..self
+        }
+    }
+
     /// For a topic that is kept whole.
     pub fn with_stock_segments(self) -> Self {
         Self { segment_bytes: None, ..self }

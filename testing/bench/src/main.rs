@@ -78,7 +78,7 @@ enum Benchmark {
     Storm(storm::Storm),
     /// How much writers feel readers that replay cold history.
     Replay(cold_reads::Replay),
-    /// How much of a device's bandwidth one partition's cold history is read with.
+    /// How much of a device's bandwidth a group, or one partition's reader, reads cold history with.
     History(history::History),
     /// How much space stays in use after topics expire and replicas move.
     Space(space::Space),

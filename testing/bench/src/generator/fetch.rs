@@ -1,4 +1,4 @@
-//! Questions about one partition, for its leader.
+//! Questions about partitions, for their leader.
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -24,13 +24,23 @@ pub fn batches(
     partition: u32,
     offset: i64,
 ) -> Result<Bytes> {
-    let topic = FetchTopic::default()
-        .with_topic(topic.clone())
-        .with_partitions(vec![fetch_from(partition, offset)]);
+    let answers = of_all(leader, topic, vec![fetch_from(partition, offset)])?;
+    Ok(answers.into_iter().next().context("an empty answer")?.1)
+}
+
+/// One Fetch without a session. Returns the batches of each partition that is in the answer.
+pub fn of_all(
+    leader: &mut Connection,
+    topic: &TopicName,
+    partitions: Vec<FetchPartition>,
+) -> Result<Vec<(u32, Bytes)>> {
+    let topic = FetchTopic::default().with_topic(topic.clone()).with_partitions(partitions);
     let answer = leader.call(&FetchRequest::default().with_topics(vec![topic]))?;
-    let answer = answer.responses.into_iter().flat_map(|it| it.partitions).next();
-    let answer = answer.context("an empty answer")?;
-    ensure_success(answer.error_code).map(|()| answer.records.unwrap_or_default())
+    let answers = answer.responses.into_iter().flat_map(|it| it.partitions).map(|it| {
+        ensure_success(it.error_code)?;
+        Ok((it.partition_index as u32, it.records.unwrap_or_default()))
+    });
+    answers.collect()
 }
 
 pub fn earliest(leader: &mut Connection, topic: &TopicName, partition: u32) -> Result<i64> {

@@ -1,8 +1,10 @@
 //! Goes back through what a generator has already read once.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use kafka_protocol::messages::BrokerId;
 
 use super::ledger::Reading;
 use super::{Shared, fetch, records};
@@ -61,6 +63,44 @@ pub fn read_back(shared: &Shared, partition: u32) -> Result<u64> {
             .and_then(|it| again.advance(&it, drop))
             .with_context(|| format!("partition {partition}"))?;
     }
+    compare(shared, partition, &first, &again)
+}
+
+/// Reads back all that a broker leads, as the members of the group would: each asks for all its
+/// partitions at once, with a stock consumer's limit for each. Checks and returns as [`read_back`].
+pub fn read_back_as_group(shared: &Shared, broker: BrokerId) -> Result<u64> {
+    std::thread::scope(|scope| {
+        let members = (0..shared.load.consumers as usize).map(|member| {
+            let mut partitions = shared.group.assignment(member);
+            partitions.retain(|&it| shared.routes.leader(it) == broker);
+            scope.spawn(move || read_back_as_member(shared, broker, partitions))
+        });
+        Vec::from_iter(members).into_iter().map(|it| it.join().expect("a member panicked")).sum()
+    })
+}
+
+fn read_back_as_member(shared: &Shared, broker: BrokerId, mut unread: Vec<u32>) -> Result<u64> {
+    const STOCK_PARTITION_BYTES: i32 = 1 << 20;
+    let first = |partition: u32| shared.readings[partition as usize].lock();
+    let mut readings = BTreeMap::from_iter(unread.iter().map(|&it| (it, Reading::default())));
+    let mut leader = Connection::open(shared.routes.brokers[&broker], TIMEOUT)?;
+    loop {
+        unread.retain(|it| readings[it].offset < first(*it).offset);
+        if unread.is_empty() {
+            break;
+        }
+        unread.rotate_left(1);
+        let wanted = unread.iter().map(|&it| fetch::fetch_from(it, readings[&it].offset));
+        let wanted = wanted.map(|it| it.with_partition_max_bytes(STOCK_PARTITION_BYTES));
+        for (partition, batches) in fetch::of_all(&mut leader, &shared.topic, wanted.collect())? {
+            readings.get_mut(&partition).context("a stray partition")?.advance(&batches, drop)?;
+        }
+    }
+    let bytes = readings.into_iter().map(|(it, again)| compare(shared, it, &first(it), &again));
+    bytes.sum()
+}
+
+fn compare(shared: &Shared, partition: u32, first: &Reading, again: &Reading) -> Result<u64> {
     ensure!(again.digest == first.digest, "partition {partition} holds other events than before");
     Ok(again.digest.events * shared.load.event_bytes as u64)
 }
