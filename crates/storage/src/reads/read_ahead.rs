@@ -11,12 +11,13 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::{Map, ReplicaId};
 
 use crate::files::Files;
-use crate::fs::Access;
+use crate::fs::{Access, File};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 
@@ -61,36 +62,45 @@ impl Step {
         Self { file: position.file, start, end: start + bytes }
     }
 
+    /// How far this step is beyond an earlier one, as if all files were of the largest size.
+    pub fn steps_beyond(self, earlier: Self, options: &Options) -> u64 {
+        let bytes = self.end - self.start;
+        let files_bytes = (self.file.0 - earlier.file.0) * options.journal_file_bytes.max(bytes);
+        (files_bytes + self.start).saturating_sub(earlier.start) / bytes
+    }
+
     pub fn end(self) -> JournalPosition {
         self.file.at(self.end)
     }
 }
 
 impl ReadAhead {
-    /// Notes that these replicas are about to be read in a step, and sees to it that this has been
-    /// asked for. If they may be read further, up to the file `last`, so have the next steps.
+    /// Notes that these replicas are about to be read in a step of this file, and sees to it that the step
+    /// has been asked for. If they may be read further, up to the file `last`, so have the next steps.
     pub fn come_to(
         &mut self,
         files: &Files,
-        mut step: Step,
+        (mut step, mut file): (Step, Arc<dyn File>),
         replicas: &[ReplicaId],
         last: Option<JournalId>,
     ) -> io::Result<()> {
-        let now = files.folder.fs.stopwatch();
+        let (now, mut is_news) = (files.folder.fs.stopwatch(), false);
         for &replica_id in replicas {
             let new = || Trail { at: step, seen_at: now, asked: BTreeSet::new() };
             let trail = self.trails.entry(replica_id).or_insert_with(new);
-            (trail.at, trail.seen_at) = (step, now);
             while trail.asked.first().is_some_and(|&it| it < step) {
                 trail.asked.pop_first();
             }
+            is_news |= trail.at != step || trail.asked.len() <= usize::from(last.is_some());
+            (trail.at, trail.seen_at) = (step, now);
         }
-        let open = |file| files.folder.open(Name::Journal(file), Access::Buffered);
-        let mut journal = open(step.file)?;
+        if !is_news {
+            return Ok(());
+        }
+        let mut size = file.size()?;
         for ahead in 0..=MOST_STEPS_AHEAD {
-            let Some(file) = &journal else { break };
             if replicas.iter().any(|it| !self.trails[it].asked.contains(&step)) {
-                self.trails.retain(|_, trail| now - trail.seen_at < LONGEST_PAUSE);
+                self.trails.retain(|_, trail| now.saturating_sub(trail.seen_at) < LONGEST_PAUSE);
                 let extents = self.extents(files, step)?;
                 self.reads_per_step = extents.len();
                 extents.into_iter().for_each(|extent| file.prefetch(extent));
@@ -100,11 +110,14 @@ impl ReadAhead {
             }
             if last.is_none() || ahead * self.reads_per_step >= ENOUGH_READS_AHEAD {
                 break;
-            } else if step.end < file.size()? {
+            } else if step.end < size {
                 step = Step::around(step.end(), &files.options);
-            } else if last > Some(step.file) {
+            } else if last > Some(step.file)
+                && let Some(next) =
+                    files.folder.open(Name::Journal(step.file.next()), Access::Buffered)?
+            {
                 step = Step::around(step.file.next().at(0), &files.options);
-                journal = open(step.file)?;
+                (size, file) = (next.size()?, next);
             } else {
                 break;
             }

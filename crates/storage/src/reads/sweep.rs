@@ -16,6 +16,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -23,7 +24,7 @@ use super::read::Read;
 use super::read_ahead::{NEAR_FILES, ReadAhead, Step};
 use super::route::Route;
 use crate::files::Files;
-use crate::fs::Access;
+use crate::fs::{Access, File};
 use crate::name::{JournalId, Name};
 use crate::turn::Turn;
 use crate::walk::{Flow, Walk};
@@ -31,7 +32,7 @@ use crate::walk::{Flow, Walk};
 /// Runs of this size keep a device busy by themselves.
 const LARGE_RUN_BYTES: u64 = 64 << 10;
 /// How far a sweep goes beyond the step in which a read became full.
-const STEPS_OF_LEAD: usize = 3;
+const STEPS_OF_LEAD: u64 = 3;
 /// Copying this much from the page cache costs as much as another system call.
 const LARGEST_GAP_BYTES: u64 = 8 << 10;
 /// What is read at once should stay in a core's own cache.
@@ -91,12 +92,15 @@ pub fn run(
     };
     let (hindmost, mut reached) = (*hindmost, JournalId(0));
     let (mut bytes_left, mut steps_left) = match reach {
-        Reach::UpTo { bytes } => (bytes, usize::MAX),
+        Reach::UpTo { bytes } => (bytes, u64::MAX),
         Reach::Short => (u64::MAX, 1 + STEPS_OF_LEAD),
     };
-    let mut buffer = Vec::new();
+    let (mut buffer, mut open, mut first_full) = (Vec::new(), None, None);
     while let Some(next) = routes.iter().filter_map(|(_, route)| route.position()).min() {
         let step = Step::around(next, &files.options);
+        if first_full.is_some_and(|it| step.steps_beyond(it, &files.options) > STEPS_OF_LEAD) {
+            break;
+        }
         let (mut stops, mut replicas, mut last) = (Vec::new(), Vec::new(), None);
         for (number, route) in &mut routes {
             let (before, last_file) = (stops.len(), route.last_file());
@@ -112,16 +116,21 @@ pub fn run(
         }
         reached = step.file;
         if !stops.is_empty() {
-            read_ahead.come_to(files, step, &replicas, last)?;
+            if open.as_ref().is_none_or(|(id, _)| *id != step.file) {
+                let file = files.folder.open(Name::Journal(step.file), Access::Buffered)?;
+                open = file.map(|file| (step.file, file));
+            }
+            let Some((id, file)) = &open else { break };
+            read_ahead.come_to(files, (step, Arc::clone(file)), &replicas, last)?;
             stops.sort_unstable_by_key(|(run, _)| run.start);
-            let gathering = Gathering { files, turn, file: step.file, buffer: &mut buffer };
+            let gathering = Gathering { turn, id: *id, file: &**file, buffer: &mut buffer };
             if gathering.run(&stops, readings, &mut bytes_left)?.is_break() {
                 break;
             }
             steps_left -= 1;
         }
         if routes.iter().any(|(_, route)| route.is_full) {
-            steps_left = steps_left.min(STEPS_OF_LEAD);
+            first_full.get_or_insert(step);
         }
         if steps_left == 0 || turn.is_over() {
             break;
@@ -183,9 +192,9 @@ fn find_routes(
 
 /// Reads one step's runs, and hands them to their walks.
 struct Gathering<'a> {
-    files: &'a Files,
     turn: Turn<'a>,
-    file: JournalId,
+    id: JournalId,
+    file: &'a dyn File,
     buffer: &'a mut Vec<u8>,
 }
 
@@ -198,8 +207,6 @@ impl Gathering<'_> {
         readings: &mut [Reading],
         bytes_left: &mut u64,
     ) -> io::Result<Flow> {
-        let opened = self.files.folder.open(Name::Journal(self.file), Access::Buffered)?;
-        let Some(file) = opened else { return Ok(Flow::Break(())) };
         while let Some(&(Range { start, .. }, _)) = stops.first() {
             let is_near = |pair: &&[Stop]| {
                 pair[1].0.start <= pair[0].0.end + LARGEST_GAP_BYTES
@@ -209,13 +216,13 @@ impl Gathering<'_> {
             (together, stops) = stops.split_at(1 + stops.windows(2).take_while(is_near).count());
             let size = (together[together.len() - 1].0.end - start) as usize;
             self.buffer.resize(size.max(self.buffer.len()), 0);
-            let read = file.read_at(start, &mut self.buffer[..size])?;
+            let read = self.file.read_at(start, &mut self.buffer[..size])?;
             for (run, number) in together {
                 let within = (run.start - start) as usize..(run.end - start) as usize;
                 let Some(bytes) = self.buffer[..read].get(within) else {
                     return Ok(Flow::Break(()));
                 };
-                let gathered = (self.file.at(run.start), Bytes::copy_from_slice(bytes));
+                let gathered = (self.id.at(run.start), Bytes::copy_from_slice(bytes));
                 readings[*number].walk.gathered.push(gathered);
                 *bytes_left = bytes_left.saturating_sub(run.end - run.start);
                 if *bytes_left == 0 {

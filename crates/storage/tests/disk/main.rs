@@ -25,4 +25,5 @@ mod rig;
 mod search;
 mod sharing;
 mod sorting;
+mod sweeps;
 mod table;

@@ -236,13 +236,22 @@ fn a_read_does_not_scan_a_freed_journal_file_that_lies_between_its_batches() {
     rig.append(10..20);
     assert_eq!(rig.files(".journal").len(), 3, "the freed file is kept to be written again");
 
-    let operations = [(); 2].map(|()| {
+    // An index that a read has rebuilt is stored at the next tick.
+    let operations_of_two_ticks = |rig: &mut Rig| {
         let before = rig.memory.operations();
-        assert_eq!(rig.read_at_once(0..20), Ok(batches(0..20)));
+        rig.pass(2 * rig.options.tick);
         rig.memory.operations() - before
-    });
+    };
+    operations_of_two_ticks(&mut rig);
+    let idle = operations_of_two_ticks(&mut rig);
 
-    assert_eq!(operations[0], operations[1], "the first read has rebuilt an index");
+    assert_eq!(rig.read_at_once(0..20), Ok(batches(0..20)));
+
+    assert_eq!(operations_of_two_ticks(&mut rig), idle, "the read has rebuilt an index");
+    operations_of_two_ticks(&mut rig);
+    rig.remove(&rig.files(".index")[1]);
+    assert_eq!(rig.read_at_once(0..20), Ok(batches(0..20)));
+    assert!(operations_of_two_ticks(&mut rig) > idle, "a rebuilt index would not have shown");
 }
 
 #[test]

@@ -149,6 +149,10 @@ impl World {
                 assert_eq!(position, self.position_at_opening + ticket.0);
                 self.durable = self.writes_at_opening + ticket.0 as usize;
             }
+            Completion::Read { id, result: Ok(Chunk { range, batches }) } if range.is_empty() => {
+                assert!(self.fetch_parts.remove(&id) && batches.is_empty());
+                self.questions.remove(&id).expect("no such question");
+            }
             Completion::Read { id, result } => self.check_answer(id, result, check_chunk),
             Completion::FoundTime { id, result } => self.check_answer(id, result, check_time),
             Completion::Filled { replica_id, range, stored } => {

@@ -19,7 +19,8 @@ use hawser_model::{BrokerEpoch, DiskId, Now, Offset, ReplicaId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use hawser_storage::{
-    Change, Command, Disk, Options, Priority, RECOVERY_TABLE, ReadId, Ticket, TimeQuery, WorkQueue,
+    Change, Command, Disk, FetchPart, Options, Priority, RECOVERY_TABLE, ReadId, Ticket, TimeQuery,
+    WorkQueue,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -166,6 +167,8 @@ struct World {
     compactions: usize,
     /// Each unanswered question, and the log that it was put to.
     questions: BTreeMap<ReadId, (Command, Log)>,
+    /// The questions that may be passed over.
+    fetch_parts: BTreeSet<ReadId>,
     /// The ranges that the disk has reported missing, by replica instance.
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
@@ -193,6 +196,7 @@ impl World {
             fills: BTreeMap::new(),
             compactions: 0,
             questions: BTreeMap::new(),
+            fetch_parts: BTreeSet::new(),
             admitted: Vec::new(),
             has_journal_corrupted: false,
             has_outline_corrupted: false,
@@ -357,7 +361,8 @@ impl World {
         let id = ReadId(self.random.random());
         let time = Timestamp::new(range.start.get() as i64 + self.random.random_range(0..120));
         let max_bytes = self.random.random_range(0..5000);
-        let command = match self.random.random_range(0..4) {
+        let command = match self.random.random_range(0..5) {
+            4 => return self.fetch(work_queues, max_bytes),
             0 => Command::FindTime { id, replica_id, range, query: TimeQuery::AtOrAfter(time) },
             1 => Command::FindTime { id, replica_id, range, query: TimeQuery::Greatest },
             2 => Command::Read { id, replica_id, range, max_bytes, priority: Priority::Bulk },
@@ -365,6 +370,20 @@ impl World {
         };
         self.questions.insert(id, (command.clone(), log));
         work_queues.disk.submit(command);
+    }
+
+    /// Each part is judged as a read, unless it is passed over.
+    fn fetch(&mut self, work_queues: &WorkQueues, max_bytes: u32) {
+        let mut parts = Vec::new();
+        for (replica_id, log, range) in Vec::from_iter((0..4).filter_map(|_| self.pick())) {
+            let (id, max_bytes) = (ReadId(self.random.random()), self.random.random_range(0..5000));
+            parts.push(FetchPart { id, replica_id, range: range.clone(), max_bytes });
+            let read =
+                Command::Read { id, replica_id, range, max_bytes, priority: Priority::Client };
+            self.questions.insert(id, (read, log));
+            self.fetch_parts.insert(id);
+        }
+        work_queues.disk.submit(Command::Fetch { parts, max_bytes });
     }
 
     fn fill(&mut self, work_queues: &WorkQueues) {
