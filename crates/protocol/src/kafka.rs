@@ -14,6 +14,7 @@ mod field_limited;
 mod frame;
 mod limits;
 mod old_commit;
+mod outgoing;
 pub mod produce;
 mod rows;
 mod versions;
@@ -29,6 +30,7 @@ pub use frame::{
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;
 pub use kafka_protocol::protocol::StrBytes;
+pub use outgoing::Outgoing;
 pub use rows::{Rows, Table};
 pub use versions::api_versions;
 

@@ -77,6 +77,11 @@ pub trait File: Send + Sync {
     /// Fills the buffer, unless the file ends first. Returns how much was read.
     fn read_at(&self, position: u64, buffer: &mut [u8]) -> io::Result<usize>;
 
+    /// Like [`Self::read_at`] for a buffered file, into a new buffer that need not be zeroed first.
+    fn read_new(&self, position: u64, size: usize) -> io::Result<Vec<u8>> {
+        read_into_zeros(self, position, size)
+    }
+
     /// Writes all the bytes. After an error any part of them may have been written.
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
 
@@ -146,6 +151,13 @@ struct SyncFailure(io::Error);
 /// or as a shortage that can be waited out.
 fn sync_failure(error: io::Error) -> io::Error {
     io::Error::other(SyncFailure(error))
+}
+
+fn read_into_zeros(file: &(impl File + ?Sized), position: u64, size: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; size];
+    let read = file.read_at(position, &mut bytes)?;
+    bytes.truncate(read);
+    Ok(bytes)
 }
 
 /// For a write that the disk can do without while it has no free space.

@@ -5,11 +5,11 @@ use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 
-use bytes::BytesMut;
+use bytes::Buf;
 use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, Greeting, RequestId};
 use hawser_protocol::kafka::messages::ApiKey;
-use hawser_protocol::kafka::{Header, RequestBody, Response};
+use hawser_protocol::kafka::{Header, Outgoing, RequestBody, Response};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
@@ -248,11 +248,16 @@ impl Connection<'_> {
     ) -> io::Result<()> {
         loop {
             let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
-            self.clients.metrics.client_sent_bytes.inc_by(bytes.len() as u64);
-            while !bytes.is_empty() {
-                match output.write_buf(&mut bytes).await? {
+            self.clients.metrics.client_sent_bytes.inc_by(bytes.remaining() as u64);
+            while bytes.has_remaining() {
+                let written = match bytes.chunk().len() == bytes.remaining() {
+                    true => output.write(bytes.chunk()).await?,
+                    false => output.write_vectored(&bytes.slices()).await?,
+                };
+                bytes.advance(written);
+                match written {
                     0 => return Err(io::ErrorKind::WriteZero.into()),
-                    _ if bytes.is_empty() => {}
+                    _ if !bytes.has_remaining() => {}
                     _ => self.pipeline.note_piece_written(),
                 }
             }
@@ -265,21 +270,23 @@ impl Connection<'_> {
 
     /// Encodes this response and those that are ready after it. The flag says whether the
     /// connection must be closed once they are written.
-    fn gather(&self, first: (Header, Response), meter: &Meter) -> (BytesMut, bool) {
-        let mut bytes = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
+    fn gather(&self, first: (Header, Response), meter: &Meter) -> (Outgoing, bool) {
+        let mut bytes = Outgoing::with_capacity(USUAL_ANSWER_BYTES);
         let mut next = Some(first);
         while let Some((header, mut response)) = next {
             if meter.is_on() {
                 meter.charge_answer(&mut response);
             }
-            if let Err(error) = response.encode(&header, &mut bytes) {
+            if let Err(error) = response.encode_shared(&header, &mut bytes) {
                 tracing::error!(request = ?header.key, %error, "cannot encode a response, which is a bug");
                 return (bytes, true);
             }
             if matches!(response, Response::HangUp) {
                 return (bytes, true);
             }
-            next = (bytes.len() < WRITE_BYTES).then(|| self.pipeline.next_answer_now()).flatten();
+            next = (bytes.remaining() < WRITE_BYTES)
+                .then(|| self.pipeline.next_answer_now())
+                .flatten();
         }
         (bytes, false)
     }

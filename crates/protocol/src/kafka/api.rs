@@ -7,10 +7,11 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self as m, ApiKey};
 
-use super::codec::{Decode, Encode, framed};
+use super::codec::{Decode, Encode, LENGTH_BYTES, framed};
+use super::outgoing::Outgoing;
 use super::{Header, Malformed, Unencodable, fetch, produce};
 
 /// Response headers of this version and later end in tagged fields.
@@ -153,15 +154,22 @@ impl Response {
         if matches!(self, Self::Silence | Self::HangUp) {
             return Ok(());
         }
-        let &Header { key, version, correlation_id, .. } = request;
-        let version = if is_served(key, version) { version } else { 0 };
-        framed(out, |out| {
-            out.put_i32(correlation_id);
-            if key.response_header_version(version) >= FLEXIBLE_RESPONSE_HEADER {
-                out.put_u8(0);
-            }
-            self.write_body(version, out)
-        })
+        framed(out, |out| self.write_body(write_header(request, out), out))
+    }
+
+    /// The same, without a copy of any large batch.
+    pub fn encode_shared(&self, request: &Header, out: &mut Outgoing) -> Result<(), Unencodable> {
+        let Self::Fetch(fetch) = self else { return self.encode(request, &mut out.last) };
+        let (start, mut left_out) = (out.remaining(), Vec::new());
+        let place = out.last.len();
+        out.last.put_u32(0);
+        let version = write_header(request, &mut out.last);
+        fetch.write(version, &mut out.last, Some(&mut left_out));
+        let left_out_bytes: usize = left_out.iter().map(|(_, body)| body.len()).sum();
+        let length = out.remaining() + left_out_bytes - start - LENGTH_BYTES;
+        (&mut out.last[place..]).put_u32(length as u32);
+        out.splice(left_out);
+        Ok(())
     }
 
     /// Encodes only the body, for use in a [`Response::Encoded`].
@@ -170,4 +178,15 @@ impl Response {
         self.write_body(version, &mut body)?;
         Ok(body.freeze())
     }
+}
+
+/// Returns the version in which the body is to be written.
+fn write_header(request: &Header, out: &mut BytesMut) -> i16 {
+    let &Header { key, version, correlation_id, .. } = request;
+    let version = if is_served(key, version) { version } else { 0 };
+    out.put_i32(correlation_id);
+    if key.response_header_version(version) >= FLEXIBLE_RESPONSE_HEADER {
+        out.put_u8(0);
+    }
+    version
 }

@@ -6,9 +6,10 @@ use bytes::BytesMut;
 use hawser_model::{NodeId, Offset, ProducerId};
 
 use super::codec::Encode;
+use super::outgoing::LeftOut;
 use super::wire::Writer;
 use super::{ErrorCode, LeaderHint, TopicRef, Unencodable};
-use crate::batch::Batch;
+use crate::batch::{Batch, PREFIX_BYTES};
 
 #[derive(Clone, Debug, Default)]
 pub struct Response {
@@ -72,6 +73,8 @@ mod since {
 const LEADER_TAG: u8 = 1;
 /// About what a partition's answer takes beside its batches.
 const PARTITION_BYTES: usize = 64;
+/// A smaller body is copied, which costs little, and lets go of the larger buffer that it may lie in.
+const LEAST_SHARED_BYTES: usize = 4 << 10;
 
 impl Response {
     pub fn record_bytes(&self) -> usize {
@@ -104,7 +107,25 @@ impl Response {
 
 impl Encode for Response {
     fn write_body(&self, version: i16, out: &mut BytesMut) -> Result<(), Unencodable> {
-        out.reserve(self.partitions.iter().map(|result| PARTITION_BYTES + result.size()).sum());
+        self.write(version, out, None);
+        Ok(())
+    }
+}
+
+impl Response {
+    /// With `left_out`, the bodies of large batches go there instead.
+    pub(super) fn write(
+        &self,
+        version: i16,
+        out: &mut BytesMut,
+        mut left_out: Option<&mut LeftOut>,
+    ) {
+        let batches = self.partitions.iter().flat_map(PartitionResult::batches);
+        let copied = |it: &Batch| match left_out {
+            Some(_) if it.body.len() >= LEAST_SHARED_BYTES => PREFIX_BYTES,
+            _ => it.size(),
+        };
+        out.reserve(self.partitions.len() * PARTITION_BYTES + batches.map(copied).sum::<usize>());
         let mut writer = Writer { out, flexible: version >= since::FLEXIBLE };
         writer.milliseconds(self.throttle);
         if version >= since::SESSION {
@@ -114,14 +135,17 @@ impl Encode for Response {
 
         let mut sorted: Vec<_> = self.partitions.iter().collect();
         sorted.sort_by_key(|result| &result.topic);
-        writer.topics(&sorted, |it| &it.topic, |it, writer| it.write(version, writer));
+        writer.topics(
+            &sorted,
+            |it| &it.topic,
+            |it, writer| it.write(version, writer, left_out.as_deref_mut()),
+        );
         writer.endpoints_tag(self.partitions.iter().filter_map(|result| result.hint(version)));
-        Ok(())
     }
 }
 
 impl PartitionResult {
-    fn write(&self, version: i16, writer: &mut Writer) {
+    fn write(&self, version: i16, writer: &mut Writer, mut left_out: Option<&mut LeftOut>) {
         let fetched = self.result.as_ref().ok();
         let bounds = fetched.map(|fetched| fetched.bounds);
         writer.i32(self.index);
@@ -145,7 +169,15 @@ impl PartitionResult {
 
         // Never null, even beside an error: librdkafka cannot read that.
         writer.length(Some(self.size()));
-        self.batches().iter().for_each(|batch| batch.write(writer.out));
+        for batch in self.batches() {
+            match left_out.as_mut().filter(|_| batch.body.len() >= LEAST_SHARED_BYTES) {
+                Some(left_out) => {
+                    writer.out.extend_from_slice(&batch.prefix());
+                    left_out.push((writer.out.len(), batch.body.clone()));
+                }
+                None => batch.write(writer.out),
+            }
+        }
         writer.leader_tag(LEADER_TAG, self.hint(version));
     }
 

@@ -166,7 +166,7 @@ impl Writer<'_> {
         &mut self,
         partitions: &[P],
         topic_of: impl Fn(&P) -> &TopicRef,
-        write: impl Fn(&P, &mut Self),
+        mut write: impl FnMut(&P, &mut Self),
     ) {
         let runs = || partitions.chunk_by(|a, b| topic_of(a) == topic_of(b));
         self.length(Some(runs().count()));

@@ -213,11 +213,7 @@ impl Scanner {
         let (start, size) = (self.covered.start, (self.covered.end - self.covered.start) as usize);
         self.window = match (&self.file, self.access) {
             (None, _) => Bytes::new(),
-            (Some(file), Access::Buffered) => {
-                let mut buffer = vec![0; size];
-                let read = file.read_at(start, &mut buffer)?;
-                Bytes::from(buffer).slice(..read)
-            }
+            (Some(file), Access::Buffered) => file.read_new(start, size)?.into(),
             (Some(file), Access::Direct) => {
                 let mut buffer = AlignedBuffer::default();
                 let read = file.read_at(start, buffer.get(size))?;

@@ -171,6 +171,13 @@ impl File for BadSectorFile {
         }
     }
 
+    fn read_new(&self, position: u64, size: usize) -> io::Result<Vec<u8>> {
+        match self.inner.read_new(position, size) {
+            Err(error) if is_sector_error(&error) => super::read_into_zeros(self, position, size),
+            outcome => outcome,
+        }
+    }
+
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {
         let end = position + bytes.len() as u64;
         self.change(&[position, end], || self.inner.write_at(position, bytes))

@@ -128,6 +128,10 @@ impl File for RetryingFile {
         self.retrier.run(|| self.inner.read_at(position, buffer))
     }
 
+    fn read_new(&self, position: u64, size: usize) -> io::Result<Vec<u8>> {
+        self.retrier.run(|| self.inner.read_new(position, size))
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.retrier.run(|| self.inner.size())
     }
