@@ -14,12 +14,12 @@ use hawser_protocol::peer::backfill::Chunk;
 
 use crate::allocator::Allocator;
 use crate::catalog::Catalog;
-use crate::command::{Change, Command, Completion};
+use crate::command::{Change, Command, Completion, Priority};
 use crate::commits::{self, Commits, Request};
 use crate::files::Files;
 use crate::maintenance::{self, Context, Maintenance};
 use crate::metadata_file;
-use crate::pacer::Pacer;
+use crate::pacer::{Cost, Pacer};
 use crate::policy::Policy;
 use crate::reads::{self, PageRead, Read, Reads, Search, Wanted};
 use crate::work_queue::WorkQueue;
@@ -195,7 +195,8 @@ impl Machine {
             }
             WorkQueue::Metadata => self.catalog.metadata_file.next_job(out).map(Job::Metadata),
             WorkQueue::Reads => {
-                self.reads.next_job(&self.catalog, out).map(|job| Job::Read(Box::new(job)))
+                let job = self.reads.next_job(&self.catalog, &mut |_, _| true, u64::MAX, out);
+                job.map(|job| Job::Read(Box::new(job)))
             }
         }
     }
@@ -217,8 +218,10 @@ impl Machine {
                 maintenance.finish(job, had_space, pacer, cx)
             }),
             Job::Read(job) => {
-                if let Some(cost) = self.reads.finish(*job, took, &mut self.catalog, out) {
-                    self.pacer.charge(cost, began.instant);
+                let is_bulk = job.reader().is_some_and(|(_, it)| it == Priority::Bulk);
+                let bytes = self.reads.finish(*job, took, &mut self.catalog, out);
+                if is_bulk {
+                    self.pacer.charge(Cost::of_read(bytes), began.instant);
                 }
             }
         }

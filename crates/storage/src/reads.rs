@@ -18,6 +18,8 @@ use std::io;
 use std::mem::take;
 use std::time::Duration;
 
+use hawser_model::ReplicaId;
+
 use self::group::{Group, Round};
 pub use self::page::PageRead;
 use self::read::Cursors;
@@ -26,9 +28,8 @@ use self::read_ahead::ReadAhead;
 pub use self::search::Search;
 use self::search::{Piece, Searches};
 use crate::catalog::Catalog;
-use crate::command::{Completion, FetchPart};
+use crate::command::{Completion, FetchPart, Priority};
 use crate::files::Files;
-use crate::pacer::Cost;
 
 pub use self::read::with_corrupt_headers;
 
@@ -77,7 +78,15 @@ impl Reads {
     }
 
     /// If the next read needs no I/O, as when it is of a gap, this answers it and returns `None`.
-    pub fn next_job(&mut self, catalog: &Catalog, out: &mut Vec<Completion>) -> Option<Job> {
+    /// A read waits unless it `may_go`, or lies on the way of one that may. A job reads about
+    /// `piece_bytes` at most.
+    pub fn next_job(
+        &mut self,
+        catalog: &Catalog,
+        may_go: &mut impl FnMut(ReplicaId, Priority) -> bool,
+        piece_bytes: u64,
+        out: &mut Vec<Completion>,
+    ) -> Option<Job> {
         if let Some(read) = self.pages.pop_front() {
             return Some(Job::Page(read.plan(catalog)));
         }
@@ -85,24 +94,30 @@ impl Reads {
             return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
         }
         self.reads_before_search = self.reads_before_search.saturating_sub(1);
-        let is_bulks_turn = self.bulk_time < self.client_time && self.bulk.len() > 0;
-        let mut client = self.clients.pop_front_if(|_| !is_bulks_turn);
+        let is_bulks_turn = self.bulk_time < self.client_time && self.bulk.choose(may_go);
+        let next = self.clients.iter_mut().position(|it| !is_bulks_turn && it.choose(may_go));
+        let mut client = next.and_then(|it| self.clients.remove(it));
+        if client.is_none() && !is_bulks_turn && !self.bulk.choose(may_go) {
+            // A search need not wait for reads that must wait themselves.
+            self.reads_before_search = 0;
+            return self.searches.next_piece(catalog, out).map(|it| Job::Search(it.into()));
+        }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
-        let Some(round) = group.next_round(catalog, &mut self.cursors, out) else {
+        let Some(round) = group.next_round(catalog, &mut self.cursors, piece_bytes, out) else {
             self.clients.extend(client.filter(|it| it.len() > 0));
             return None;
         };
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
     }
 
-    /// Returns the cost of a read for backfill, which counts as background work.
+    /// Returns the bytes of the batches that the job has read.
     pub fn finish(
         &mut self,
         job: Job,
         took: Duration,
         catalog: &mut Catalog,
         out: &mut Vec<Completion>,
-    ) -> Option<Cost> {
+    ) -> u64 {
         let (round, mut client) = match job {
             Job::Read { round, client, read_ahead } => {
                 self.read_ahead = read_ahead;
@@ -110,12 +125,12 @@ impl Reads {
             }
             Job::Page(read) => {
                 out.push(read.answer(catalog));
-                return None;
+                return 0;
             }
             Job::Search(piece) => {
                 self.searches.finish(*piece, catalog, out);
-                self.reads_before_search = self.waiting();
-                return None;
+                self.reads_before_search = self.clients.len() + self.bulk.len();
+                return 0;
             }
         };
         let (own_time, others) = match client {
@@ -127,18 +142,20 @@ impl Reads {
         }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
         let bytes = group.finish(round, took, catalog, &mut self.cursors, out);
-        let cost = client.is_none().then(|| Cost::of_read(bytes));
         self.clients.extend(client.filter(|it| it.len() > 0));
-        self.reads_before_search = self.reads_before_search.min(self.waiting());
-        cost
-    }
-
-    fn waiting(&self) -> usize {
-        self.clients.iter().chain([&self.bulk]).map(Group::len).sum()
+        bytes
     }
 }
 
 impl Job {
+    /// The read that it was chosen for, which pays for it.
+    pub fn reader(&self) -> Option<(ReplicaId, Priority)> {
+        match self {
+            Self::Read { round, .. } => Some(round.reader()),
+            Self::Search(_) | Self::Page(_) => None,
+        }
+    }
+
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
         match self {
             Self::Read { round, read_ahead, .. } => round.run(files, read_ahead),

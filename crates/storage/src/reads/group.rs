@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+use hawser_model::ReplicaId;
+
 use super::read::{Cursors, Read, Wanted};
 use super::read_ahead::ReadAhead;
 use super::sweep::{self, Fate, Reach, Reading};
@@ -65,14 +67,28 @@ impl Group {
         self.reads.len()
     }
 
+    /// Brings the first read that may go to the front. False if there is none.
+    pub fn choose(&mut self, may_go: &mut impl FnMut(ReplicaId, Priority) -> bool) -> bool {
+        // A Fetch must serve its first partition first.
+        let mut candidates =
+            self.reads.iter().take(self.allowance.as_ref().map_or(usize::MAX, |_| 1));
+        let place = candidates.position(|it| may_go(it.replica_id, it.priority()));
+        let chosen = place.and_then(|place| self.reads.remove(place));
+        chosen.map(|read| self.reads.push_front(read)).is_some()
+    }
+
     /// `None` if it has no reads, or has answered the first without any I/O.
     pub fn next_round(
         &mut self,
         catalog: &Catalog,
         cursors: &mut Cursors,
+        piece_bytes: u64,
         out: &mut Vec<Completion>,
     ) -> Option<Round> {
-        let most_bytes = self.allowance.as_ref().map_or(u64::MAX, |it| it.bytes_left);
+        let first = self.reads.pop_front()?;
+        let bytes_left = self.allowance.as_ref().map_or(u64::MAX, |it| it.bytes_left);
+        let is_sweep = first.may_share(catalog);
+        let most_bytes = if is_sweep { bytes_left } else { bytes_left.min(piece_bytes) };
         let mut plan = |mut read: Read| match read.plan(catalog, cursors, most_bytes) {
             Some(walk) => Some(Reading { read, walk, fate: Fate::Untouched }),
             None => {
@@ -80,14 +96,12 @@ impl Group {
                 None
             }
         };
-        let first = plan(self.reads.pop_front()?)?;
-        if !first.read.may_share(catalog) {
+        let first = plan(first)?;
+        if !is_sweep {
             return Some(Round { readings: vec![first], reach: None });
         }
-        let reach = match first.read.is_for_client() {
-            true => Reach::UpTo { bytes: most_bytes },
-            false => Reach::Short,
-        };
+        let reach =
+            Reach { bytes: bytes_left.min(piece_bytes), is_short: !first.read.is_for_client() };
         let mut readings = vec![first];
         for read in std::mem::take(&mut self.reads) {
             match read.may_share(catalog) {
@@ -153,6 +167,10 @@ impl Allowance {
 }
 
 impl Round {
+    pub fn reader(&self) -> (ReplicaId, Priority) {
+        (self.readings[0].read.replica_id, self.readings[0].read.priority())
+    }
+
     pub fn run(&mut self, files: &Files, read_ahead: &mut ReadAhead) -> io::Result<()> {
         match self.reach {
             Some(reach) => sweep::run(files, &mut self.readings, reach, read_ahead),

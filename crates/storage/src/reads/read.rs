@@ -65,7 +65,14 @@ impl Read {
     }
 
     pub(super) fn is_for_client(&self) -> bool {
-        matches!(self.wanted, Wanted::Batches { priority: Priority::Client, .. })
+        self.priority() == Priority::Client
+    }
+
+    pub(super) fn priority(&self) -> Priority {
+        match self.wanted {
+            Wanted::Batches { priority, .. } => priority,
+            Wanted::Headers => Priority::Bulk,
+        }
     }
 
     pub(super) fn max_bytes(&self) -> u64 {

@@ -56,11 +56,11 @@ pub enum Fate {
 
 /// How far a sweep goes, at most.
 #[derive(Clone, Copy)]
-pub enum Reach {
-    /// Until its reads have this much together.
-    UpTo { bytes: u64 },
-    /// A few steps, so that a read which has been answered can soon be followed by the next.
-    Short,
+pub struct Reach {
+    /// For all its reads together.
+    pub bytes: u64,
+    /// Only a few steps, so that a read which has been answered can soon be followed by the next.
+    pub is_short: bool,
 }
 
 /// A run to be read, and the number of the reading that it is for.
@@ -91,10 +91,8 @@ pub fn run(
         return readings[0].walk(files);
     };
     let (hindmost, mut reached) = (*hindmost, JournalId(0));
-    let (mut bytes_left, mut steps_left) = match reach {
-        Reach::UpTo { bytes } => (bytes, u64::MAX),
-        Reach::Short => (u64::MAX, 1 + STEPS_OF_LEAD),
-    };
+    let mut bytes_left = reach.bytes;
+    let mut steps_left = if reach.is_short { 1 + STEPS_OF_LEAD } else { u64::MAX };
     let (mut buffer, mut open, mut first_full) = (Vec::new(), None, None);
     while let Some(next) = routes.iter().filter_map(|(_, route)| route.position()).min() {
         let step = Step::around(next, &files.options);
