@@ -2,6 +2,7 @@
 //! must remember them all. It measures the memory, and the waits while the tables grow, while they
 //! are saved, and while a broker is killed and started again under load.
 
+mod stampede;
 mod writers;
 
 use std::path::Path;
@@ -18,6 +19,7 @@ use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
 use crate::table::{Table, number, publish};
 use crate::usage::resident_mb;
+pub use stampede::Stampede;
 use writers::Writers;
 
 const VICTIM: u32 = 1;

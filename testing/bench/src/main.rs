@@ -92,6 +92,8 @@ enum Benchmark {
     Group(group::Group),
     /// What it costs for every producer to write to every partition.
     Crowd(crowd::Crowd),
+    /// How soon half a million producers are served when they all reconnect and retry.
+    Stampede(crowd::Stampede),
     /// The most memory that hostile clients make a broker and a controller use.
     Memory(memory::Memory),
     /// Tidewater's 150 brokers on this machine, through one trouble after another.
@@ -119,6 +121,7 @@ fn main() -> Result<()> {
         Benchmark::ScaleSum(sum) => sum.run(&out),
         Benchmark::ScaleGrowth(growth) => growth.run(&out),
         Benchmark::Crowd(crowd) => crowd.run(&out),
+        Benchmark::Stampede(stampede) => stampede.run(&out),
         Benchmark::Memory(memory) => memory.run(&out),
         Benchmark::Move(moving) => moving.run(&out),
         Benchmark::Backfill(backfill) => backfill.run(&out),

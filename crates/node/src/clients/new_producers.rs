@@ -21,9 +21,9 @@ use tokio::time::Instant;
 use super::token_buckets::TokenBuckets;
 
 /// An address that has been quiet may introduce this much time's worth of producers at once.
-const BURST: Duration = Duration::from_secs(300);
+const BURST: Duration = Duration::from_secs(600);
 /// At least this many recently seen producers are remembered, and at most twice as many.
-const GENERATION: usize = 200_000;
+const GENERATION: usize = 600_000;
 
 pub struct NewProducerLimiter {
     per_second: Option<NonZeroU64>,
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn by_default_a_whole_fleet_may_come_at_once_and_come_back_beside_a_flood() {
-        const FLEET: u64 = 60_000;
+        const FLEET: u64 = 500_000;
         let new_producers =
             NewProducerLimiter::new(ClientLimits::default().new_producers_per_second);
         let (depot, elsewhere) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2]));
