@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! Every byte that waits on a connection is charged, beyond its first [`FREE_BYTES`]. A Fetch response
+//! Every byte that waits on a connection is charged, beyond its first [`FREE_BYTES`]. A large body that
+//! many connections share is charged once. A Fetch response
 //! gets at most a small share of the free budget, so the more that some clients leave unread, the less
 //! each further one can take, and nobody ever waits. While over half of the budget is taken, a client
 //! that stops reading loses its connection. A client that is merely slow loses it only when nothing is
@@ -20,10 +21,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hawser_protocol::kafka::{Request, RequestBody, Response};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use self::held::Totals;
 pub use self::held::{Held, LARGE_BYTES};
+use self::held::{SharedBodies, Totals};
 use super::pipeline::Pipeline;
 use super::shares::Share;
 
@@ -38,6 +40,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Unread {
     limit_bytes: usize,
     totals: Arc<Totals>,
+    shared: Mutex<SharedBodies>,
 }
 
 /// The response is large, cannot be shortened, and must be dropped.
@@ -46,7 +49,7 @@ pub struct OverBudget;
 
 impl Unread {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, totals: Arc::default() }
+        Self { limit_bytes, totals: Arc::default(), shared: Mutex::default() }
     }
 
     /// Lowers a Fetch's `max_bytes`, so that the broker does not read more than the response could
@@ -78,6 +81,11 @@ impl Unread {
                     partitions.for_each(|fetched| fetched.batches = Vec::new());
                 }
                 rows + fetch.record_bytes()
+            }
+            Response::Encoded(body) if body.len() > LARGE_BYTES => {
+                let charge = || Held::new(body.len(), is_excess, &self.totals, client);
+                let held = self.shared.lock().hold(body, || (!is_overdrawn).then(charge));
+                return Ok((body.len(), Some(held.ok_or(OverBudget)?)));
             }
             Response::Encoded(body) => body.len(),
             Response::Produce(produce) => produce.memory_bytes(),

@@ -157,14 +157,21 @@ impl Response {
         framed(out, |out| self.write_body(write_header(request, out), out))
     }
 
-    /// The same, without a copy of any large batch.
+    /// The same, without a copy of any large batch or encoded body.
     pub fn encode_shared(&self, request: &Header, out: &mut Outgoing) -> Result<(), Unencodable> {
-        let Self::Fetch(fetch) = self else { return self.encode(request, &mut out.last) };
+        let is_large =
+            matches!(self, Self::Encoded(body) if body.len() >= fetch::LEAST_SHARED_BYTES);
+        if !is_large && !matches!(self, Self::Fetch(_)) {
+            return self.encode(request, &mut out.last);
+        }
         let (start, mut left_out) = (out.remaining(), Vec::new());
         let place = out.last.len();
         out.last.put_u32(0);
         let version = write_header(request, &mut out.last);
-        fetch.write(version, &mut out.last, Some(&mut left_out));
+        match self {
+            Self::Fetch(fetch) => fetch.write(version, &mut out.last, Some(&mut left_out)),
+            _ => left_out.push((out.last.len(), self.encode_body(version)?)),
+        }
         let left_out_bytes: usize = left_out.iter().map(|(_, body)| body.len()).sum();
         let length = out.remaining() + left_out_bytes - start - LENGTH_BYTES;
         (&mut out.last[place..]).put_u32(length as u32);
@@ -174,6 +181,9 @@ impl Response {
 
     /// Encodes only the body, for use in a [`Response::Encoded`].
     pub fn encode_body(&self, version: i16) -> Result<Bytes, Unencodable> {
+        if let Self::Encoded(body) = self {
+            return Ok(body.clone());
+        }
         let mut body = BytesMut::new();
         self.write_body(version, &mut body)?;
         Ok(body.freeze())

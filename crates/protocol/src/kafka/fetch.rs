@@ -74,7 +74,7 @@ const LEADER_TAG: u8 = 1;
 /// About what a partition's answer takes beside its batches.
 const PARTITION_BYTES: usize = 64;
 /// A smaller body is copied, which costs little, and lets go of the larger buffer that it may lie in.
-const LEAST_SHARED_BYTES: usize = 4 << 10;
+pub(super) const LEAST_SHARED_BYTES: usize = 4 << 10;
 
 impl Response {
     pub fn record_bytes(&self) -> usize {

@@ -269,6 +269,20 @@ fn one_users_small_answers_on_many_connections_leave_room_for_the_large_answers_
     assert!(hold(MIB, &billing).is_ok());
 }
 
+#[test]
+fn a_listing_that_a_thousand_connections_share_is_charged_once_until_the_last_has_read_it() {
+    let (unread, client) = (Unread::new(MIB), Arc::default());
+    let listing = bytes::Bytes::from(vec![0; 4 * MIB]);
+    let hold = |body| unread.hold(&mut Response::Encoded(body), 0, &client);
+    let mut held = Vec::from_iter((0..1000).map(|_| hold(listing.clone()).unwrap()));
+    assert!(hold(listing.to_vec().into()).is_err());
+
+    held.drain(..999);
+    assert_eq!(unread.held_bytes(), 4 * MIB);
+    held.clear();
+    assert_eq!(unread.held_bytes(), 0);
+}
+
 /// Begins frames of this size until the client gets no more memory, and leaves them incomplete.
 async fn hoard<'a>(
     budget: &'a Budget,
