@@ -9,6 +9,7 @@
 //! proportional to what changed, and batches grow by themselves as the load does.
 
 use std::mem::take;
+use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{Instant, NodeId, Now, PartitionId};
@@ -33,6 +34,8 @@ use crate::replica_manager::ReplicaManager;
 use crate::requests::{Context, Requests};
 use crate::view::Standing;
 use crate::waiter::{Outcome, Waiter};
+
+const BETWEEN_SLICES: Duration = Duration::from_millis(1);
 
 pub struct Broker {
     phase: Phase,
@@ -86,13 +89,22 @@ impl Broker {
             self.tick();
         }
         self.review_rights();
+        if std::mem::take(&mut self.replicas.has_more_to_attach) && self.phase.holds_replicas() {
+            self.attach_disks();
+        }
+        self.replicas.take_up_slice(&mut self.shared.env());
         self.settle();
         self.advance_phase();
         self.settle();
         self.links.relay(&mut self.shared.env());
         self.report_to_controller();
         self.shared.out.flush(out);
-        self.shared.view.clock.next_wake(self.shared.out.next_timer())
+        let slice =
+            self.replicas.has_slices_left().then(|| self.shared.view.now() + BETWEEN_SLICES);
+        self.shared
+            .view
+            .clock
+            .next_wake(self.shared.out.next_timer().into_iter().chain(slice).min())
     }
 
     fn review_rights(&mut self) {
@@ -286,8 +298,9 @@ impl Broker {
 
     fn advance_phase(&mut self) {
         let state = self.shared.view.registered().map(|own| own.state);
-        let Some(next) = self.phase.next(self.shared.view.now(), state, self.replicas.disks())
-        else {
+        let (view, replicas) = (&self.shared.view, &self.replicas);
+        let has_more = || replicas.has_more_to_hand_over(view);
+        let Some(next) = self.phase.next(view.now(), state, replicas.disks(), has_more) else {
             return;
         };
         match next {
@@ -354,6 +367,7 @@ impl Broker {
             }
             FromController::Changes { changes, .. } => {
                 let before = view.cluster.position;
+                controller.note_records(view, changes.iter().map(|it| it.records.len()).sum());
                 let affected = metadata::apply_changes(own, &mut view.cluster, &changes);
                 if let Some(delta) = metadata_copy::encode_delta(before, &changes, &view.cluster) {
                     self.replicas.copy_metadata(Some(&delta));
@@ -412,11 +426,13 @@ impl Broker {
             if !view.cluster.is_up(node) {
                 self.coordinators.end_ping(out, node);
             }
-            self.replicas.reconsider_followers_on(node);
+            self.replicas.reconsider_followers_on(view, node);
         }
         match controller.check_registration(view) {
             Ok(true) if self.phase.holds_replicas() => {
-                self.attach_disks();
+                if !self.replicas.has_more_to_attach {
+                    self.attach_disks();
+                }
                 self.replicas.take_metadata(&mut self.shared.env(), affected.replicas);
                 self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
             }

@@ -76,6 +76,8 @@ pub struct Settings {
     pub backfill_chunk_bytes: u32,
     /// How many producers' states go into one message of a jump. Only tests change it.
     pub piece_entries: usize,
+    /// How many replicas one step takes up, of work that can wait. Only tests change it.
+    pub slice_replicas: usize,
     pub coordinator: hawser_coordinator::Settings,
 }
 
@@ -106,6 +108,7 @@ impl Default for Settings {
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
             piece_entries: 8192,
+            slice_replicas: 1000,
             coordinator: hawser_coordinator::Settings::default(),
         }
     }

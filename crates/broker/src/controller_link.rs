@@ -69,6 +69,8 @@ pub struct ControllerLink {
     term: u64,
     periodic: Every,
     wants_heartbeat: bool,
+    /// How many records have come since the last slice of them was reported.
+    records: usize,
     asks: Asks,
     /// Why the controllers last said that none of them serves this broker, and when.
     wait: Option<(Instant, Box<MetadataWait>)>,
@@ -94,6 +96,14 @@ impl ControllerLink {
     /// period.
     pub fn request_heartbeat(&mut self) {
         self.wants_heartbeat = true;
+    }
+
+    /// A large failover goes on as fast as the brokers report that they have applied it.
+    pub fn note_records(&mut self, view: &View, records: usize) {
+        self.records += records;
+        if self.records >= view.config.settings.slice_replicas {
+            (self.records, self.wants_heartbeat) = (0, true);
+        }
     }
 
     /// Repeats unanswered requests. Logs when the controllers become unreachable, and when one

@@ -46,13 +46,24 @@ impl Phase {
 
     /// The phase that follows, if this one is over. `state` is what the metadata says of this
     /// process.
-    pub fn next(self, now: Instant, state: Option<BrokerState>, disks: &Disks) -> Option<Self> {
+    pub fn next(
+        self,
+        now: Instant,
+        state: Option<BrokerState>,
+        disks: &Disks,
+        has_more_to_hand_over: impl Fn() -> bool,
+    ) -> Option<Self> {
+        let is_handing_over = || match state {
+            Some(BrokerState::Live) => true,
+            Some(BrokerState::Stopping) => has_more_to_hand_over(),
+            Some(BrokerState::Fenced) | None => false,
+        };
         let has_waited = now - Instant::default() > WAIT_FOR_DISKS;
         Some(match self {
             Self::Starting if state.is_some() && (disks.are_settled() || has_waited) => {
                 Self::Serving
             }
-            Self::HandingOver { until } if state != Some(BrokerState::Live) || now >= until => {
+            Self::HandingOver { until } if now >= until || !is_handing_over() => {
                 Self::Lingering { until: now + LINGER }
             }
             Self::Lingering { until } if now >= until => {

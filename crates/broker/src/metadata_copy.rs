@@ -5,16 +5,18 @@
 //!
 //! A disk has one save under way at a time, and is given a delta only if it has all before it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::Instant;
 use hawser_model::metadata::{Change, Cluster, Position, Witness};
-use hawser_storage::{MetadataChange, MetadataOutcome, SavedMetadata};
+use hawser_storage::{MetadataChange, MetadataOutcome, SavedMetadata, WholeMetadata};
 
 /// The whole is saved again once the deltas have outgrown both it and this.
 const LEAST_DELTA_BYTES: usize = 64 << 10;
+/// About what a partition takes in the whole.
+const PARTITION_BYTES: usize = 80;
 /// How long a disk that had no space for a save is given no other.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -34,7 +36,17 @@ pub struct MetadataCopy {
 
 struct Deltas {
     unsaved: Vec<Bytes>,
-    bytes_left: usize,
+    bytes: usize,
+    /// The whole that they follow, until that is saved.
+    saving: Option<WholeMetadata>,
+    /// An estimate until then.
+    whole_bytes: usize,
+}
+
+impl Deltas {
+    fn have_outgrown(&self, times: usize) -> bool {
+        self.bytes > times * self.whole_bytes.max(LEAST_DELTA_BYTES)
+    }
 }
 
 /// Changes that follow the metadata at a position.
@@ -61,20 +73,25 @@ impl MetadataCopy {
 
     /// Notes a change of the metadata. `None` if it was replaced as a whole.
     pub fn follow(&mut self, delta: Option<&Bytes>) {
-        self.deltas.take_if(|it| delta.is_none_or(|delta| it.bytes_left < delta.len()));
+        self.deltas.take_if(|it| delta.is_none() || it.have_outgrown(2));
         if let Some((deltas, delta)) = self.deltas.as_mut().zip(delta) {
-            deltas.bytes_left -= delta.len();
+            deltas.bytes += delta.len();
             deltas.unsaved.push(delta.clone());
         }
     }
 
-    /// Brings the copy up to date, if it is short of `due`. `whole` keeps the encoded metadata
-    /// for the other disk.
+    pub fn is_saving_whole(&self) -> bool {
+        self.deltas.as_ref().is_some_and(|it| it.saving.is_some())
+    }
+
+    /// Brings the copy up to date, if it is short of `due`. `whole` keeps the metadata for the other
+    /// disk. The two take turns to save it, where they can, since writes wait for either.
     pub fn begin_save(
         &mut self,
         cluster: &Cluster,
         due: Position,
-        whole: &mut Option<Bytes>,
+        whole: &mut Option<WholeMetadata>,
+        has_turn: bool,
         now: Instant,
     ) -> Option<MetadataChange> {
         let witness = cluster.witness()?;
@@ -83,21 +100,32 @@ impl MetadataCopy {
             return None;
         }
         (self.saving_since, self.has_file) = (Some(now), true);
-        if let Some(deltas) = &mut self.deltas {
+        if let Some(deltas) = self.deltas.as_mut().filter(|it| !has_turn || !it.have_outgrown(1)) {
             let pieces = std::mem::take(&mut deltas.unsaved);
             return Some(MetadataChange::Append(SavedMetadata { witness, pieces }));
         }
-        let encode = || hawser_format::encode(cluster, cluster.feature_level());
-        let whole = whole.get_or_insert_with(encode).clone();
-        let bytes_left = whole.len().max(LEAST_DELTA_BYTES);
-        self.deltas = Some(Deltas { unsaved: Vec::new(), bytes_left });
-        Some(MetadataChange::Replace(SavedMetadata { witness, pieces: vec![whole] }))
+        let whole = whole.get_or_insert_with(|| {
+            let cluster = cluster.clone();
+            let encode = move || hawser_format::encode(&cluster, cluster.feature_level());
+            Arc::new(LazyLock::new(Box::new(encode)))
+        });
+        let saving = Some(Arc::clone(whole));
+        let whole_bytes = cluster.topics().map(|it| it.partitions.len() * PARTITION_BYTES).sum();
+        self.deltas = Some(Deltas { unsaved: Vec::new(), bytes: 0, saving, whole_bytes });
+        Some(MetadataChange::Replace(witness, Arc::clone(whole)))
     }
 
     pub fn take_outcome(&mut self, outcome: MetadataOutcome, now: Instant) {
         self.saving_since.take_if(|_| outcome != MetadataOutcome::Corrupt);
         match outcome {
-            MetadataOutcome::Saved(witness) => return self.stored = Some(witness),
+            MetadataOutcome::Saved(witness) => {
+                if let Some(deltas) = &mut self.deltas
+                    && let Some(whole) = deltas.saving.take()
+                {
+                    deltas.whole_bytes = whole.len();
+                }
+                return self.stored = Some(witness);
+            }
             MetadataOutcome::NoSpace => self.lacks_space_until = now + RETRY_AFTER,
             MetadataOutcome::Gone | MetadataOutcome::Corrupt => self.stored = None,
         }

@@ -6,7 +6,7 @@
 //! # Invariant
 //!
 //! The broker hosts exactly the replicas that its metadata places on its working disks, each in the
-//! role that the metadata gives it. By the end of a step, every touched replica has been settled.
+//! role that the metadata gives it, but for those that [wait for their first](assigning). By the end of a step, every touched replica has been settled.
 
 mod assigning;
 mod disk_events;
@@ -18,7 +18,7 @@ mod reports;
 mod scanning;
 mod settling;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -59,6 +59,9 @@ pub struct ReplicaManager {
     replicas: Replicas,
     /// The replicas that the metadata neither lists nor is known to have dropped.
     set_aside: BTreeMap<ReplicaId, Box<Hosted>>,
+    /// The replicas that wait for a later step to be reconciled with the metadata.
+    unreconciled: VecDeque<(PartitionId, ReplicaId)>,
+    pub has_more_to_attach: bool,
     passed_over: PassedOver,
     disks: Disks,
     feeds: Feeds,
@@ -337,7 +340,7 @@ impl ReplicaManager {
         for (slot, _) in self.disks.working().collect::<Vec<_>>() {
             let disk = self.disks.get_mut(slot);
             if disk.review_backlog(view) | disk.review_credit(view.now()) {
-                self.reconcile_each(env, self.replicas.on_disk(slot));
+                self.reconcile_disk(env, slot);
             }
         }
     }

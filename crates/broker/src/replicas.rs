@@ -20,6 +20,8 @@ use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
 
+const TOUCHES_PER_TICK: usize = 4000;
+
 pub struct Hosted {
     pub replica: LocalReplica,
     pub slot: DiskSlot,
@@ -129,6 +131,10 @@ impl Replicas {
         self.hosted.values().map(|hosted| &hosted.replica)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = ReplicaId> {
+        self.hosted.keys().copied()
+    }
+
     pub fn on_disk(&self, slot: DiskSlot) -> Vec<(PartitionId, ReplicaId)> {
         let there = self.hosted.values().filter(|hosted| hosted.slot == slot);
         there.map(|hosted| (hosted.replica.partition, hosted.replica.id)).collect()
@@ -195,13 +201,24 @@ impl Replicas {
         self.edit(replica_id);
     }
 
-    /// For a caller that runs after this step's settling. The replica is touched at the next tick.
+    /// For a caller that runs after this step's settling, or has very many replicas to touch. The latest
+    /// are touched at the next tick, and the others at later ones.
     pub fn touch_later(&mut self, replica_id: ReplicaId) {
         self.to_touch.push(replica_id);
     }
 
     pub fn tick(&mut self) {
-        std::mem::take(&mut self.to_touch).into_iter().for_each(|it| self.touch(it));
+        let due = self.to_touch.split_off(self.to_touch.len().saturating_sub(TOUCHES_PER_TICK));
+        due.into_iter().for_each(|it| self.touch(it));
+    }
+
+    /// A leader that has a commit waiting is watched, so settling it can wait.
+    pub fn unsubscribe(&mut self, leader: ReplicaId, follower: ReplicaId) {
+        if let Some((role, _)) = self.hosted.get_mut(&leader).and_then(|it| it.replica.as_leader())
+        {
+            role.unsubscribe(follower);
+            self.touch_later(leader);
+        }
     }
 
     pub fn any_touched(&self) -> bool {

@@ -23,6 +23,7 @@ use crate::heard::full_controllers;
 use crate::image::MetadataImage;
 use crate::leases::Leases;
 use crate::log_start_batch::LogStartBatch;
+use crate::pacing::Pacing;
 use crate::publisher::Publisher;
 use crate::quorum::{Complaint, Quorum};
 use crate::refusals::Refusals;
@@ -41,6 +42,7 @@ pub struct Active {
     since: Instant,
     state_machine: StateMachine,
     publisher: Publisher,
+    pacing: Pacing,
     creation_queue: CreationQueue,
     log_starts: LogStartBatch,
     /// Registrations that were accepted but are not committed yet, so their brokers have not been
@@ -95,6 +97,7 @@ impl Active {
             since,
             state_machine,
             publisher: Publisher::default(),
+            pacing: Pacing::default(),
             creation_queue: CreationQueue::default(),
             log_starts: LogStartBatch::default(),
             uncommitted_registrations: BTreeMap::new(),
@@ -315,8 +318,9 @@ impl Active {
             }
     }
 
-    /// Proposes all that was decided in this step as one entry.
-    pub fn propose(&mut self, now: Now, quorum: &mut Quorum) {
+    /// Proposes all that was decided in this step as one entry. Returns whether there is more to decide
+    /// without waiting for anything.
+    pub fn propose(&mut self, now: Now, quorum: &mut Quorum) -> bool {
         self.admit_creations(now.instant, quorum);
         for ask in self.log_starts.take_if_due(now.instant) {
             self.answer(now.instant, ask, quorum);
@@ -331,9 +335,18 @@ impl Active {
             self.state_machine.count_newcomers(committed.newcomers());
         }
         self.state_machine.note_time(quorum.image());
-        let decisions = self.state_machine.finish_step(now);
+        let is_applied = |index| self.publisher.have_all_applied(committed, index);
+        let takes_idle = self.pacing.has_room(now.instant, is_applied);
+        let decisions = self.state_machine.finish_step(now, takes_idle);
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());
+            let slice = self.state_machine.pending().settings().slice_partitions;
+            self.pacing.note_proposed(
+                now.instant,
+                quorum.last().index,
+                decisions.records.len(),
+                slice,
+            );
             if self.state_machine.held_names().proposed(quorum.last().index) {
                 self.leases.await_index(quorum.last().index);
             }
@@ -343,6 +356,7 @@ impl Active {
             let answers = std::mem::take(&mut self.decided);
             self.held.push_back(Held { index, confirmation, answers });
         }
+        self.state_machine.pending().has_slice_due(takes_idle)
     }
 
     /// Tells brokers what has been committed.

@@ -23,6 +23,7 @@ use crate::{Effect, Event, Settings, Stored, refusals};
 /// A standby that takes over within this time of seeing a broker's process end still fences that
 /// broker at once.
 const ENDS_REMEMBERED: Duration = Duration::from_secs(2);
+const BETWEEN_SLICES: Duration = Duration::from_millis(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Controller {
@@ -35,6 +36,7 @@ pub struct Controller {
     clock: AwakeClock,
     quorum: Quorum,
     active: Option<Active>,
+    has_been_active: bool,
     /// A pending image that a standby keeps up to date. With 200,000 partitions, building one would
     /// take longer than the other controllers wait for a new leader's first heartbeat.
     spare_pending_image: Option<PendingImage>,
@@ -67,6 +69,7 @@ impl Controller {
             clock: AwakeClock::new(now.instant),
             quorum,
             active: None,
+            has_been_active: false,
             spare_pending_image: None,
             ended: BTreeMap::new(),
             next_warning: Instant::default(),
@@ -148,10 +151,10 @@ impl Controller {
         self.review_refusals(now, out);
         self.advance_quorum(now, out);
         self.follow_quorum(now, outside, out);
-        if let Some(active) = &mut self.active {
-            active.propose(Now { instant: now, wall }, &mut self.quorum);
-        }
+        let propose = |it: &mut Active| it.propose(Now { instant: now, wall }, &mut self.quorum);
+        let has_more = self.active.as_mut().is_some_and(propose);
         let wake = self.advance_quorum(now, out);
+        let wake = if has_more { wake.min(now + BETWEEN_SLICES) } else { wake };
         self.follow_quorum(now, outside, out);
         if let Some(active) = &mut self.active {
             active.publish(now, &self.quorum, out);
@@ -204,6 +207,7 @@ impl Controller {
                 }
             }
             Event::Persisted => self.quorum.persisted(out),
+            Event::Encoded(snapshot) => self.quorum.encoded = Some(snapshot),
             Event::StoreFull(is_full) => self.quorum.is_store_full = is_full,
             Event::Stop => self.quorum.stop(now),
         }
@@ -284,7 +288,8 @@ impl Controller {
         self.resign_if_deposed();
         let image = self.quorum.image();
         // A leader that has just been deposed is needed for the election first.
-        if self.active.is_some() || self.quorum.leader().is_none() {
+        let is_busy = self.quorum.leader().is_none() && self.has_been_active;
+        if self.active.is_some() || (is_busy && self.spare_pending_image.is_none()) {
             return;
         }
         let pending =
@@ -302,9 +307,11 @@ impl Controller {
                     active.peer_down(now, node);
                 }
             }
-            self.active = Some(active);
+            (self.active, self.has_been_active) = (Some(active), true);
         } else {
             self.spare_pending_image = Some(pending);
         }
+        // A standby that had to build its pending image again would only fall further behind.
+        self.quorum.keep_later_changes(self.active.is_none());
     }
 }

@@ -5,7 +5,7 @@ use hawser_model::metadata::{Address, Controller};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromController;
 
-use crate::Write;
+use crate::{ImageSnapshot, Snapshot, Write};
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "nearly every event is a message")]
@@ -24,6 +24,8 @@ pub enum Event {
     },
     /// The oldest unfinished [`Effect::Persist`] is durable.
     Persisted,
+    /// Answers [`Effect::Encode`].
+    Encoded(Snapshot),
     /// News from [`Store::review_space`](crate::Store::review_space).
     StoreFull(bool),
     /// The process is about to exit. If this controller is the active one, it hands over.
@@ -47,6 +49,8 @@ pub enum Effect {
     ///
     /// [`Store::persist`]: crate::Store::persist
     Persist(Write),
+    /// To be encoded on another thread, since that takes long in a large cluster.
+    Encode(Box<ImageSnapshot>),
 }
 
 impl Effect {

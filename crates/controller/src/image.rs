@@ -8,6 +8,7 @@
 mod salvage;
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -68,10 +69,16 @@ pub struct ImageSnapshot {
     follows_restart: bool,
 }
 
+/// An encoded [`ImageSnapshot`].
+#[derive(Debug)]
+pub struct Snapshot(pub(crate) Item);
+
 /// Every change that follows index `after`.
 #[derive(Default)]
 struct Recent {
     after: u64,
+    /// Those that follow this index are kept, however many they are.
+    needed_after: Option<u64>,
     /// Each with the size of its entry in the log.
     changes: VecDeque<(Arc<Change>, usize)>,
     records: usize,
@@ -110,7 +117,12 @@ impl MetadataImage {
     }
 
     pub fn snapshot(&self) -> Item {
-        let snapshot = ImageSnapshot {
+        self.freeze().encode().0
+    }
+
+    /// A copy that shares the topics.
+    pub fn freeze(&self) -> ImageSnapshot {
+        ImageSnapshot {
             cluster: self.cluster.clone(),
             notes: self.notes.clone(),
             event_log: self.event_log.clone(),
@@ -118,9 +130,7 @@ impl MetadataImage {
             terms: self.terms.clone(),
             salvage: self.salvage.clone(),
             follows_restart: self.follows_restart,
-        };
-        let data = hawser_format::encode(&snapshot, self.cluster.feature_level());
-        Item { position: self.applied, data, members: None }
+        }
     }
 
     /// Applies a committed entry. An entry without data opens a term.
@@ -158,6 +168,11 @@ impl MetadataImage {
             .then(|| changes.range(first..).map(|it| Arc::clone(&it.0)).collect())
     }
 
+    /// Keeps every later change for a reader that has come this far, until it says otherwise.
+    pub fn keep_later_changes(&mut self, is_needed: bool) {
+        self.recent.needed_after = is_needed.then_some(self.cluster.position.index);
+    }
+
     /// Whether an entry was committed here at exactly this position.
     pub fn contains(&self, position: Position) -> bool {
         let begun = self.terms.partition_point(|first| first.index <= position.index);
@@ -171,9 +186,23 @@ impl MetadataImage {
     }
 }
 
+impl ImageSnapshot {
+    pub fn encode(&self) -> Snapshot {
+        let data = hawser_format::encode(self, self.cluster.feature_level());
+        Snapshot(Item { position: self.applied, data, members: None })
+    }
+}
+
+impl fmt::Debug for ImageSnapshot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the image at {:?}", self.applied)
+    }
+}
+
 impl Recent {
     fn push(&mut self, change: Change, bytes: usize) {
         while (self.records > RECENT_RECORDS || self.bytes > RECENT_BYTES)
+            && self.needed_after.is_none_or(|index| self.after < index)
             && let Some((oldest, oldest_bytes)) = self.changes.pop_front()
         {
             self.after = oldest.position.index;

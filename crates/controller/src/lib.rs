@@ -24,6 +24,7 @@ mod leases;
 mod log_start_batch;
 mod membership;
 mod notes;
+mod pacing;
 mod publisher;
 mod quorum;
 mod refusals;
@@ -39,6 +40,6 @@ mod witnesses;
 
 pub use controller::Controller;
 pub use event::{Effect, Event};
-pub use image::{ENTRY_SHAPE, SNAPSHOT_SHAPE};
+pub use image::{ENTRY_SHAPE, ImageSnapshot, SNAPSHOT_SHAPE, Snapshot};
 pub use settings::Settings;
 pub use store::{Store, Stored, Write};

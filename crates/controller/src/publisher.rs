@@ -20,6 +20,8 @@ use crate::image::MetadataImage;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 /// The wait doubles up to this, so that a broker busy with a big push is not buried in more.
 const LONGEST_RESEND: Duration = Duration::from_millis(2400);
+/// Several times what it takes to encode, send and decode one.
+const SNAPSHOT_TIME_PER_PARTITION: Duration = Duration::from_micros(10);
 const MOST_CHANGES_AFTER_SNAPSHOT: usize = 256;
 
 #[derive(Default)]
@@ -69,6 +71,12 @@ impl Publisher {
         2 * behind.count() < self.cursors.len()
     }
 
+    /// Whether every running broker has, but for those that still wait for their first snapshot.
+    pub fn have_all_applied(&self, cluster: &Cluster, index: u64) -> bool {
+        let mut running = self.cursors.iter().filter(|(broker, _)| cluster.is_up(**broker));
+        running.all(|(_, cursor)| cursor.applied.is_none_or(|applied| applied >= index))
+    }
+
     /// Stops pushing to a process that has died or been replaced.
     pub fn forget(&mut self, broker: NodeId) {
         self.cursors.remove(&broker);
@@ -104,7 +112,8 @@ impl Cursor {
         let (mut after, changes) = self.sent.and_then(bridge).unwrap_or_else(|| {
             let is_recent = |(_, since): (u64, Vec<_>)| since.len() <= MOST_CHANGES_AFTER_SNAPSHOT;
             snapshot.take_if(|old| !bridge(old.position.index).is_some_and(is_recent));
-            self.resend_timeout = LONGEST_RESEND;
+            let partitions: usize = image.cluster.topics().map(|it| it.partitions.len()).sum();
+            self.resend_timeout = LONGEST_RESEND + SNAPSHOT_TIME_PER_PARTITION * partitions as u32;
             let snapshot = snapshot.get_or_insert_with(|| Arc::clone(&image.cluster));
             out.push(Effect::tell(broker, FromController::Snapshot(Arc::clone(snapshot))));
             let after = snapshot.position.index;

@@ -47,7 +47,7 @@ use self::stall::StallWatch;
 use self::timer::ElectionTimer;
 use self::voters::ReportedMembers;
 use crate::heard::{HeardController, HeardControllers};
-use crate::image::{Decisions, MetadataImage};
+use crate::image::{Decisions, MetadataImage, Snapshot};
 use crate::membership::Membership;
 use crate::store::Stored;
 use crate::witnesses::{Roster, Testimony, Witnesses};
@@ -86,6 +86,9 @@ pub struct Quorum {
     next_tick: Instant,
     next_warning: Instant,
     snapshot_bytes: u64,
+    /// Whether a snapshot is being encoded, or waits in `encoded` for the next write.
+    is_compacting: bool,
+    pub encoded: Option<Snapshot>,
     pub is_store_full: bool,
     /// Those in our own file, which we tell the other controllers.
     topic_defaults: BTreeMap<String, String>,
@@ -134,6 +137,8 @@ impl Quorum {
             next_tick: now,
             next_warning: now + WARNING_INTERVAL,
             snapshot_bytes: settings.snapshot_bytes,
+            is_compacting: false,
+            encoded: None,
             topic_defaults: settings.topic_defaults.clone(),
             serial: 0,
             next_slow_handover: now,
@@ -148,6 +153,11 @@ impl Quorum {
 
     pub fn image(&self) -> &MetadataImage {
         &self.image
+    }
+
+    /// See [`MetadataImage::keep_later_changes`].
+    pub fn keep_later_changes(&mut self, is_needed: bool) {
+        self.image.keep_later_changes(is_needed);
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -305,9 +315,20 @@ impl Quorum {
         for entry in unapplied.take_while(|entry| entry.position.index <= committed) {
             self.image.apply(entry.position, &entry.data);
         }
-        let applied = self.image.applied.index;
-        self.raft.compact_if_due(self.snapshot_bytes, applied, || self.image.snapshot());
+        self.compact(out);
         self.raft.flush(now, out);
+    }
+
+    fn compact(&mut self, out: &mut Vec<Effect>) {
+        if let Some(Snapshot(snapshot)) = self.encoded.take_if(|_| self.raft.has_staged()) {
+            self.is_compacting = false;
+            self.raft.compact(snapshot);
+        } else if !self.is_compacting
+            && self.raft.is_snapshot_due(self.snapshot_bytes, self.image.applied.index)
+        {
+            self.is_compacting = true;
+            out.push(Effect::Encode(self.image.freeze().into()));
+        }
     }
 
     fn watch_store(&mut self, now: Instant) {

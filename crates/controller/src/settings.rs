@@ -69,6 +69,8 @@ pub struct Settings {
     pub copyset_peers: u32,
     /// The least that the metadata log grows between two snapshots.
     pub snapshot_bytes: u64,
+    /// How many partitions one step of a failover reviews. Only tests change it.
+    pub slice_partitions: usize,
 }
 
 impl Default for Settings {
@@ -95,6 +97,7 @@ impl Default for Settings {
             moves_per_broker: 48,
             copyset_peers: 14,
             snapshot_bytes: 1 << 20,
+            slice_partitions: 1000,
         }
     }
 }

@@ -198,7 +198,7 @@ impl StateMachine {
         }
         // This broker has seen our term, and so takes no time from an earlier controller.
         if let Some(time) = heartbeat.clock.confirmed {
-            pending.confirmed_times_mut().confirm(id, time);
+            pending.confirm_time(id, time);
         }
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
@@ -208,8 +208,9 @@ impl StateMachine {
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
         for candidate in &heartbeat.candidates {
-            replicas::consider_candidate(pending, id, candidate);
-            resume::apply_standing_consent(pending, &self.progress, candidate.partition);
+            if replicas::consider_candidate(pending, id, candidate) {
+                resume::apply_standing_consent(pending, &self.progress, candidate.partition);
+            }
         }
         passed_over::hear(pending, &self.progress, heartbeat);
     }
@@ -220,7 +221,8 @@ impl StateMachine {
     }
 
     /// Runs the periodic tasks that are due, and returns all that was decided since the last call.
-    pub fn finish_step(&mut self, Now { instant: now, wall }: Now) -> Decisions {
+    /// The failover of idle partitions goes on only if `takes_idle`.
+    pub fn finish_step(&mut self, Now { instant: now, wall }: Now, takes_idle: bool) -> Decisions {
         let pending = &mut self.pending;
         pending.advance(now);
         if let Some(secret) = self.offered_secret.take() {
@@ -229,6 +231,7 @@ impl StateMachine {
         if self.liveness_check.is_due(now) {
             self.sessions.fence_timed_out_brokers(pending);
         }
+        pending.work_off_backlog(takes_idle);
         if self.position_noting.is_due(now) {
             self.disks.note_positions(pending);
             self.progress.forget_dropped_replicas(pending);

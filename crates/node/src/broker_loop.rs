@@ -17,6 +17,7 @@ use crate::inspector::Inspector;
 use crate::lifecycle::Lifecycle;
 use crate::listings::Listings;
 use crate::mailbox::Mailbox;
+use crate::metadata_queue::MetadataQueue;
 use crate::metrics::Metrics;
 use crate::pace::Pace;
 use crate::peers::Peers;
@@ -43,7 +44,7 @@ impl BrokerLoop {
     pub async fn run(mut self, config: hawser_broker::Config) {
         let mut broker = Broker::new(config, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
-        let mut listings = Listings::default();
+        let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
@@ -53,9 +54,11 @@ impl BrokerLoop {
             for abandoned in listings.set_aside(&mut events, |it| self.answers.account_of(it)) {
                 self.answers.put(abandoned, Response::Silence);
             }
+            metadata.ration(&mut events);
             let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));
             let next = broker.step(now, due, &mut effects);
             let next = listings.next_due().map_or(next, |due| due.min(next));
+            let next = if metadata.is_empty() { next } else { now.instant };
             let took = clock::now().instant - now.instant;
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 

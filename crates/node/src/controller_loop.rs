@@ -8,12 +8,14 @@
 //! a broker if it has that role. When the store is opened again, a new controller starts from it, as
 //! after a restart.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hawser_controller::{Controller, Effect, Event, Settings, Stored, Write};
 use hawser_model::metadata;
 use hawser_storage::{OpenError, Owner};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::api::Phase;
@@ -30,6 +32,8 @@ use crate::shortage;
 
 /// How long a stopping active controller tries to hand over its leadership.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Further events wait for the next step, so that what is due is sent however many there are.
+const TIME_PER_STEP: Duration = Duration::from_millis(20);
 
 pub struct ControllerLoop {
     pub owner: Owner,
@@ -38,6 +42,7 @@ pub struct ControllerLoop {
     pub events: Mailbox<Event>,
     pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
+    pub helpers: Handle,
     pub authenticator: Option<Arc<Authenticator>>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
@@ -96,14 +101,21 @@ impl ControllerLoop {
             Controller::new(id, self.contacts.clone(), settings, stored, seed, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut stop_by, mut is_ready, mut has_caught_up) = (None, false, false);
+        let mut waiting = VecDeque::new();
         let is_broker = self.lifecycle.state().broker.is_some();
         loop {
             let now = clock::now();
             if events.iter().any(|event| matches!(event, Event::Stop)) {
                 stop_by = Some(now.instant + HAND_OVER_TIMEOUT);
             }
-            self.peers.note_controller_step();
-            let next = controller.step(now, events.drain(..), &mut effects);
+            waiting.extend(events.drain(..));
+            let has_time = |_: &mut Event| clock::now().instant - now.instant < TIME_PER_STEP;
+            let due = std::iter::from_fn(|| waiting.pop_front_if(has_time));
+            let mut next = controller.step(now, due, &mut effects);
+            match waiting.is_empty() {
+                true => self.peers.note_controller_step(),
+                false => next = now.instant,
+            }
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             if let Some(reason) = controller.refusal() {
                 self.lifecycle.fail(reason.to_owned());
@@ -147,6 +159,10 @@ impl ControllerLoop {
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             // If the store's thread has ended, its failure is about to be reported.
             Effect::Persist(write) => drop(writes.send(write)),
+            Effect::Encode(image) => {
+                let events = self.events.clone();
+                self.helpers.spawn_blocking(move || events.send(Event::Encoded(image.encode())));
+            }
         }
     }
 

@@ -35,6 +35,7 @@ mod lifecycle;
 mod listings;
 mod log;
 mod mailbox;
+mod metadata_queue;
 mod metrics;
 mod node;
 mod open_files;

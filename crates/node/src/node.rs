@@ -126,7 +126,7 @@ impl<'a> Node<'a> {
         };
         let helpers = threads::spawn_pool("helper", HELPER_THREADS)?;
         let links = peers::Threads {
-            lookups: helpers.clone(),
+            helpers: helpers.clone(),
             metadata,
             live,
             bulk: bulk.clone(),
@@ -209,6 +209,7 @@ impl<'a> Node<'a> {
             events,
             inspector: self.machines.controller.clone().context("the node is not a controller")?,
             peers: Arc::clone(&self.peers),
+            helpers: self.helpers.clone(),
             authenticator: self.authenticator.clone(),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),

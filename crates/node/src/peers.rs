@@ -49,8 +49,8 @@ pub struct Threads {
     pub metadata: Handle,
     pub live: Arc<IoThreads>,
     pub bulk: Handle,
-    /// A pool for looking up host names.
-    pub lookups: Handle,
+    /// A pool for looking up host names, and for encoding and decoding the whole metadata.
+    pub helpers: Handle,
 }
 
 pub struct Peers {
@@ -68,6 +68,8 @@ pub struct Peers {
     secret: Option<NodeSecret>,
     metrics: Arc<Metrics>,
     broadcasts: Broadcasts,
+    /// Apart from the changes, since it is locked for as long as one takes to encode.
+    snapshots: Broadcasts,
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
     live_links_started: AtomicU64,
@@ -117,6 +119,7 @@ impl Peers {
             secret,
             metrics,
             broadcasts: Broadcasts::default(),
+            snapshots: Broadcasts::default(),
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
             live_links_started: AtomicU64::new(0),

@@ -11,6 +11,7 @@
 //! was reported durable or filled.
 
 use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use hawser_format::FeatureLevel;
@@ -224,9 +225,12 @@ hawser_format::schema! {
     struct SavedMetadata { 0 witness: Witness, 1 pieces: Vec<Bytes> }
 }
 
+/// All of the metadata. It is encoded by the first thread that saves it, since that takes long.
+pub type WholeMetadata = Arc<LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>>;
+
 #[derive(Clone, Debug)]
 pub enum MetadataChange {
-    Replace(SavedMetadata),
+    Replace(Witness, WholeMetadata),
     Append(SavedMetadata),
     Remove,
 }

@@ -75,6 +75,7 @@ mod turn;
 mod walk;
 mod work_queue;
 
+pub use command::WholeMetadata;
 pub use command::{
     Change, Command, Completion, Headers, Priority, ReadError, ReadId, SavedState, ScrubProgress,
 };

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use hawser_model::metadata::{Position, Witness};
 
 use crate::command::{Completion, MetadataChange, MetadataOutcome, SavedMetadata};
@@ -60,12 +60,14 @@ impl MetadataFile {
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, out: &mut Vec<Completion>) {
-        let (MetadataChange::Replace(saved) | MetadataChange::Append(saved)) = job.change else {
-            return self.last = None;
+        let witness = match job.change {
+            MetadataChange::Replace(witness, _) => witness,
+            MetadataChange::Append(saved) => saved.witness,
+            MetadataChange::Remove => return self.last = None,
         };
-        self.last = job.end.filter(|_| had_space).map(|end| (saved.witness, end));
+        self.last = job.end.filter(|_| had_space).map(|end| (witness, end));
         out.push(Completion::Metadata(match self.last {
-            Some(_) => MetadataOutcome::Saved(saved.witness),
+            Some(_) => MetadataOutcome::Saved(witness),
             None if had_space => MetadataOutcome::Gone,
             None => MetadataOutcome::NoSpace,
         }));
@@ -75,8 +77,9 @@ impl MetadataFile {
 impl Job {
     pub fn run(&mut self, folder: &Folder) -> io::Result<()> {
         match &self.change {
-            MetadataChange::Replace(saved) => {
-                let replaced = replace(folder, saved);
+            MetadataChange::Replace(witness, whole) => {
+                let pieces = vec![Bytes::clone(whole)];
+                let replaced = replace(folder, &SavedMetadata { witness: *witness, pieces });
                 // A part of the file would hold space that a full disk needs.
                 folder.remove(Name::NewMetadata)?;
                 self.end = Some(replaced?);

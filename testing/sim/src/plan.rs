@@ -104,6 +104,8 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
     settings.replay_bytes = dice.size(1..=1 << 17);
     settings.backfill_chunk_bytes = dice.size(256..=1 << 16) as u32;
     settings.piece_entries = dice.one_of([1, 2, 4, settings.piece_entries]);
+    let slices = [1, 2, settings.slice_replicas];
+    settings.slice_replicas = slices[settings.backfill_chunk_bytes as usize % slices.len()];
     settings.page_producers = dice.one_of([1, 2, 8]);
     if settings.page_producers == 2 {
         settings.table_producers = 4;
@@ -133,7 +135,7 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
 fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
     let usual = hawser_controller::Settings::default();
     let is_hasty = dice.chance(0.25);
-    hawser_controller::Settings {
+    let settings = hawser_controller::Settings {
         broker_session_timeout: if is_hasty { millis(450) } else { usual.broker_session_timeout },
         election_timeout: if is_hasty { millis(200) } else { usual.election_timeout },
         comparison_wait: Some(dice.time(millis(200)..seconds(30))).filter(|it| *it < seconds(10)),
@@ -146,7 +148,10 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
         moves_per_disk: dice.number(1..=3),
         snapshot_bytes: dice.size(100..=1 << 16),
         ..usual
-    }
+    };
+    let slices = [1, 2, settings.slice_partitions];
+    let slice_partitions = slices[settings.snapshot_bytes as usize % slices.len()];
+    hawser_controller::Settings { slice_partitions, ..settings }
 }
 
 fn storage_options(dice: &mut Dice) -> Options {

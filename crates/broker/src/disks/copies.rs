@@ -59,9 +59,11 @@ impl Copies {
             let command = change.map(Command::Metadata);
             command.into_iter().for_each(|command| env.out.push(Effect::Disk { slot, command }));
         };
-        for (slot, disk) in &mut *kept {
-            disk.copy_mut().set_kept(true);
-            give(**slot, disk.copy_mut().begin_save(&env.view.cluster, self.due, &mut whole, now));
+        for place in 0..kept.len() {
+            let has_turn = !kept.iter().any(|it| it.1.copy().is_saving_whole());
+            let (slot, copy) = (*kept[place].0, kept[place].1.copy_mut());
+            copy.set_kept(true);
+            give(slot, copy.begin_save(&env.view.cluster, self.due, &mut whole, has_turn, now));
         }
         let on_all = least(kept.iter().map(|(_, disk)| &**disk));
         for (slot, disk) in others {

@@ -5,11 +5,15 @@
 //! A replica is deleted only if the metadata placed it, and has dropped it since. One that the
 //! metadata has never known is *set aside*: its files are left as they are, and it is taken back if
 //! the metadata comes to list it.
+//!
+//! A replica that has a role always has the one in the metadata. Those that are new, or whose disk has
+//! just been attached, get theirs a slice in each step, and do nothing until then.
 
+use std::collections::VecDeque;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use hawser_model::metadata::Topic;
+use hawser_model::metadata::{Partition, Topic};
 use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{Command, Neighbourhood};
@@ -18,6 +22,7 @@ use super::ReplicaManager;
 use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::replicas::Hosted;
+use crate::view::View;
 use crate::waiter::ReplicaTask;
 
 /// How soon a replica that was elected during a scan looks again whether it may lead.
@@ -29,14 +34,54 @@ impl ReplicaManager {
         affected.sort_unstable();
         affected.dedup();
         self.reconcile_each(env, affected);
+        self.reports.note_metadata(env);
         self.feeds.retry_parked_follows(&env.view.cluster, &mut self.replicas);
         self.confirmations.recheck();
     }
 
     /// Settles the leaders that have followers on `node`. That broker's state has changed, which
     /// decides whether its replicas may join the ISR.
-    pub fn reconsider_followers_on(&mut self, node: NodeId) {
-        self.feeds.leaders_followed_by(node).for_each(|leader| self.replicas.touch(leader));
+    pub fn reconsider_followers_on(&mut self, view: &View, node: NodeId) {
+        let mut leaders = self.feeds.leaders_followed_by(node);
+        let slice = leaders.by_ref().take(view.config.settings.slice_replicas);
+        slice.for_each(|leader| self.replicas.touch(leader));
+        leaders.for_each(|leader| self.replicas.touch_later(leader));
+    }
+
+    /// Reconciles the next slice of the replicas that wait for it.
+    pub fn take_up_slice(&mut self, env: &mut Env) {
+        if self.unreconciled.is_empty() {
+            return;
+        }
+        let count = self.unreconciled.len().min(env.view.config.settings.slice_replicas);
+        let slice = self.unreconciled.drain(..count).collect();
+        self.take_metadata(env, slice);
+        if self.unreconciled.is_empty() {
+            self.unreconciled = VecDeque::new();
+            env.controller.request_heartbeat();
+        }
+    }
+
+    pub fn has_slices_left(&self) -> bool {
+        !self.unreconciled.is_empty() || self.has_more_to_attach
+    }
+
+    /// Whether the controller has yet to take a replica of this stopping broker out of its ISR.
+    pub fn has_more_to_hand_over(&self, view: &View) -> bool {
+        self.replicas.all().any(|replica| {
+            let isr =
+                view.cluster.partition(replica.partition).into_iter().flat_map(|it| it.in_sync());
+            isr.clone().any(|it| it.id == replica.id) && isr.count() > 1
+        })
+    }
+
+    /// For a change in what a disk can take. The metadata is as it was, so any replica can wait.
+    pub(super) fn reconcile_disk(&mut self, env: &mut Env, slot: DiskSlot) {
+        let mut now = self.replicas.on_disk(slot);
+        let later = now.split_off(now.len().min(env.view.config.settings.slice_replicas));
+        self.unreconciled.retain(|it| self.replicas.get(it.1).is_none_or(|it| it.slot != slot));
+        self.unreconciled.extend(later);
+        self.reconcile_each(env, now);
     }
 
     pub(super) fn reconcile_each(
@@ -44,7 +89,26 @@ impl ReplicaManager {
         env: &mut Env,
         replicas: Vec<(PartitionId, ReplicaId)>,
     ) {
-        replicas.into_iter().for_each(|(id, replica_id)| self.reconcile(env, id, replica_id));
+        for (done, (id, replica_id)) in replicas.into_iter().enumerate() {
+            let has_room = done < env.view.config.settings.slice_replicas;
+            match has_room || !self.can_wait(env.view, id, replica_id) {
+                true => self.reconcile(env, id, replica_id),
+                false => self.unreconciled.push_back((id, replica_id)),
+            }
+        }
+    }
+
+    /// Whether the replica has no role, and nothing that the controller or its peers must be told.
+    fn can_wait(&self, view: &View, id: PartitionId, replica_id: ReplicaId) -> bool {
+        let is_plain =
+            |it: &Partition| it.replica(replica_id).is_some() && it.written_off.is_none();
+        self.replicas.get(replica_id).is_none_or(|Hosted { replica, .. }| {
+            replica.is_idle()
+                && replica.partition == id
+                && replica.log.is_complete()
+                && !self.reports.is_offline(replica_id)
+                && view.cluster.partition(id).is_some_and(is_plain)
+        })
     }
 
     /// Creates, deletes or reassigns a replica, as the metadata now says.

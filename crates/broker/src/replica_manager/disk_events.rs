@@ -14,6 +14,9 @@ use crate::metadata::Affected;
 use crate::replicas::Hosted;
 use crate::waiter::Waiter;
 
+/// A step attaches no further disk once it has this many slices of replicas.
+const SLICES_ATTACHED: usize = 20;
+
 impl ReplicaManager {
     /// After `DiskEvent::Opened`, the caller must try to attach the disk.
     pub fn take_disk_event(&mut self, env: &mut Env, slot: DiskSlot, event: DiskEvent) {
@@ -102,11 +105,11 @@ impl ReplicaManager {
             Completion::Usage { replicas, .. } => {
                 for (replica_id, bytes) in replicas {
                     if self.replicas.set_size(replica_id, bytes) {
-                        self.reports.changed(replica_id);
+                        self.reports.resized([replica_id]);
                     }
                 }
             }
-            Completion::Full(_) => self.reconcile_each(env, self.replicas.on_disk(slot)),
+            Completion::Full(_) => self.reconcile_disk(env, slot),
             Completion::Failed { reason } => self.take_disk_offline(env, slot, &reason),
             // These concern only the disk itself.
             Completion::Read { .. }
@@ -137,21 +140,31 @@ impl ReplicaManager {
     /// broker must exit.
     pub fn attach_disks(&mut self, env: &mut Env) -> Result<(), String> {
         let attached = self.disks.attachable(env.view)?;
-        for &slot in &attached {
+        let mut found = Vec::new();
+        let (mut count, most) = (0, SLICES_ATTACHED * env.view.config.settings.slice_replicas);
+        while count < attached.len() && found.len() < most {
+            let slot = attached[count];
+            count += 1;
             let disk = self.disks.get_mut(slot);
-            for (replica, bytes) in disk.attach().into_iter().flat_map(|found| found.replicas) {
-                self.reports.changed(replica.id);
+            for (replica, bytes) in disk.attach().into_iter().flat_map(|it| it.replicas) {
+                found.push((replica.partition, replica.id));
                 self.replicas.add(Hosted::new(replica, slot, disk.session(), bytes));
             }
         }
-        for &slot in &attached {
-            self.reconcile_each(env, self.replicas.on_disk(slot));
-        }
-        if !attached.is_empty() {
+        self.has_more_to_attach = count < attached.len();
+        if count > 0 {
             self.disks.save_metadata(&env.view.cluster, true);
-            let mut all = Affected::default();
-            all.add(env.view.config.id, env.view.cluster.partitions());
-            self.reconcile_each(env, all.replicas);
+            self.reports.resized(found.iter().map(|it| it.1));
+            found.sort_unstable();
+            let mut listed = Affected::default();
+            if !self.has_more_to_attach {
+                listed.add(env.view.config.id, env.view.cluster.partitions());
+            }
+            listed.replicas.retain(|it| {
+                self.replicas.get(it.1).is_none_or(|hosted| hosted.replica.partition != it.0)
+            });
+            found.extend(listed.replicas);
+            self.reconcile_each(env, found);
         }
         Ok(())
     }
@@ -172,6 +185,7 @@ impl ReplicaManager {
     pub fn close_disks(&mut self, env: &mut Env) {
         let Some(broker_epoch) = env.controller.broker_epoch() else { return };
         self.disks.save_metadata(&env.view.cluster, true);
+        self.unreconciled.clear();
         for (slot, _) in self.disks.working().collect::<Vec<_>>() {
             let dropped = self.drop_all_on(env, slot);
             let writes = self.disks.get_mut(slot).writes();

@@ -4,9 +4,10 @@
 //! # Invariant
 //!
 //! Only replicas whose stats have changed are reported, so an idle broker reports none.
+//! Sizes and proposals to join an ISR can wait, so a heartbeat has only so many of them.
 //! A heartbeat has all the candidates or none, since one can discredit the others on its disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,17 +27,27 @@ const STATS_PERIOD: Duration = Duration::from_secs(1);
 /// All brokers together repeat 100,000 to 200,000 candidates a second at most. The controller takes
 /// about 2 µs for each.
 const TIME_PER_CANDIDATE: Duration = Duration::from_micros(10);
+/// New candidates are sent this many times sooner than the same ones are repeated.
+const HASTE_FOR_NEW_CANDIDATES: u32 = 5;
+/// How many slices of replicas have their sizes reported in one period, besides the busy ones.
+const SIZE_SLICES: usize = 20;
 
 #[derive(Default)]
 pub struct Reports {
     new_proposals: Vec<Proposal>,
     proposing: BTreeSet<ReplicaId>,
+    /// The leaders whose proposal only adds to the ISR, and waits until fewer are `proposing`.
+    joins: VecDeque<ReplicaId>,
     /// The replicas whose partition has no leader.
     offline: BTreeSet<ReplicaId>,
-    /// The controllers' term in which the candidates were last sent, and until when they need not be
-    /// repeated in it. `None` if the controller has yet to hear of some.
-    candidates_sent: Option<(u64, Instant)>,
+    /// The controllers' term in which the candidates were last sent, when, and how long all
+    /// brokers' candidates may take it.
+    candidates_sent: Option<(u64, Instant, Duration)>,
+    has_new_candidates: bool,
+    /// The replicas that are busy, have gaps or are in conflict.
     changed: BTreeSet<ReplicaId>,
+    /// Those of which only the size is known to be news.
+    resized: BTreeSet<ReplicaId>,
     stats_taken_at: Instant,
 }
 
@@ -45,10 +56,29 @@ impl Reports {
         self.changed.insert(replica_id);
     }
 
+    pub fn resized(&mut self, replicas: impl IntoIterator<Item = ReplicaId>) {
+        self.resized.extend(replicas);
+    }
+
     pub fn propose(&mut self, env: &mut Env, replica_id: ReplicaId, proposal: Proposal) {
+        let is_join = proposal.keeps_holders && !proposal.ends_move && !proposal.join.is_empty();
+        if is_join && (self.proposing.len() >= most_joins(env.view) || !self.joins.is_empty()) {
+            let partition = env.view.cluster.partition(proposal.partition);
+            return match partition.is_some_and(|it| it.meets_min_isr()) {
+                true => self.joins.push_back(replica_id),
+                false => self.joins.push_front(replica_id),
+            };
+        }
         self.new_proposals.push(proposal);
         self.proposing.insert(replica_id);
         env.controller.request_heartbeat();
+    }
+
+    /// Proposals may have been settled, which makes room for those that wait.
+    pub fn note_metadata(&mut self, env: &mut Env) {
+        if !self.joins.is_empty() {
+            env.controller.request_heartbeat();
+        }
     }
 
     pub fn offline(&self) -> impl Iterator<Item = ReplicaId> {
@@ -62,7 +92,7 @@ impl Reports {
     pub fn set_offline(&mut self, env: &mut Env, replica_id: ReplicaId, is_offline: bool) {
         if is_offline {
             self.offline.insert(replica_id);
-            self.candidates_sent = None;
+            self.has_new_candidates = true;
             env.controller.request_heartbeat();
         } else {
             self.offline.remove(&replica_id);
@@ -72,13 +102,16 @@ impl Reports {
     /// Every heartbeat repeats the candidates, unless there are thousands.
     fn take_turn_of_candidates(&mut self, view: &View) -> bool {
         let (term, now) = (view.cluster.position.term, view.now());
-        if self.candidates_sent.is_some_and(|(sent_in, until)| sent_in == term && now < until) {
+        let haste = if self.has_new_candidates { HASTE_FOR_NEW_CANDIDATES } else { 1 };
+        let pause = |period: Duration| {
+            period.saturating_sub(view.config.settings.heartbeat_interval) / haste
+        };
+        if self.candidates_sent.is_some_and(|it| it.0 == term && now < it.1 + pause(it.2)) {
             return false;
         }
         let in_cluster = self.offline.len() * view.cluster.brokers().len();
         let period = TIME_PER_CANDIDATE * u32::try_from(in_cluster).unwrap_or(u32::MAX);
-        let pause = period.saturating_sub(view.config.settings.heartbeat_interval);
-        self.candidates_sent = Some((term, now + pause));
+        (self.candidates_sent, self.has_new_candidates) = (Some((term, now, period)), false);
         true
     }
 }
@@ -87,18 +120,26 @@ impl ReplicaManager {
     /// Has every replica's stats and candidate reported again, since a new controller has none.
     pub fn report_everything(&mut self) {
         self.reports.candidates_sent = None;
-        self.reports.changed.extend(self.replicas.all().map(|replica| replica.id));
+        self.reports.resized = self.replicas.ids().collect();
     }
 
     pub fn add_to_heartbeat(&mut self, view: &View, occasion: Occasion, heartbeat: &mut Heartbeat) {
         self.disks.add_to_heartbeat(view, heartbeat);
         heartbeat.proposals = std::mem::take(&mut self.reports.new_proposals);
-        if occasion == Occasion::Periodic {
-            let open = |id: &ReplicaId| self.replicas.get(*id)?.replica.leader()?.proposal();
-            self.reports.proposing.retain(|replica_id| open(replica_id).is_some());
-            heartbeat.proposals = self.reports.proposing.iter().filter_map(open).cloned().collect();
+        let open = |id: &ReplicaId| self.replicas.get(*id)?.replica.leader()?.proposal();
+        let Reports { proposing, joins, .. } = &mut self.reports;
+        if occasion == Occasion::Periodic || !joins.is_empty() {
+            proposing.retain(|replica_id| open(replica_id).is_some());
         }
-        if self.reports.take_turn_of_candidates(view) {
+        if occasion == Occasion::Periodic {
+            heartbeat.proposals = proposing.iter().filter_map(open).cloned().collect();
+        }
+        while proposing.len() < most_joins(view)
+            && let Some(leader) = joins.pop_front()
+        {
+            heartbeat.proposals.extend(open(&leader).filter(|_| proposing.insert(leader)).cloned());
+        }
+        if !self.has_slices_left() && self.reports.take_turn_of_candidates(view) {
             let offline = self.reports.offline.iter();
             heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
         }
@@ -106,9 +147,12 @@ impl ReplicaManager {
         let elapsed = view.now() - self.reports.stats_taken_at;
         if elapsed >= STATS_PERIOD {
             self.reports.stats_taken_at = view.now();
-            let changed = std::mem::take(&mut self.reports.changed).into_iter();
+            let mut due = std::mem::take(&mut self.reports.changed);
+            due.iter().for_each(|it| _ = self.reports.resized.remove(it));
+            let resized = std::iter::from_fn(|| self.reports.resized.pop_first());
+            due.extend(resized.take(SIZE_SLICES * view.config.settings.slice_replicas));
             heartbeat.replicas =
-                changed.filter_map(|it| self.stats_of(view, it, elapsed)).collect();
+                due.into_iter().filter_map(|it| self.stats_of(view, it, elapsed)).collect();
         }
     }
 
@@ -163,6 +207,12 @@ impl ReplicaManager {
             is_passed_over: in_conflict && passed_over_from().is_some(),
         })
     }
+}
+
+/// Together, the brokers have a few slices of proposals under way.
+fn most_joins(view: &View) -> usize {
+    let slice = view.config.settings.slice_replicas;
+    (4 * slice / view.cluster.brokers().len().max(1)).max(slice.div_ceil(8))
 }
 
 fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {

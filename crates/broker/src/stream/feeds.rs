@@ -133,9 +133,7 @@ impl Feeds {
             // If the pull is a late one, an idle follower hears only from us that its session is over.
             stream.exchange.probe();
             for (replica_id, subscriber) in ended.subscribers {
-                if let Some((leader, _)) = replicas.edit_leader(subscriber.leader) {
-                    leader.unsubscribe(replica_id);
-                }
+                replicas.unsubscribe(subscriber.leader, replica_id);
             }
         }
         if !stream.exchange.receive(&envelope, !updates.is_empty(), env.view.now()) {

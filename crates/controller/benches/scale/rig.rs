@@ -168,6 +168,7 @@ impl Rig {
                 self.store.as_mut().expect("it is open").persist(write).expect("memory holds it");
                 self.inbox.push(Event::Persisted);
             }
+            Effect::Encode(image) => self.inbox.push(Event::Encoded(image.encode())),
             Effect::Send { to, message: Message::ToBroker(message) } if to == self.observer() => {
                 self.observe(message);
             }

@@ -48,6 +48,7 @@ fn run(logs: Vec<(NodeId, Stored)>, check: impl Fn(&Quorum)) -> BTreeMap<NodeId,
                         quorum.receive(now, *from, bytes, &mut out);
                     }
                     Effect::Persist(_) if *from == id => quorum.persisted(&mut out),
+                    Effect::Encode(image) if *from == id => quorum.encoded = Some(image.encode()),
                     _ => {}
                 }
             }

@@ -205,18 +205,28 @@ impl Raft {
     }
 
     /// Waits for the log to outgrow the last snapshot, so that snapshots at most double the writes.
-    /// It also waits for a write that is due anyway, and so costs no fsync of its own.
-    pub fn compact_if_due(&mut self, least_bytes: u64, applied: u64, take: impl FnOnce() -> Item) {
-        let due = least_bytes.max(self.log.snapshot.data.len() as u64);
-        let has_news = applied > self.log.snapshot.position.index;
-        if self.bytes_since_snapshot < due || !has_news || self.staged.is_none() {
+    pub fn is_snapshot_due(&self, least_bytes: u64, applied: u64) -> bool {
+        self.bytes_since_snapshot >= least_bytes.max(self.log.snapshot.data.len() as u64)
+            && applied > self.log.snapshot.position.index
+    }
+
+    /// Whether a write is due anyway, so that a snapshot would cost no fsync of its own.
+    pub fn has_staged(&self) -> bool {
+        self.staged.is_some()
+    }
+
+    /// Drops the entries that the snapshot covers, unless the log has been replaced since it was taken.
+    pub fn compact(&mut self, snapshot: Item) {
+        let applied = snapshot.position.index;
+        let is_new = (self.log.snapshot.position.index + 1..=self.committed()).contains(&applied);
+        if !is_new || !self.contains(snapshot.position) {
             return;
         }
         let entries = self.entries_after(applied).to_vec();
-        let last = log_position(self.position(applied).expect("what is applied is in the log"));
+        let last = log_position(snapshot.position);
         let members = self.members_at(applied);
         if self.node.handle_snapshot_installed(last, config(&members)) {
-            let snapshot = Some(Item { members: Some(members), ..take() });
+            let snapshot = Some(Item { members: Some(members), ..snapshot });
             let hard_state = self.log.hard_state;
             self.stage(Write { snapshot, hard_state, entries }, u64::MAX);
         }

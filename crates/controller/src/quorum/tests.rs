@@ -119,6 +119,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
                         links.get_mut(&to).unwrap().admit(now, &envelope, &mut rng);
                     }
                     Effect::Persist(_) => writes += 1,
+                    Effect::Encode(image) => quorum.encoded = Some(image.encode()),
                     _ => {}
                 }
             }

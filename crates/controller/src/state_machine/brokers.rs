@@ -109,10 +109,9 @@ impl Sessions {
             disks,
             feature_levels,
         });
-        pending.review_broker(id);
+        pending.review_brokers(&[id]);
         self.contacts.insert(id, new_contact(pending));
-        let times = pending.confirmed_times_mut();
-        times.confirm(id, times.now);
+        pending.confirm_time(id, pending.confirmed_times().now);
         Admission::Accepted
     }
 
@@ -138,7 +137,7 @@ impl Sessions {
         if new != old && (old != BrokerState::Fenced || self.contacts[&id].has_served_probation()) {
             pending.open_event(EventText::broker_heard(id, new));
             pending.put_broker(Broker { state: new, ..pending.broker(id).clone() });
-            pending.review_broker(id);
+            pending.review_brokers(&[id]);
         }
     }
 
@@ -183,7 +182,7 @@ impl Sessions {
             self.contact(id).fence(pending.now());
             pending.put_broker(Broker { state: BrokerState::Fenced, ..pending.broker(id).clone() });
         }
-        brokers.iter().for_each(|&id| pending.review_broker(id));
+        pending.review_brokers(brokers);
     }
 
     fn contact(&mut self, id: NodeId) -> &mut Contact {

@@ -10,6 +10,8 @@ use std::time::Duration;
 use hawser_model::metadata::{Cluster, Partition};
 use hawser_model::{Map, NodeId, Timestamp};
 
+use super::index::Index;
+
 #[derive(Clone, Default)]
 pub struct ConfirmedTimes {
     pub now: Timestamp,
@@ -28,8 +30,9 @@ impl ConfirmedTimes {
     }
 
     /// The earliest among the brokers that may be leaders.
-    pub fn earliest(&self, cluster: &Cluster) -> Option<Timestamp> {
-        cluster.brokers().filter(|it| it.is_up()).map(|it| self.of(it.id)).min()
+    pub fn earliest(&self, cluster: &Cluster, index: &Index) -> Option<Timestamp> {
+        let may_lead = cluster.brokers().filter(|it| it.is_up() || index.broker(it.id).leaders > 0);
+        may_lead.map(|it| self.of(it.id)).min()
     }
 
     /// A new leader that has not taken over within `session_timeout` is replaced in its turn.

@@ -41,9 +41,15 @@ impl Disks {
         self.unopened.insert(id, failed.chain(opening).collect());
         let known = pending.broker(id);
         let is_new = |opened: &&OpenedDisk| !is_attached(known, opened);
-        let opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
+        let mut opened_disks: Vec<_> = (heartbeat.opened_disks.iter().filter(is_new))
             .map(|opened| (opened, judge(pending, known, opened)))
             .collect();
+        let verdicts =
+            opened_disks.iter().map(|(it, by)| (Place { broker: id, disk: it.disk }, *by));
+        if !opened_disks.is_empty() && !pending.prepare_to_attach(&Vec::from_iter(verdicts)) {
+            opened_disks.clear();
+        }
+        let known = pending.broker(id);
         let has_changed = |report: &DiskReport| {
             attached_state(known, report).is_some_and(|state| state != report.state)
         };
@@ -77,9 +83,7 @@ impl Disks {
         }
         let changed = new.disks.iter().filter(|&(disk, it)| old.disks.get(disk) != Some(it));
         let changed: Vec<_> = changed.map(|(&disk, it)| (disk, it)).collect();
-        let places = changed.iter().map(|&(disk, _)| Place { broker: id, disk });
-        let affected: BTreeSet<PartitionId> =
-            places.flat_map(|place| &pending.index().disk(place).partitions).copied().collect();
+        let places = Vec::from_iter(changed.iter().map(|&(disk, _)| Place { broker: id, disk }));
         log_disk_changes(pending, &old, &changed, opened_disks);
         pending.put_broker(new);
         for (opened, _) in opened_disks {
@@ -87,10 +91,21 @@ impl Disks {
             self.positions.remove(&place);
             pending.note(Note::Position(place, opened.position));
         }
-        let final_commits = beat.final_commits.iter().map(|&it| (it.replica_id, it)).collect();
-        for partition in affected {
+        let final_commits: Map<_, _> =
+            beat.final_commits.iter().map(|&it| (it.replica_id, it)).collect();
+        let has_news = |place: &&Place| {
+            let opened = opened_disks.iter().find(|it| it.0.disk == place.disk);
+            let is_news = |&(disk, verdict): &(&OpenedDisk, Reopening)| {
+                !is_plain(disk, verdict) || pending.count_lowered(**place, verdict) > 0
+            };
+            !final_commits.is_empty() || opened.is_some_and(is_news)
+        };
+        let affected =
+            places.iter().filter(has_news).flat_map(|&it| &pending.index().disk(it).partitions);
+        for partition in BTreeSet::from_iter(affected.copied()) {
             revise_replicas(pending, id, partition, opened_disks, &final_commits);
         }
+        pending.review_disks(&places);
     }
 
     fn take_disk_report(
@@ -198,6 +213,14 @@ fn log_disk_changes(
     if !notable.is_empty() {
         pending.open_event(EventText::disks_changed(old.id, &notable));
     }
+}
+
+/// Whether the opening of a disk says the same of all its replicas, and leaves them holders.
+fn is_plain(opened: &OpenedDisk, verdict: Reopening) -> bool {
+    matches!(verdict, Reopening::Intact | Reopening::Unclean)
+        && opened.corrupt.is_empty()
+        && opened.without_state.is_empty()
+        && opened.severed.is_empty()
 }
 
 fn revise_replicas(

@@ -130,7 +130,7 @@ pub fn remove_broker(
     }
     pending.record(Record::RemoveBroker(broker));
     places.iter().for_each(|&place| disks.forget(pending, place));
-    pending.review_broker(broker);
+    pending.review(pending.index().partitions_on(broker));
     let (mut plan, unplaceable) = evacuate_all(&mut pending.clone(), &places, MoveReason::Repair);
     let waits = |&id| format!("{} is a replica short until a broker is added", pending.name(id));
     plan.remarks.push(if has_replicas {

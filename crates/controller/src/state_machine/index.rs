@@ -47,6 +47,10 @@ pub struct DiskTally {
     pub partitions: BTreeSet<PartitionId>,
     pub load: u64,
     pub bytes: u64,
+    /// How many of its replicas are in sync, are eligible, and have given a commit bound.
+    pub in_sync: usize,
+    pub eligible: usize,
+    pub commit_bounds: usize,
 }
 
 #[derive(Clone, Default)]
@@ -144,6 +148,14 @@ impl Index {
         if let Some(leader) = partition.leading_replica() {
             direction.count(&mut self.broker_mut(leader.node).leaders, 1);
         }
+        for replica in partition.holders() {
+            let disk = self.broker_mut(replica.node).disks.entry(replica.disk).or_default();
+            let bounds =
+                partition.evidence.commit_bounds.iter().filter(|it| it.holder == replica.id);
+            direction.count(&mut disk.in_sync, (replica.state == ReplicaState::InSync).into());
+            direction.count(&mut disk.eligible, (replica.state == ReplicaState::Eligible).into());
+            direction.count(&mut disk.commit_bounds, bounds.count());
+        }
         if brokers_in_sync(partition.replicas.iter()) < partition.replication_factor() {
             direction.list(&mut self.under_replicated, id);
         }
@@ -216,7 +228,14 @@ impl Index {
     }
 
     pub fn disk(&self, place: Place) -> &DiskTally {
-        static NONE: DiskTally = DiskTally { partitions: BTreeSet::new(), load: 0, bytes: 0 };
+        static NONE: DiskTally = DiskTally {
+            partitions: BTreeSet::new(),
+            load: 0,
+            bytes: 0,
+            in_sync: 0,
+            eligible: 0,
+            commit_bounds: 0,
+        };
         self.broker(place.broker).disks.get(&place.disk).unwrap_or(&NONE)
     }
 
@@ -226,6 +245,10 @@ impl Index {
             tally.disks.iter().map(move |(&disk, tally)| (Place { broker, disk }, tally))
         });
         disks.filter(|(_, disk)| !disk.partitions.is_empty())
+    }
+
+    pub fn places_of(&self, broker: NodeId) -> impl Iterator<Item = Place> {
+        self.broker(broker).disks.keys().map(move |&disk| Place { broker, disk })
     }
 
     pub fn partitions_on(&self, broker: NodeId) -> BTreeSet<PartitionId> {

@@ -3,11 +3,13 @@
 //! # Invariant
 //!
 //! The pending image changes only by records, and each is queued for the log, so replaying the log
-//! gives the same cluster. Applying the [`rules`] again would change no partition in it: whoever
-//! changes a broker or a disk revises the partitions on it in the same batch.
+//! gives the same cluster. Applying the [`rules`] again would change no partition in it, but for those
+//! in the [`backlog`]: whoever changes a broker or a disk has the partitions on it reviewed.
 //!
 //! Every partition is checked before it is recorded, so a bug in a decision stops this controller
 //! before the decision reaches the log.
+
+mod backlog;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +22,7 @@ use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
+use self::backlog::Backlog;
 use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
@@ -39,6 +42,7 @@ pub struct PendingImage {
     notes: Notes,
     unproposed: Decisions,
     index: Index,
+    backlog: Backlog,
     racks: Racks,
     reporter: EventReporter,
     now: Instant,
@@ -81,6 +85,7 @@ impl PendingImage {
             notes: Notes::default(),
             unproposed: Decisions::default(),
             index: Index::default(),
+            backlog: Backlog::default(),
             racks: Racks::default(),
             reporter: EventReporter::default(),
             now,
@@ -119,6 +124,7 @@ impl PendingImage {
         assert_eq!(self.cluster.position, image.cluster.position);
         self.notes = image.notes.clone();
         self.brokers_changed_at = self.now;
+        self.inherit_backlog();
     }
 
     pub fn settings(&self) -> &Settings {
@@ -263,6 +269,13 @@ impl PendingImage {
         &mut self.confirmed_times
     }
 
+    /// A new process cannot vouch for the stamps of one that is still listed as a leader.
+    pub fn confirm_time(&mut self, broker: NodeId, time: Timestamp) {
+        if !self.may_lead_as_before(broker) {
+            self.confirmed_times.confirm(broker, time);
+        }
+    }
+
     pub fn set_space(&mut self, place: Place, space: Space) {
         self.spaces.insert(place, space);
     }
@@ -274,7 +287,7 @@ impl PendingImage {
             _ => self.unreachable.insert(broker, others.to_vec()),
         };
         if earlier.unwrap_or_default() != others {
-            self.review_broker(broker);
+            self.review_brokers(&[broker]);
         }
     }
 
@@ -381,10 +394,6 @@ impl PendingImage {
         if self.cluster.broker(broker.id) != Some(&broker) {
             self.record(Record::Broker(Box::new(broker)));
         }
-    }
-
-    pub fn review_broker(&mut self, broker: NodeId) {
-        self.review(self.index.partitions_on(broker));
     }
 
     pub fn review(&mut self, partitions: impl IntoIterator<Item = PartitionId>) {

@@ -9,6 +9,10 @@ use super::pending::PendingImage;
 use crate::rules::{self, Health};
 
 pub fn consider_proposal(pending: &mut PendingImage, from: NodeId, proposal: &Proposal) {
+    // A review that is overdue outdates the proposal, which must not release a replica that it keeps.
+    if pending.has_backlog() && pending.cluster().partition(proposal.partition).is_some() {
+        pending.review([proposal.partition]);
+    }
     let Some(partition) = pending.cluster().partition(proposal.partition) else { return };
     if partition.version != proposal.version
         || partition.leading_replica().is_none_or(|leader| leader.node != from)
@@ -34,28 +38,26 @@ fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bo
         && pending.disk_session(replica) == Some(joiner.disk_session)
 }
 
-/// Records a candidate's report.
-pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) {
+/// Records a candidate's report. Returns false if the rules have yet to see it.
+pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) -> bool {
     let id = candidate.partition;
     let Some(replica) =
         pending.cluster().partition(id).and_then(|it| it.replica(candidate.replica_id))
     else {
-        return;
+        return true;
     };
     let is_usable = replica.node == from && pending.health(place(replica)) >= Health::Degraded;
     let Some(disk_session) = pending.disk_session(replica).filter(|_| is_usable) else {
-        return;
+        return true;
     };
     let now = pending.now();
     let Some(election) = pending.election_mut(id).filter(|it| it.epoch == candidate.epoch) else {
-        return;
+        return true;
     };
     let earlier = election.reports.insert(candidate.replica_id, (disk_session, candidate.clone()));
     if earlier.as_ref().is_none_or(|it| it.0 != disk_session) {
         election.last_arrival = now;
     }
     let has_changed = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
-    if has_changed {
-        pending.review([id]);
-    }
+    !has_changed || pending.review_soon(id)
 }

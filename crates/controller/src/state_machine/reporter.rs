@@ -32,6 +32,8 @@ pub struct EventReporter {
     /// The changes that have been recorded since the last event was closed.
     pub change_counts: ChangeCounts,
     routine: Option<Routine>,
+    /// Since when a failover has been done in slices, and what those after the first have changed.
+    sliced: Option<(Instant, ChangeCounts)>,
     /// The period, from its first step to its last, in which some partition has been
     /// under-replicated.
     under_replicated_period: Option<Range<Instant>>,
@@ -64,6 +66,27 @@ impl EventReporter {
         }
         self.log_routine_changes(cluster);
         self.ready.push((now, text));
+    }
+
+    /// The changes until [`Self::end_slice`] belong to the backlog, if there is one.
+    pub fn begin_slice(&mut self, now: Instant, has_backlog: bool) {
+        if has_backlog {
+            self.close_event(now);
+            self.sliced.get_or_insert_with(|| (now, ChangeCounts::default()));
+        }
+    }
+
+    pub fn end_slice(&mut self, now: Instant, has_backlog: bool) {
+        let Some((_, sum)) = &mut self.sliced else { return };
+        self.leader_changes += self.change_counts.leader_changes();
+        sum.add(std::mem::take(&mut self.change_counts));
+        if let Some((since, mut sum)) = self.sliced.take_if(|_| !has_backlog) {
+            let consequences = sum.take_consequences();
+            if !consequences.is_empty() {
+                self.ready.push((now, EventText::failover_ended(now - since).with(consequences)));
+            }
+            self.change_counts = sum;
+        }
     }
 
     /// Writes this step's events to the text log, and returns them for the event log.

@@ -80,7 +80,7 @@ impl Clocks {
         let last = pending.notes().steady_time();
         // One at a time, or they would pile up on a slow disk.
         if let Some(next) = self.timekeeper.next_note(last).filter(|_| last == committed) {
-            let confirmed = pending.confirmed_times().earliest(pending.cluster());
+            let confirmed = pending.confirmed_times().earliest(pending.cluster(), pending.index());
             pending.note(Note::Time(next.with_confirmed(confirmed)));
         }
         let status = self.status();

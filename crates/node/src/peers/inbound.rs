@@ -32,6 +32,8 @@ use crate::{open_files, tls};
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CHUNK_BYTES: usize = 64 << 10;
+/// A larger control message is not decoded on the thread that sends the heartbeats.
+const COSTLY_BYTES: usize = 1 << 20;
 /// The most memory that is allocated up front for a frame, whose length no checksum has verified
 /// yet.
 const TRUSTED_BYTES: usize = 16 << 20;
@@ -136,7 +138,13 @@ impl Peers {
             let mut frame = next_frame(&mut stream, &mut unread).await?;
             let memory_bytes = frame.len().max(CHUNK_BYTES);
             self.metrics.peer_received_bytes.inc_by(frame.len() as u64);
-            let mut message = Message::split(&mut frame)?.expect("the frame is whole");
+            let is_costly = hello.channel == Channel::Control && frame.len() > COSTLY_BYTES;
+            let mut decode = move || Message::split(&mut frame);
+            let decoded = match is_costly {
+                true => self.threads.helpers.spawn_blocking(decode).await?,
+                false => decode(),
+            };
+            let mut message = decoded?.expect("the frame is whole");
             if hello.channel == Channel::Live {
                 unshare(&mut message, memory_bytes);
             }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, NodeId};
+use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::{Channel, Message};
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
@@ -138,13 +139,24 @@ impl Link {
         let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel), level);
         loop {
-            let before = unsent.remaining();
             if unsent.backlog() > MAX_UNSENT_BYTES {
                 return Err(io::Error::other("the peer is not reading"));
             }
             self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
-            self.batch.drain(..).for_each(|message| unsent.push(message, &self.peers.broadcasts));
-            self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - before) as u64);
+            for message in self.batch.drain(..) {
+                let mut shared = None;
+                if matches!(message, Message::ToBroker(FromController::Snapshot(_))) {
+                    // The answer that precedes it tells the broker what it is waiting for.
+                    unsent.write(&mut output).await?;
+                    let (peers, message) = (Arc::clone(&self.peers), message.clone());
+                    let encode = move || peers.snapshots.frame_of(&message, level);
+                    shared = self.peers.threads.helpers.spawn_blocking(encode).await?;
+                }
+                let shared = shared.or_else(|| self.peers.broadcasts.frame_of(&message, level));
+                let before = unsent.remaining();
+                unsent.push(message, shared);
+                self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - before) as u64);
+            }
             tokio::select! {
                 biased;
                 Err(error) = unsent.write(&mut output) => return Err(error),
@@ -199,7 +211,7 @@ impl Peers {
             return Ok(vec![SocketAddr::new(address, port)]);
         }
         let (name, (sender, found)) = ((host.to_owned(), port), oneshot::channel());
-        self.threads.lookups.spawn_blocking(move || {
+        self.threads.helpers.spawn_blocking(move || {
             // Lookups that have timed out while they waited must not hold up fresh ones.
             if !sender.is_closed() {
                 drop(sender.send(name.to_socket_addrs().map(Vec::from_iter)));

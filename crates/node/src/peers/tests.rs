@@ -65,7 +65,7 @@ impl Node {
         let threads = Threads {
             control: here.clone(),
             metadata: here.clone(),
-            lookups: here.clone(),
+            helpers: here.clone(),
             live: IoThreads::of_one(here.clone()),
             bulk: here,
         };

@@ -55,10 +55,11 @@ impl Unsent {
         Self { level, pieces: VecDeque::new(), pieces_bytes: 0, open, largest_bytes: 0 }
     }
 
-    pub fn push(&mut self, message: Message, broadcasts: &Broadcasts) {
+    /// `shared` is from [`Broadcasts::frame_of`].
+    pub fn push(&mut self, message: Message, shared: Option<Result<Bytes, Unsendable>>) {
         let before = self.remaining();
         self.open.reserve(USUAL_FRAME_BYTES);
-        let rest = match broadcasts.frame_of(&message, self.level) {
+        let rest = match shared {
             // The controller resends metadata that a broker is slow to apply, and the first frame
             // may still be in this queue.
             Some(Ok(frame)) if self.is_sending(&frame) => return,
@@ -134,7 +135,7 @@ impl Buf for Unsent {
 
 impl Broadcasts {
     /// The shared frame for a message that many brokers get. `None` for any other kind of message.
-    fn frame_of(
+    pub fn frame_of(
         &self,
         message: &Message,
         level: FeatureLevel,
@@ -222,7 +223,7 @@ mod tests {
         let (mut unsent, mut expected) = (Unsent::starting_with(&hello, LEVEL), BytesMut::new());
         hello.encode(LEVEL, &mut expected);
         for sizes in [&[10, 40_001, 20, 30][..], &[], &[20_002, 30_003], &[50]] {
-            unsent.push(message_with_batches_of(sizes), &Broadcasts::default());
+            unsent.push(message_with_batches_of(sizes), None);
             message_with_batches_of(sizes).encode(LEVEL, &mut expected).unwrap();
         }
         assert_eq!(unsent.remaining(), expected.len());
@@ -251,11 +252,11 @@ mod tests {
         let (broadcasts, cluster) = (Broadcasts::default(), Arc::new(cluster));
         let snapshot = || Message::ToBroker(FromController::Snapshot(Arc::clone(&cluster)));
 
-        unsent.push(snapshot(), &broadcasts);
+        unsent.push(snapshot(), broadcasts.frame_of(&snapshot(), LEVEL));
         unsent.advance(unsent.chunk().len());
         unsent.advance(1000);
         let left = unsent.remaining();
-        unsent.push(snapshot(), &broadcasts);
+        unsent.push(snapshot(), broadcasts.frame_of(&snapshot(), LEVEL));
         assert_eq!(unsent.remaining(), left);
     }
 

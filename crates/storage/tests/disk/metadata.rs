@@ -1,8 +1,10 @@
 //! The file with a broker's copy of the cluster's metadata.
 
+use std::sync::LazyLock;
+
 use hawser_model::metadata::{Position, Witness};
 use hawser_storage::{
-    Command, Completion, MetadataChange, MetadataOutcome, Options, SavedMetadata,
+    Command, Completion, MetadataChange, MetadataOutcome, Options, SavedMetadata, WholeMetadata,
 };
 
 use crate::corrupt::A_PASS_OF_THE_SCRUB;
@@ -21,7 +23,9 @@ fn outcomes(rig: &mut Rig) -> Vec<MetadataOutcome> {
 }
 
 pub fn replace(rig: &mut Rig, index: u64, piece: &[u8]) -> Vec<MetadataOutcome> {
-    rig.submit(Command::Metadata(MetadataChange::Replace(saved(index, &[piece]))));
+    let SavedMetadata { witness, mut pieces } = saved(index, &[piece]);
+    let whole = WholeMetadata::new(LazyLock::new(Box::new(move || pieces.remove(0))));
+    rig.submit(Command::Metadata(MetadataChange::Replace(witness, whole)));
     outcomes(rig)
 }
 

@@ -79,9 +79,10 @@ impl Pattern {
                 let bytes = 2 * appended.sum::<usize>() as u64;
                 (Completion::Durable { ticket, position: 0 }, bytes)
             }
-            Command::Metadata(MetadataChange::Replace(it) | MetadataChange::Append(it)) => {
-                (Completion::Metadata(MetadataOutcome::Saved(it.witness)), 0)
-            }
+            Command::Metadata(
+                MetadataChange::Replace(witness, _)
+                | MetadataChange::Append(hawser_storage::SavedMetadata { witness, .. }),
+            ) => (Completion::Metadata(MetadataOutcome::Saved(witness)), 0),
             Command::Read { id, range, max_bytes, .. } => {
                 let first = range.start.get() / RECORDS_PER_BATCH;
                 let fitting = first + (u64::from(max_bytes) / BATCH_BYTES).max(1);

@@ -224,7 +224,7 @@ impl Rig {
                         rig.step_controller(Some(Event::Persisted))
                     });
                 }
-                Effect::Locate { .. } | Effect::Controllers(_) => {}
+                Effect::Locate { .. } | Effect::Controllers(_) | Effect::Encode(_) => {}
             }
         }
     }

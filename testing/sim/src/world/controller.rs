@@ -125,6 +125,10 @@ impl Sim {
                     self.process(node).located.extend(controllers.iter().map(|it| it.id));
                 }
                 Effect::Persist(write) => self.controller(node).unwritten.push_back(write),
+                // It arrives with the next event, whenever that is.
+                Effect::Encode(image) => {
+                    self.controller(node).inbox.push(Event::Encoded(image.encode()))
+                }
             }
         }
         self.write_on(node);

@@ -45,6 +45,11 @@ impl EventText {
         )
     }
 
+    pub(super) fn failover_ended(took: Duration) -> Self {
+        let title = format!("the rest of a large failover took {:.1} s", took.as_secs_f64());
+        Self::new(Severity::Routine, title, "")
+    }
+
     pub fn metadata_salvaged() -> Self {
         let title = "the controllers lost decisions, and have salvaged the metadata".to_owned();
         Self::new(Severity::Warning, title, "every partition elects its leader again")

@@ -196,12 +196,17 @@ impl World {
         let mut effects = Vec::new();
         process.alarm = process.controller.step(at(self.now), event, &mut effects);
         assert!(process.alarm > self.now, "a controller asked to be called again at once");
+        let mut encoded = None;
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.send(id, to, message),
                 Effect::Persist(write) => self.write(id, write),
+                Effect::Encode(image) => encoded = Some(Event::Encoded(image.encode())),
                 Effect::Locate { .. } | Effect::Controllers(_) => {}
             }
+        }
+        if encoded.is_some() {
+            self.step(id, encoded);
         }
     }
 
