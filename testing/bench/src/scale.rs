@@ -30,12 +30,14 @@ pub use part::Part;
 use runner::Runner;
 use seen::{Figures, Seen};
 pub use sum::Sum;
-use trouble::{RACKS, Trouble};
+use trouble::{RACKS, Trouble, ZONES};
 
 const FULL_SIZE_BROKERS: u16 = 150;
 const BROKERS_PER_CORE: u16 = 5;
 /// Each part has one connection for each of its producers, and a process may have 20,000.
 const BROKERS_PER_PART: u16 = 40;
+/// Each part creates its topic in one request.
+const PARTITIONS_PER_PART: u32 = 30_000;
 /// By each part.
 const MOVES_PER_SECOND: f64 = 5.0;
 const IDLE_SPELL: Duration = Duration::from_secs(5);
@@ -47,6 +49,9 @@ pub struct Scale {
     /// takes]
     #[arg(long)]
     brokers: Option<u16>,
+    /// Gives each producer this many partitions of its own. With 15, a broker leads 6,000.
+    #[arg(long)]
+    spread: Option<u32>,
     /// Events a second for each broker.
     #[arg(long, default_value_t = 400.0)]
     rate_per_broker: f64,
@@ -86,12 +91,14 @@ struct Phase {
     controller_cores: f64,
     /// From the end of the phase until all is in sync again.
     healing_s: f64,
+    /// The nodes' memory at the end, without their files.
+    gigabytes: f64,
 }
 
 impl Scale {
     pub fn run(&self, out: &Path) -> Result<()> {
         let brokers = self.brokers.map_or_else(brokers_that_fit, Ok)?;
-        let Load { partitions, producers, .. } = Load::fleet(brokers);
+        let Load { partitions, producers, .. } = spread_out(Load::fleet(brokers), self.spread);
         eprintln!("{brokers} brokers, about {partitions} partitions, {producers} producers");
         let dir = TempDir::with_prefix_in("bench-", std::path::absolute(&self.data)?)?;
 
@@ -107,8 +114,7 @@ impl Scale {
         let meter = Meter::start(cluster.nodes().iter().map(|node| node.pid));
         thread::sleep(IDLE_SPELL);
         let idle_cores = meter.read().cluster_cores;
-        let idle_mb: f64 = cluster.nodes().iter().filter_map(|it| proportional_mb(it.pid)).sum();
-        let idle_gigabytes = idle_mb / 1e3;
+        let idle_gigabytes = gigabytes_of(&cluster);
         eprintln!(
             "started in {start_s:.1} s, created in {create_s:.1} s; \
              idle: {idle_cores:.2} cores, {idle_gigabytes:.1} GB"
@@ -116,8 +122,9 @@ impl Scale {
 
         // The first phase opens the connections, and is not shown.
         self.phase(Trouble::Reconnect, &mut cluster, &mut parts)?;
-        let all = Trouble::value_variants();
-        let troubles = if self.troubles.is_empty() { all } else { &self.troubles };
+        let mut all = Trouble::value_variants().to_vec();
+        all.retain(|&it| it != Trouble::Zone);
+        let troubles = if self.troubles.is_empty() { &all } else { &self.troubles };
         let phases = troubles.iter().map(|&it| self.phase(it, &mut cluster, &mut parts));
         let phases = phases.collect::<Result<_>>()?;
         let outcome = Outcome { brokers, start_s, create_s, idle_cores, idle_gigabytes, phases };
@@ -126,17 +133,24 @@ impl Scale {
         publish(out, &format!("scale-{brokers}"), &outcome.table(), &outcome)
     }
 
+    fn has_zones(&self) -> bool {
+        self.troubles.contains(&Trouble::Zone)
+    }
+
     fn start(&self, brokers: u16, dir: &Path) -> Result<Cluster> {
-        let builder = Cluster::builder().brokers(brokers).disks(12).racks(RACKS).dir(dir);
+        let racks = if self.has_zones() { ZONES } else { RACKS };
+        let builder = Cluster::builder().brokers(brokers).disks(12).racks(racks).dir(dir);
         crate::rig::with_settings(builder.set("testing.fault_injection", true), &self.settings)?
             .start()
     }
 
     fn start_parts(&self, brokers: u16, cluster: &Cluster) -> Result<Vec<Runner>> {
-        let count = brokers.div_ceil(BROKERS_PER_PART);
+        let partitions = spread_out(Load::fleet(brokers), self.spread).partitions;
+        let count =
+            brokers.div_ceil(BROKERS_PER_PART).max(partitions.div_ceil(PARTITIONS_PER_PART) as u16);
         let start = |place| {
             let share = brokers / count + u16::from(place < brokers % count);
-            Runner::start(cluster.bootstrap(), share)
+            Runner::start(cluster.bootstrap(), share, self.spread)
         };
         (0..count).map(start).collect()
     }
@@ -154,7 +168,7 @@ impl Scale {
             seconds: self.seconds,
             rate_per_broker: self.rate_per_broker,
             victims: trouble.victims(cluster),
-            moves_per_second: MOVES_PER_SECOND,
+            moves_per_second: if self.has_zones() { 0.0 } else { MOVES_PER_SECOND },
             stampede: trouble == Trouble::Reconnect,
         };
         parts.iter_mut().try_for_each(|part| part.begin(&order))?;
@@ -177,10 +191,26 @@ impl Scale {
             cluster.hawser(&["status", "--bootstrap", cluster.bootstrap()]).ok()
         })?;
         let healing_s = began.elapsed().as_secs_f64();
-        let phase = Phase { trouble, seen, cluster_cores, controller_cores, healing_s };
+        let phase = Phase {
+            trouble,
+            seen,
+            cluster_cores,
+            controller_cores,
+            healing_s,
+            gigabytes: gigabytes_of(cluster),
+        };
         eprintln!("{}\n  {}", phase.cells().join("  "), phase.seen.slowest);
         Ok(phase)
     }
+}
+
+fn gigabytes_of(cluster: &Cluster) -> f64 {
+    cluster.nodes().iter().filter_map(|it| proportional_mb(it.pid)).sum::<f64>() / 1e3
+}
+
+fn spread_out(load: Load, spread: Option<u32>) -> Load {
+    let Some(each) = spread else { return load };
+    Load { partitions: load.producers * each, partitions_per_producer: each, ..load }
 }
 
 fn brokers_that_fit() -> Result<u16> {
@@ -205,6 +235,7 @@ impl Outcome {
             "cores",
             "controllers",
             "healing s",
+            "GB",
         ]);
         self.phases.iter().for_each(|phase| table.push(phase.cells()));
         table
@@ -216,8 +247,13 @@ impl Phase {
         let Self { ref seen, cluster_cores, controller_cores, healing_s, .. } = *self;
         let waits = [seen.p99_ms, seen.untouched_p99_ms, seen.stall_ms, seen.longest_ms];
         let figures = [seen.acknowledged_per_second].into_iter().chain(waits);
-        let figures =
-            figures.chain([seen.moves.into(), cluster_cores, controller_cores, healing_s]);
+        let figures = figures.chain([
+            seen.moves.into(),
+            cluster_cores,
+            controller_cores,
+            healing_s,
+            self.gigabytes,
+        ]);
         [name_of(self.trouble)].into_iter().chain(figures.map(number)).collect()
     }
 }

@@ -45,6 +45,9 @@ pub struct Part {
     at_random: bool,
     #[arg(long, default_value_t = 120)]
     retention_seconds: u64,
+    /// As for `scale`.
+    #[arg(long)]
+    spread: Option<u32>,
 }
 
 impl Part {
@@ -53,6 +56,7 @@ impl Part {
         let brokers = admin.brokers()?;
         let parts = brokers.len().div_ceil(self.brokers.into()) as u32;
         let load = LoadName::Tidewater.load(self.brokers).among(parts);
+        let load = super::spread_out(load, self.spread);
         let topic = self.create_topic(&admin, &load, &brokers)?;
         say(&());
         let mut generator = Generator::new(admin, topic, load, REQUEST_TIMEOUT, Team::alone())?;

@@ -15,9 +15,10 @@ pub struct Runner {
 }
 
 impl Runner {
-    pub fn start(bootstrap: &str, brokers: u16) -> Result<Self> {
+    pub fn start(bootstrap: &str, brokers: u16, spread: Option<u32>) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["scale-part", bootstrap, &brokers.to_string()]);
+        command.args(spread.map(|it| format!("--spread={it}")));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let answers = BufReader::new(child.stdout.take().expect("it is piped")).lines();
         Ok(Self { child, answers })

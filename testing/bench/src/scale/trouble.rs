@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde_json::json;
 
 pub const RACKS: u16 = 10;
+pub const ZONES: u16 = 3;
 /// Not among the brokers that clients start from.
 const VICTIM: u32 = 5;
 
@@ -25,6 +26,9 @@ pub enum Trouble {
     Reconnect,
     /// Every node is killed and started again.
     Restart,
+    /// A third of the brokers and the active controller fall silent, as when their zone is cut off.
+    /// The cluster then has three racks and no moves, so this is run only if it is named.
+    Zone,
 }
 
 impl Trouble {
@@ -36,6 +40,9 @@ impl Trouble {
             Self::Disk | Self::Broker | Self::Controller | Self::Drain => vec![VICTIM],
             Self::Rack => brokers.filter(|id| id % u32::from(RACKS) == VICTIM).collect(),
             Self::Restart => brokers.collect(),
+            Self::Zone => {
+                brokers.filter(|id| id % u32::from(ZONES) == VICTIM % u32::from(ZONES)).collect()
+            }
         }
     }
 
@@ -46,6 +53,10 @@ impl Trouble {
             Self::Broker | Self::Rack => cluster.kill_together(victims),
             Self::Controller => cluster.kill_together(&[active_controller(cluster)?, VICTIM]),
             Self::Drain => drain(cluster, "--no-wait"),
+            Self::Zone => [active_controller(cluster)?]
+                .iter()
+                .chain(victims)
+                .try_for_each(|&id| cluster.pause(id)),
             Self::Restart => {
                 cluster
                     .kill_together(&Vec::from_iter(cluster.nodes().iter().map(|node| node.id)))?;
@@ -58,6 +69,7 @@ impl Trouble {
         match self {
             Self::Disk => cluster.terminate(VICTIM)?,
             Self::Drain => drain(cluster, "--json").and_then(|()| drain(cluster, "--undo"))?,
+            Self::Zone => cluster.nodes().iter().try_for_each(|node| cluster.resume(node.id))?,
             _ => {}
         }
         let nodes = cluster.controllers().map(|node| node.id).chain(victims.iter().copied());
