@@ -7,7 +7,9 @@ use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{OpenError, Recovered, RecoveredReplica};
 
 use crate::config::Settings;
+use crate::event::DiskSlot;
 use crate::metadata_copy::FoundCopy;
+use crate::replicas::Hosted;
 
 #[derive(Debug)]
 pub struct RecoveredDisk {
@@ -21,8 +23,9 @@ pub struct RecoveredDisk {
     pub(crate) corrupt: Vec<ReplicaId>,
     pub(crate) severed: Vec<SeveredLog>,
     pub(crate) without_state: Vec<ReplicaId>,
-    /// Each replica with its size in bytes.
-    pub(crate) replicas: Vec<(LocalReplica, u64)>,
+    /// In the order of their partitions. Each is given its slot and disk session when it is attached.
+    #[expect(clippy::vec_box, reason = "the broker's thread keeps the boxes, and allocates none")]
+    pub(crate) replicas: Vec<Box<Hosted>>,
 }
 
 impl RecoveredDisk {
@@ -55,8 +58,10 @@ impl RecoveredDisk {
             let tail = log.severed_tail().filter(|_| is_only_severed);
             severed.extend(tail.map(|it| SeveredLog { replica_id, reach: it.position }));
             without_state.extend(log.producer_state_is_lost().then_some(replica_id));
-            replicas.push((LocalReplica::new(replica_id, partition, log), bytes));
+            let replica = LocalReplica::new(replica_id, partition, log);
+            replicas.push(Box::new(Hosted::new(replica, DiskSlot(0), Nonce::default(), bytes)));
         }
+        replicas.sort_by_cached_key(|it| it.replica.partition);
         let metadata = metadata.map(FoundCopy::new);
         Ok(Self {
             disk,

@@ -103,6 +103,10 @@ impl Hosted {
         }
     }
 
+    pub fn place(&mut self, slot: DiskSlot, disk_session: Nonce) {
+        (self.slot, self.disk_session) = (slot, disk_session);
+    }
+
     fn touch(&mut self, touched: &mut Vec<ReplicaId>) -> &mut Self {
         if !std::mem::replace(&mut self.is_touched, true) {
             touched.push(self.replica.id);
@@ -113,6 +117,12 @@ impl Hosted {
     fn leading(&self) -> Option<Leading<'_>> {
         let leader = self.replica.leader().filter(|leader| !leader.is_deposed())?;
         Some(Leading { replica_id: self.replica.id, hosted: self, leader, log: &self.replica.log })
+    }
+}
+
+impl std::fmt::Debug for Hosted {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.replica.fmt(f)
     }
 }
 
@@ -169,11 +179,12 @@ impl Replicas {
         self.producer_bytes
     }
 
-    pub fn add(&mut self, mut hosted: Hosted) {
+    pub fn add(&mut self, hosted: impl Into<Box<Hosted>>) {
+        let mut hosted = hosted.into();
         self.remove(hosted.replica.id);
         hosted.producer_bytes = hosted.replica.log.producer_state().memory_bytes();
         self.producer_bytes += hosted.producer_bytes;
-        self.hosted.insert(hosted.replica.id, Box::new(hosted));
+        self.hosted.insert(hosted.replica.id, hosted);
     }
 
     pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {

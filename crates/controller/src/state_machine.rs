@@ -332,9 +332,8 @@ impl StateMachine {
 
     /// Whether a broker is out of touch, and one of its partitions takes no writes.
     pub fn is_missed(&self, now: Instant, broker: NodeId) -> bool {
-        let is_stopped = |id: &_| !self.pending.partition(*id).meets_min_isr();
         self.sessions.is_out_of_touch(now, broker)
-            && self.pending.index().partitions_on(broker).iter().any(is_stopped)
+            && self.pending.index().broker(broker).under_min_isr > 0
     }
 
     /// The controllers, as they will be once all that was decided is committed.

@@ -101,7 +101,7 @@ impl Disk {
     /// The log of a replica that was recovered from this disk, while the disk is not attached yet.
     pub fn recovered_log(&mut self, replica_id: ReplicaId) -> Option<&mut Log> {
         let Stage::Attaching(found) = &mut self.stage else { return None };
-        Some(&mut found.replicas.iter_mut().find(|it| it.0.id == replica_id)?.0.log)
+        Some(&mut found.replicas.iter_mut().find(|it| it.replica.id == replica_id)?.replica.log)
     }
 
     /// The disk's id, if it is attached and has not failed.

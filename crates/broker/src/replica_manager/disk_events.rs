@@ -146,16 +146,16 @@ impl ReplicaManager {
             let slot = attached[count];
             count += 1;
             let disk = self.disks.get_mut(slot);
-            for (replica, bytes) in disk.attach().into_iter().flat_map(|it| it.replicas) {
-                found.push((replica.partition, replica.id));
-                self.replicas.add(Hosted::new(replica, slot, disk.session(), bytes));
+            for mut hosted in disk.attach().into_iter().flat_map(|it| it.replicas) {
+                found.push((hosted.replica.partition, hosted.replica.id));
+                hosted.place(slot, disk.session());
+                self.replicas.add(hosted);
             }
         }
         self.has_more_to_attach = count < attached.len();
         if count > 0 {
             self.disks.save_metadata(&env.view.cluster, true);
             self.reports.resized(found.iter().map(|it| it.1));
-            found.sort_unstable();
             let mut listed = Affected::default();
             if !self.has_more_to_attach {
                 listed.add(env.view.config.id, env.view.cluster.partitions());

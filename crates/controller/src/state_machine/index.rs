@@ -56,6 +56,8 @@ pub struct DiskTally {
 #[derive(Clone, Default)]
 pub struct BrokerTally {
     pub leaders: u32,
+    /// How many of its replicas belong to partitions that take no writes.
+    pub under_min_isr: u32,
     pub preferred: u32,
     pub load: u64,
     /// How many partitions it shares with each other broker.
@@ -148,6 +150,11 @@ impl Index {
         if let Some(leader) = partition.leading_replica() {
             direction.count(&mut self.broker_mut(leader.node).leaders, 1);
         }
+        if !partition.meets_min_isr() {
+            for replica in &partition.replicas {
+                direction.count(&mut self.broker_mut(replica.node).under_min_isr, 1);
+            }
+        }
         for replica in partition.holders() {
             let disk = self.broker_mut(replica.node).disks.entry(replica.disk).or_default();
             let bounds =
@@ -214,6 +221,7 @@ impl Index {
     pub fn broker(&self, id: NodeId) -> &BrokerTally {
         static NONE: BrokerTally = BrokerTally {
             leaders: 0,
+            under_min_isr: 0,
             preferred: 0,
             load: 0,
             peers: BTreeMap::new(),

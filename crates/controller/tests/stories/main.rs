@@ -10,6 +10,7 @@ mod moves;
 mod quorum;
 mod racks;
 mod reach;
+mod slices;
 mod stalls;
 mod topic_defaults;
 mod topics;

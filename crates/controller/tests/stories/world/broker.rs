@@ -59,6 +59,7 @@ pub struct Run {
 pub struct Data<'a> {
     pub can_catch_up: &'a dyn Fn(&Replica) -> bool,
     pub sizes: &'a BTreeMap<PartitionId, u64>,
+    pub rates: &'a BTreeMap<PartitionId, u64>,
 }
 
 impl Broker {
@@ -214,9 +215,9 @@ impl Broker {
             {
                 if partition.leader == Some(replica_id) {
                     heartbeat.proposals.extend(propose(cluster, id, partition, data));
-                    heartbeat
-                        .replicas
-                        .extend(data.sizes.get(&id).map(|&bytes| figures(id, replica_id, bytes)));
+                    heartbeat.replicas.extend(
+                        data.sizes.get(&id).map(|&bytes| figures(id, replica_id, bytes, data)),
+                    );
                 } else if partition.leader.is_none() {
                     let end = Offset::new(self.log_end);
                     let position = LogPosition { epoch: LeaderEpoch::default(), end };
@@ -245,14 +246,19 @@ impl Broker {
     }
 }
 
-fn figures(partition: PartitionId, replica_id: ReplicaId, bytes: u64) -> ReplicaReport {
+fn figures(
+    partition: PartitionId,
+    replica_id: ReplicaId,
+    bytes: u64,
+    data: &Data,
+) -> ReplicaReport {
     ReplicaReport {
         stale_sources: Vec::new(),
         torn: Default::default(),
         partition,
         replica_id,
         bytes,
-        bytes_per_second: 0,
+        bytes_per_second: data.rates.get(&partition).copied().unwrap_or(0),
         backfill: None,
         gaps: Vec::new(),
         in_conflict: false,

@@ -49,6 +49,7 @@ impl World {
             paused: BTreeSet::new(),
             loss: 0.0,
             sizes: BTreeMap::new(),
+            rates: BTreeMap::new(),
             history: BTreeMap::new(),
             writes: 0,
             answers: BTreeMap::new(),
