@@ -1,17 +1,12 @@
-//! The events and effects that pass between a broker and the I/O layer (the node crate, or the
-//! simulator).
+//! The effects that a broker asks of the I/O layer (the node crate, or the simulator), and the ids that
+//! they share with its [events](crate::Event).
 
-use std::net::IpAddr;
-
-use hawser_access::{Rights, User};
+use hawser_model::NodeId;
 use hawser_model::metadata::{Address, Controller, Quotas};
-use hawser_model::{NodeId, Nonce};
+use hawser_protocol::kafka::Response;
 use hawser_protocol::kafka::messages::ApiVersionsRequest;
-use hawser_protocol::kafka::{Request, Response};
 use hawser_protocol::peer::{Message, admin};
-use hawser_storage::{Command, Completion};
-
-use crate::recovered_disk::RecoveredDisk;
+use hawser_storage::Command;
 
 /// Identifies a client's connection. A process never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,69 +24,6 @@ pub struct RequestId {
 pub struct DiskSlot(pub u32);
 
 #[derive(Debug)]
-pub enum Event {
-    /// Comes before the connection's requests. Clients are accepted only after [`Effect::Ready`] or
-    /// [`Effect::AwaitsOperator`].
-    Connected {
-        connection: ConnectionId,
-        client: IpAddr,
-        user: User,
-    },
-    /// The client sent an ApiVersions before it logged in, which the I/O layer answered.
-    Software {
-        connection: ConnectionId,
-        greeting: Greeting,
-    },
-    /// A connection's requests come in order, without waiting for earlier responses.
-    Request {
-        id: RequestId,
-        request: Request,
-    },
-    Disconnected(ConnectionId),
-    /// A request to the controller from the HTTP interface, answered by [`Effect::Answer`].
-    Ask {
-        id: u64,
-        rights: Rights,
-        request: admin::Request,
-    },
-    Message {
-        from: NodeId,
-        message: Message,
-    },
-    /// The connection to the node was reset and a new one was refused, so its process is dead.
-    PeerDown(NodeId),
-    /// This node's controller keeps its store on the disk with this path.
-    ControllerDisk(String),
-    Disk {
-        slot: DiskSlot,
-        event: DiskEvent,
-    },
-    /// Begins a controlled shutdown: the broker hands over its leaderships, closes its disks, and
-    /// then emits [`Effect::Exit`].
-    Stop,
-}
-
-#[derive(Debug)]
-pub enum DiskEvent {
-    /// The I/O layer has begun to open the disk. For the configured disks, this comes in the
-    /// broker's first step.
-    Opening {
-        path: String,
-        disk_session: Nonce,
-        /// False for a path that only an operator's request names, which may be mistyped.
-        is_configured: bool,
-    },
-    Opened(Box<RecoveredDisk>),
-    Unreadable {
-        reason: String,
-    },
-    /// One of the disk's threads is waiting for a file descriptor or for memory. The event repeats
-    /// for as long as it waits.
-    Shortage,
-    Completed(Completion),
-}
-
-#[derive(Debug)]
 pub enum Effect {
     /// Each request gets exactly one response, even if its connection has closed. Responses are
     /// emitted in any order, and the I/O layer sends them in the order of their requests.
@@ -101,7 +33,7 @@ pub enum Effect {
     },
     /// Closes a client's connection, if it is still open, once its requests have been answered.
     Close(ConnectionId),
-    /// Answers an [`Event::Ask`]. The reply is `None` if no controller answered in time.
+    /// Answers an [`Event::Ask`](crate::Event::Ask). The reply is `None` if no controller answered in time.
     Answer {
         id: u64,
         reply: Option<admin::Reply>,

@@ -16,7 +16,8 @@ use hawser_storage::{Command, Completion, MetadataOutcome};
 
 use crate::config::{Config, Settings};
 use crate::env::Shared;
-use crate::event::{DiskEvent, DiskSlot, Effect};
+use crate::event::{DiskSlot, Effect};
+use crate::input::DiskEvent;
 use crate::outbox::Outbox;
 use crate::producer_ids::ProducerIdKey;
 use crate::recovered_disk::RecoveredDisk;

@@ -34,6 +34,7 @@ mod event;
 mod fixtures;
 mod generations;
 mod group_lag;
+mod input;
 mod intakes;
 mod lease;
 mod lifecycle;
@@ -58,8 +59,9 @@ mod waiter;
 
 pub use broker::Broker;
 pub use config::{Config, Security, Settings};
-pub use event::{ConnectionId, DiskEvent, DiskSlot, Effect, Event, Greeting, RequestId};
+pub use event::{ConnectionId, DiskSlot, Effect, Greeting, RequestId};
 pub use group_lag::GroupOffsets;
+pub use input::{DiskEvent, Event};
 pub use intakes::Intakes;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;

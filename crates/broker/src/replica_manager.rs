@@ -425,10 +425,11 @@ mod tests {
 
     use super::*;
     use crate::env::Shared;
-    use crate::event::{DiskEvent, Effect};
+    use crate::event::Effect;
     use crate::fixtures::{
         REPLICA, SECOND, SLOT, batch, fsync, manager, shared, submit, waiter, woken,
     };
+    use crate::input::DiskEvent;
 
     fn with_two_writes() -> (Shared, ReplicaManager, Vec<Effect>) {
         let mut shared = shared();
