@@ -11,6 +11,7 @@
 //! The header is checked apart from the body, and is valid only at the place for which it was
 //! written. So a reader can pass over corruption, and find the next frame.
 
+mod gather;
 mod salt;
 mod scanner;
 
@@ -19,6 +20,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, BytesMut};
 use hawser_format::{Format, Unreadable, Writer};
 
+pub use self::gather::Gather;
 pub use self::salt::{Key, Salt};
 pub use self::scanner::{Scanner, Step, Stretch};
 use crate::checksum::long_checksum;
@@ -59,7 +61,21 @@ pub fn encode(
     body: &[u8],
     out: &mut BytesMut,
 ) -> Range<u64> {
-    let (start, frame_position) = (out.len(), position + out.len() as u64);
+    let start = position + out.len() as u64;
+    encode_header(salt, start, entry, (body.len(), long_checksum(body)), out);
+    out.put_slice(body);
+    start..position + out.len() as u64
+}
+
+/// Adds to `out` the header of a frame that will lie at `position`.
+fn encode_header(
+    salt: Salt,
+    position: u64,
+    entry: &Entry,
+    (body_bytes, body_checksum): (usize, u64),
+    out: &mut BytesMut,
+) {
+    let start = out.len();
     out.put_bytes(0, FIXED_BYTES);
     let level = entry.level(salt.level);
     let mut writer = Writer::new(out, level);
@@ -72,11 +88,9 @@ pub fn encode(
     let mut fields = &mut *tagged;
     fields.put_slice(&salt.marker);
     fields.put_u8(header_bytes);
-    fields.put_u32_le(body.len().try_into().expect("a body is under 4 GiB"));
-    fields.put_u64_le(long_checksum(body));
-    tag.put_u64_le(salt.tag(frame_position, tagged));
-    out.put_slice(body);
-    frame_position..position + out.len() as u64
+    fields.put_u32_le(body_bytes.try_into().expect("a body is under 4 GiB"));
+    fields.put_u64_le(body_checksum);
+    tag.put_u64_le(salt.tag(position, tagged));
 }
 
 /// The frame that begins these bytes. `None` unless its header is intact, and an error if it is

@@ -85,6 +85,11 @@ pub trait File: Send + Sync {
     /// Writes all the bytes. After an error any part of them may have been written.
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Like [`Self::write_at`], for pieces that are to lie one after the other.
+    fn write_pieces_at(&self, position: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.write_at(position, &pieces.concat())
+    }
+
     fn size(&self) -> io::Result<u64>;
 
     fn resize(&self, size: u64) -> io::Result<()>;

@@ -169,16 +169,20 @@ impl OpenFile {
         let [journal_salt, outline_salt] = names.map(|name| folder.salt(name));
         let [mut journal, outline] = self.files.clone().expect("they have been opened");
 
-        let layout = group_commit::encode(journal_salt, at.byte, records, buffer);
+        let (bytes, layout) = group_commit::encode(journal_salt, at.byte, records, buffer);
         let (end, from, mut frame) = (at.file.at(layout.end), self.outlined_bytes, BytesMut::new());
-        outline::encode(outline_salt, from, (at.byte, buffer), records, &layout, &mut frame);
+        let bytes_from = |position| bytes.bytes_from(position);
+        outline::encode(outline_salt, from, (at.byte, bytes_from), records, &layout, &mut frame);
         let outlined_bytes = from + frame.len() as u64;
-        mark_end(journal_salt, at.byte, end, buffer);
+        let mut mark = BytesMut::new();
+        mark_end(journal_salt, end.byte, end, &mut mark);
         mark_end(outline_salt, from, end, &mut frame);
-        assert!(at.byte + buffer.len() as u64 <= self.size.journal, "the journal file overflows");
+        assert!(end.byte + mark.len() as u64 <= self.size.journal, "the journal file overflows");
         assert!(from + frame.len() as u64 <= self.size.outline, "the outline overflows");
 
-        journal.write_at(at.byte, buffer).and_then(|()| journal.sync())?;
+        let mut pieces = bytes.pieces();
+        pieces.push(&mark);
+        journal.write_pieces_at(at.byte, &pieces).and_then(|()| journal.sync())?;
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
         }

@@ -183,6 +183,11 @@ impl File for BadSectorFile {
         self.change(&[position, end], || self.inner.write_at(position, bytes))
     }
 
+    fn write_pieces_at(&self, position: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let end = position + pieces.iter().map(|it| it.len() as u64).sum::<u64>();
+        self.change(&[position, end], || self.inner.write_pieces_at(position, pieces))
+    }
+
     fn resize(&self, size: u64) -> io::Result<()> {
         self.change(&[size], || self.inner.resize(size))
     }

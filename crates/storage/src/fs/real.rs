@@ -36,6 +36,8 @@ pub struct RealFileSystem {
 /// An open folder, and the path that led to it.
 struct Directory {
     handle: fs::File,
+    /// The numbers of its device and its inode.
+    identity: (u64, u64),
     path: PathBuf,
 }
 
@@ -108,19 +110,21 @@ impl Directory {
     fn open(path: &Path) -> io::Result<Arc<Self>> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let handle = rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, Mode::empty()))?;
-        Ok(Arc::new(Self { handle: handle.into(), path: path.to_owned() }))
+        let handle = fs::File::from(handle);
+        let identity = handle.metadata().map(|it| (it.dev(), it.ino()))?;
+        Ok(Arc::new(Self { handle, identity, path: path.to_owned() }))
     }
 
     /// Fails unless its path still leads to this folder.
     fn check_path(&self) -> io::Result<fs::Metadata> {
-        let (own, at_path) = (self.handle.metadata()?, fs::metadata(&self.path)?);
-        if (own.dev(), own.ino()) != (at_path.dev(), at_path.ino()) {
+        let at_path = fs::metadata(&self.path)?;
+        if self.identity != (at_path.dev(), at_path.ino()) {
             return Err(io::Error::other(
                 "its path now leads to another folder, as after a mount, and that one has not \
                  been touched; use `hawser disk open` if it is the right one",
             ));
         }
-        Ok(own)
+        Ok(at_path)
     }
 }
 
@@ -256,6 +260,21 @@ impl File for RealFile {
         self.file.write_all_at(bytes, position)
     }
 
+    fn write_pieces_at(&self, mut position: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let pieces = pieces.iter().filter(|it| !it.is_empty());
+        let mut rest = &mut Vec::from_iter(pieces.map(|it| io::IoSlice::new(it)))[..];
+        while !rest.is_empty() {
+            match rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, rest, position))? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => {
+                    io::IoSlice::advance_slices(&mut rest, written);
+                    position += written as u64;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
@@ -287,7 +306,7 @@ impl File for RealFile {
     }
 
     fn is_deleted(&self) -> io::Result<bool> {
-        Ok(self.file.metadata()?.nlink() == 0)
+        Ok(links(&self.file)? == 0)
     }
 
     /// Linux starts to write the dirty pages, without waiting, and drops the clean ones.
@@ -307,6 +326,19 @@ impl File for RealFile {
         rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(&mut byte)], position, flags)
             == Ok(1)
     }
+}
+
+/// Asks for nothing else. Once a file's times have been looked at, Linux gives its next write an exact
+/// one, and the fsync then has the inode to write too.
+#[cfg(target_os = "linux")]
+fn links(file: &fs::File) -> io::Result<u64> {
+    let status = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, rustix::fs::StatxFlags::NLINK)?;
+    Ok(status.stx_nlink.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn links(file: &fs::File) -> io::Result<u64> {
+    Ok(file.metadata()?.nlink())
 }
 
 #[cfg(target_os = "linux")]

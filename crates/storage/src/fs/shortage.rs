@@ -140,6 +140,10 @@ impl File for RetryingFile {
         self.retrier.watch(self.inner.write_at(position, bytes))
     }
 
+    fn write_pieces_at(&self, position: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.retrier.watch(self.inner.write_pieces_at(position, pieces))
+    }
+
     fn resize(&self, size: u64) -> io::Result<()> {
         self.retrier.watch(self.inner.resize(size))
     }

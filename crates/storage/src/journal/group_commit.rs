@@ -13,7 +13,7 @@ use hawser_format::Unreadable;
 
 use super::BLOCK;
 use crate::checksum::{correct_flipped_bit, decode_despite_flipped_bit, long_checksum};
-use crate::frame::{self, BARE_HEADER_BYTES, MOST_HEADER_BYTES, Salt, Scanner};
+use crate::frame::{self, BARE_HEADER_BYTES, Gather, MOST_HEADER_BYTES, Salt, Scanner};
 use crate::fs::BLOCK_BYTES;
 use crate::opening::OpenError;
 use crate::record::{Entry, Record};
@@ -46,22 +46,26 @@ pub enum Condition {
 /// The header is a frame whose body is the group commit's size (8) and checksum (8).
 const HEADER_BYTES: usize = BARE_HEADER_BYTES + 16;
 
-pub fn encode(salt: Salt, position: u64, records: &[Record], buffer: &mut BytesMut) -> Layout {
+pub fn encode<'a>(
+    salt: Salt,
+    position: u64,
+    records: &'a [Record],
+    buffer: &'a mut BytesMut,
+) -> (Gather<'a>, Layout) {
     buffer.clear();
     buffer.put_bytes(0, HEADER_BYTES);
-    let mut encode =
-        |entry: &Entry, body: &[u8]| frame::encode(salt, position, entry, body, buffer);
-    let frames = Vec::from_iter(records.iter().map(|it| encode(&it.entry, it.body())));
-    let unpadded = frames.last().map_or(position + HEADER_BYTES as u64, |last| last.end);
+    let mut out = Gather::new(salt, position, buffer);
+    let frames = Vec::from_iter(records.iter().map(|it| out.push(&it.entry, it.body())));
+    let unpadded = out.end();
     let padding = (unpadded + BARE_HEADER_BYTES as u64).wrapping_neg() % BLOCK;
-    let end = encode(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
+    let end = out.push(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
     assert!(end % BLOCK == 0, "a group commit ends within a block");
 
-    let fields = [end - position, long_checksum(&buffer[HEADER_BYTES..])].map(u64::to_le_bytes);
+    let fields = [end - position, out.checksum_after(HEADER_BYTES)].map(u64::to_le_bytes);
     let mut header = BytesMut::with_capacity(HEADER_BYTES);
     frame::encode(salt, position, &Entry::GroupCommit, fields.as_flattened(), &mut header);
-    buffer[..HEADER_BYTES].copy_from_slice(&header);
-    Layout { frames, padding: unpadded, end }
+    out.copied[..HEADER_BYTES].copy_from_slice(&header);
+    (out, Layout { frames, padding: unpadded, end })
 }
 
 /// Whether a header lies at this position, with at most one bit flipped.

@@ -76,12 +76,13 @@ impl Outline {
     }
 }
 
-/// Adds to `out`, which is to be written at `position`, the frame for the group commit that has these
-/// `bytes` from `start` on. Its padding may be among the records or not.
-pub fn encode(
+/// Adds to `out`, which is to be written at `position`, the frame for the group commit at `start`.
+/// `bytes_from` gives that from a position on, at least up to the next batch's body. Its padding may be
+/// among the records or not.
+pub fn encode<'a>(
     salt: Salt,
     position: u64,
-    (start, bytes): (u64, &[u8]),
+    (start, bytes_from): (u64, impl Fn(u64) -> &'a [u8]),
     records: &[Record],
     layout: &Layout,
     out: &mut BytesMut,
@@ -90,13 +91,12 @@ pub fn encode(
     let mut keep = |piece: Range<u64>| {
         body.put_u64_le(piece.start);
         body.put_u32_le((piece.end - piece.start) as u32);
-        body.put(&bytes[(piece.start - start) as usize..(piece.end - start) as usize]);
+        body.put(&bytes_from(piece.start)[..(piece.end - piece.start) as usize]);
     };
     let mut from = start;
     for (record, frame) in records.iter().zip(&layout.frames) {
         if matches!(record.entry, Entry::Appended(..)) {
-            let header_bytes = frame::header_bytes(&bytes[(frame.start - start) as usize..]);
-            keep(from..frame.start + header_bytes);
+            keep(from..frame.start + frame::header_bytes(bytes_from(frame.start)));
             from = frame.end;
         }
     }

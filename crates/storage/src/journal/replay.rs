@@ -96,7 +96,8 @@ impl<'a> Replay<'a> {
                 if !self.outline.reaches(at) {
                     let salt = self.folder.salt(Name::Outline(self.file));
                     let (from, tail) = (self.outline.last_frame.start, &mut self.outline_tail);
-                    outline::encode(salt, from, (at, &found.bytes), &records, &layout, tail);
+                    let bytes_from = |position| &found.bytes[(position - at) as usize..];
+                    outline::encode(salt, from, (at, bytes_from), &records, &layout, tail);
                 }
                 self.last = (data == Data::Intact).then_some(found);
                 (records, layout)
