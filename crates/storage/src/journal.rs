@@ -44,6 +44,12 @@ use crate::record::{Entry, Record};
 /// The name of a journal file while it is being restored.
 const DRAFT: &str = "journal.draft";
 
+/// An fsync of blocks that were never written also has the file system's metadata to make durable,
+/// which on ext4 triples its operations. So a group commit up to this size writes zeros ahead of
+/// itself, for those that follow. For a larger one the bytes would cost more than the operations.
+const SMALL_COMMIT_BYTES: u64 = 32 << 10;
+static ZEROS_AHEAD: [u8; 256 << 10] = [0; _];
+
 /// Writes that must precede the next group commit. They are repeated until they have found space.
 type Repair = Arc<dyn Fn(&Folder) -> io::Result<()> + Send + Sync>;
 
@@ -53,6 +59,8 @@ pub struct OpenFile {
     pub size: Size,
     /// Where the outline's end mark lies.
     outlined_bytes: u64,
+    /// How far the files' blocks are known to have been written, in this use or an earlier one.
+    written: Size,
     /// The journal file and the outline, once they are [prepared](Self::prepare).
     files: Option<[Arc<dyn File>; 2]>,
     /// Clones share them, so that they outlast a job that finds no space.
@@ -62,7 +70,7 @@ pub struct OpenFile {
 impl OpenFile {
     /// Describes files that [`Self::create`] makes, and does no I/O.
     pub fn of_size(size: Size) -> Self {
-        Self { size, outlined_bytes: 0, files: None, repairs: Arc::default() }
+        Self { size, outlined_bytes: 0, written: Size::default(), files: None, repairs: Arc::default() }
     }
 
     /// Makes a file and its outline, ready for group commits from the second block on.
@@ -78,9 +86,10 @@ impl OpenFile {
             if_found(folder.fs.open(&journal.to_string(), Access::Buffered))?.is_some();
         let make = |name: Name, size: u64, mut bytes: BytesMut| {
             let file = folder.open_or_create(name)?;
-            if file.size()? > size { file.resize(size) } else { file.allocate(size) }?;
+            let used_bytes = file.size()?;
+            if used_bytes > size { file.resize(size) } else { file.allocate(size) }?;
             mark_end(folder.salt(name), 0, id.at(BLOCK), &mut bytes);
-            file.write_at(0, &bytes).and_then(|()| file.sync())
+            file.write_at(0, &bytes).and_then(|()| file.sync()).map(|()| used_bytes)
         };
         let reuse = |spare: &Name| {
             let name = if matches!(spare, Name::Journal(_)) { journal } else { outline };
@@ -90,13 +99,15 @@ impl OpenFile {
         group_commit::encode(folder.salt(journal), 0, &[], &mut first);
         let made = (spares.iter().filter(|_| !may_be_named).try_for_each(reuse))
             .and_then(|()| make(journal, size.journal, first))
-            .and_then(|()| make(outline, size.outline, BytesMut::new()));
+            .and_then(|journal| {
+                Ok(Size { journal, outline: make(outline, size.outline, BytesMut::new())? })
+            });
         spares.iter().try_for_each(|&unused| folder.remove(unused))?;
         if made.is_err() && !may_be_named {
             folder.remove(journal).and_then(|()| folder.remove(outline))?;
         }
-        made.and_then(|()| folder.fs.sync_folder())?;
-        let mut new = Self::of_size(size);
+        let mut new = Self { written: made?, ..Self::of_size(size) };
+        folder.fs.sync_folder()?;
         new.prepare(folder, id).map(|()| new)
     }
 
@@ -180,8 +191,18 @@ impl OpenFile {
         assert!(end.byte + mark.len() as u64 <= self.size.journal, "the journal file overflows");
         assert!(from + frame.len() as u64 <= self.size.outline, "the outline overflows");
 
+        let is_small = end.byte - at.byte <= SMALL_COMMIT_BYTES;
+        let zeros_after = |end: u64, written: &mut u64, size: u64| {
+            let most = (ZEROS_AHEAD.len() as u64).min(size / 4 / BLOCK * BLOCK).min(size - end);
+            let zeros = if is_small && end > *written { most } else { 0 };
+            *written = (end + zeros).max(*written);
+            &ZEROS_AHEAD[..zeros as usize]
+        };
+        let (written, size) = (&mut self.written, self.size);
         let mut pieces = bytes.pieces();
-        pieces.push(&mark);
+        let zeros = zeros_after(end.byte + mark.len() as u64, &mut written.journal, size.journal);
+        pieces.extend([&mark, zeros]);
+        frame.extend_from_slice(zeros_after(from + frame.len() as u64, &mut written.outline, size.outline));
         journal.write_pieces_at(at.byte, &pieces).and_then(|()| journal.sync())?;
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
