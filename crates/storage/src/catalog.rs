@@ -12,6 +12,7 @@ mod lost;
 mod pages;
 mod saved;
 mod sequel;
+mod survey;
 mod transient;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ pub use self::log::{Log, Source, Uncommitted};
 pub use self::lost::Lost;
 pub use self::pages::Page;
 pub use self::sequel::Sequel;
+pub use self::survey::{Punched, Survey};
 use crate::command::Completion;
 use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
@@ -79,6 +81,8 @@ pub struct Contents {
     pub head: JournalPosition,
     /// The journal's files before the head's, and their sizes.
     pub sealed: BTreeMap<JournalId, u64>,
+    /// Those of them that have been given holes, if they needed any.
+    pub punched: BTreeMap<JournalId, Punched>,
     /// Every file id that has been given out is less than this, which is even.
     pub next_file: FileId,
     /// The disk's *position*: the number of broker writes that it has applied. It leaps ahead when
@@ -105,7 +109,8 @@ hawser_format::schema! {
         0 head: JournalPosition, 1 sealed: BTreeMap<JournalId, u64>, 2 next_file: FileId,
         3 position: u64, 4 witness: Option<Witness>, 5 closed_by: Option<BrokerEpoch>, 6 lossy: bool,
         7 lost_tails: Vec<ReplicaId>, 8 logs: BTreeMap<ReplicaId, Log>,
-        10 damaged_end: bool, 17 level: FeatureLevel,
+        10 damaged_end: bool, 11 punched: BTreeMap<JournalId, Punched> [optional],
+        17 level: FeatureLevel,
     }
 }
 
@@ -125,29 +130,6 @@ pub enum Site {
     Segment(FileId),
     /// Frames that begin between these positions, both included.
     Journal(JournalPosition, JournalPosition),
-}
-
-/// How much of the journal is still needed. It decides when to sort, and which files to free.
-#[derive(Default)]
-pub struct Survey {
-    /// The oldest file that holds committed batches.
-    pub oldest_unsorted: Option<JournalId>,
-    /// The size of the committed batches that are only in the journal.
-    pub unsorted_bytes: u64,
-    pub segments: u64,
-    /// How many segments are wholly in the journal.
-    pub segments_without_file: u64,
-    /// The size of all segments, sorted or not.
-    pub stored_bytes: u64,
-    /// The sealed files that nothing refers to.
-    pub unused: Vec<JournalId>,
-    /// Those that are kept only for their corrupt batches.
-    pub only_damaged: Vec<JournalId>,
-    /// The size of the journal files that are not unused. What this exceeds `unsorted_bytes` by is
-    /// mostly waste: batches that have been deleted or sorted, and padding.
-    pub kept_bytes: u64,
-    /// Whether any replica remembers where corrupt batches lay.
-    pub has_lost: bool,
 }
 
 /// A record that cannot follow those before it, which points to a bug in whoever sent the change.
@@ -236,11 +218,14 @@ impl Catalog {
     /// Applies the group commit at the head.
     pub fn apply(&mut self, records: Vec<Record>, layout: &Layout) -> Result<(), Illegal> {
         let (file, mut next_file) = (self.head().file, None);
+        let mut run_end = None;
         for (record, frame) in records.into_iter().zip(&layout.frames) {
             match record.entry {
                 Entry::Appended(replica_id, header, uncommitted) => {
                     self.unsaved.entry(replica_id).or_insert(file);
-                    let batch = Uncommitted::new(header, file, frame.clone(), record.body);
+                    let mut batch = Uncommitted::new(header, file, frame.clone(), record.body);
+                    batch.continues_run =
+                        run_end.replace((replica_id, frame.end)) == Some((replica_id, frame.start));
                     self.change_log(replica_id, |log, new| log.append(batch, uncommitted, new))?;
                 }
                 Entry::Replica(replica_id, _) => self.apply_to(replica_id, record)?,
@@ -342,46 +327,6 @@ impl Catalog {
             self.has_new_marks = true;
             self.unreported.push(Completion::Reread { replica_id, range: read.range() });
         }
-    }
-
-    /// Goes through every segment of every replica, so it is not for each write or read.
-    pub fn survey(&self) -> Survey {
-        let (mut survey, mut spans) = (Survey::default(), Vec::new());
-        let mut with_lost = BTreeSet::new();
-        for log in self.logs().values() {
-            survey.has_lost |= !log.lost.is_empty();
-            with_lost.extend(log.lost.iter().filter_map(Lost::journal_file));
-            survey.segments += log.history.segments().len() as u64;
-            survey.stored_bytes += log.history.bytes();
-            for segment in log.history.segments().values() {
-                let Some(unsorted) = segment.unsorted else { continue };
-                survey.segments_without_file += u64::from(segment.sorted.bytes == 0);
-                let oldest = survey.oldest_unsorted.get_or_insert(unsorted.first.file);
-                *oldest = unsorted.first.file.min(*oldest);
-                survey.unsorted_bytes += unsorted.bytes;
-                spans.push((unsorted.first.file, unsorted.last.file));
-            }
-            let uncommitted = log.uncommitted.front().zip(log.uncommitted.back());
-            spans
-                .extend(uncommitted.map(|(first, last)| (first.position.file, last.position.file)));
-        }
-        // A file is needed if it lies within a span: the first and last file of a segment's
-        // unsorted batches, or of a replica's uncommitted ones.
-        spans.sort_unstable();
-        let (mut spans, mut needed_through) = (spans.into_iter().peekable(), None);
-        survey.kept_bytes = self.head().byte;
-        for (&file, &bytes) in &self.contents.sealed {
-            while let Some((_, last)) = spans.next_if(|&(first, _)| first <= file) {
-                needed_through = needed_through.max(Some(last));
-            }
-            match Some(file) <= needed_through {
-                true => survey.kept_bytes += bytes,
-                // Sorting would not free it, so it does not count as waste.
-                false if with_lost.contains(&file) => survey.only_damaged.push(file),
-                false => survey.unused.push(file),
-            }
-        }
-        survey
     }
 
     fn change_log(

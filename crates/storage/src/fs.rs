@@ -104,6 +104,11 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
+    /// The space that it takes, which leaves out its holes.
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.size()
+    }
+
     /// Makes the file's bytes and size durable, but not its name.
     fn sync(&self) -> io::Result<()>;
 

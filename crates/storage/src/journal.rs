@@ -31,7 +31,7 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 
 use self::group_commit::Layout;
-pub use self::index::Run;
+pub use self::index::{Index, Run};
 pub use self::indexes::{Indexes, Rescan};
 pub use self::size::Size;
 use crate::folder::Folder;
@@ -70,7 +70,13 @@ pub struct OpenFile {
 impl OpenFile {
     /// Describes files that [`Self::create`] makes, and does no I/O.
     pub fn of_size(size: Size) -> Self {
-        Self { size, outlined_bytes: 0, written: Size::default(), files: None, repairs: Arc::default() }
+        Self {
+            size,
+            outlined_bytes: 0,
+            written: Size::default(),
+            files: None,
+            repairs: Arc::default(),
+        }
     }
 
     /// Makes a file and its outline, ready for group commits from the second block on.
@@ -202,7 +208,11 @@ impl OpenFile {
         let mut pieces = bytes.pieces();
         let zeros = zeros_after(end.byte + mark.len() as u64, &mut written.journal, size.journal);
         pieces.extend([&mark, zeros]);
-        frame.extend_from_slice(zeros_after(from + frame.len() as u64, &mut written.outline, size.outline));
+        frame.extend_from_slice(zeros_after(
+            from + frame.len() as u64,
+            &mut written.outline,
+            size.outline,
+        ));
         journal.write_pieces_at(at.byte, &pieces).and_then(|()| journal.sync())?;
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;

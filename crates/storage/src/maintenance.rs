@@ -38,7 +38,7 @@ pub use self::scrub::{Bookmark, SegmentCheck};
 use self::sorter::{FILES_PER_PASS, Sorter};
 use self::turns::{Pacing, Turns};
 use crate::allocator::Class;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::command::Completion;
 use crate::commits::{Commits, rewrite};
@@ -52,6 +52,7 @@ use crate::reserve::Grant;
 enum Task {
     Checkpoint,
     Remove,
+    Punch,
     Fill,
     Compact,
     Scrub,
@@ -96,6 +97,7 @@ enum Work {
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
+    Punch(holes::Job),
     Fill(fill::Job),
     Compact(compaction::Job),
     Scrub(scrub::Job),
@@ -117,6 +119,7 @@ impl Maintenance {
             turns: Turns::new([
                 Task::Checkpoint,
                 Task::Remove,
+                Task::Punch,
                 Task::Fill,
                 Task::Compact,
                 Task::Scrub,
@@ -221,6 +224,7 @@ impl Maintenance {
             _ if self.resting.contains(&task) || cx.commits.is_recovering() => false,
             Task::Checkpoint => self.checkpointer.has_work(cx),
             Task::Remove => !cx.catalog.garbage.is_empty(),
+            Task::Punch => self.checkpointer.holes.has_work(),
             Task::Fill => self.fills.has_work(cx),
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
@@ -228,6 +232,7 @@ impl Maintenance {
             // On a full disk the files of one pass are freed before the next needs space.
             Task::Sort => {
                 let is_freeing = !cx.catalog.garbage.is_empty()
+                    || self.checkpointer.holes.has_work()
                     || !self.sorter.is_in_pass() && self.checkpointer.has_work(cx);
                 return self.sorter.urgency(cx).filter(|_| !cx.allocator.is_full() || !is_freeing);
             }
@@ -240,6 +245,13 @@ impl Maintenance {
         match task {
             Task::Checkpoint => Some(Work::Checkpoint(self.checkpointer.next_job(cx))),
             Task::Remove => Some(Work::Remove(removal::Job::take_from(&mut cx.catalog.garbage))),
+            Task::Punch => {
+                let job = self.checkpointer.holes.next_job(cx);
+                if job.is_none() {
+                    self.survey(cx);
+                }
+                job.map(Work::Punch)
+            }
             Task::Fill => self.fills.next_job(cx).map(Work::Fill),
             Task::Compact => self.compactor.next_job(cx).map(Work::Compact),
             Task::Scrub => Some(Work::Scrub(self.scrub.next_job(cx))),
@@ -269,11 +281,16 @@ impl Maintenance {
                 if matches!(job, checkpointer::Job::Catalog { .. }) {
                     rest(Task::Checkpoint);
                 }
+                self.needs_survey |= matches!(job, checkpointer::Job::Catalog { .. });
                 self.checkpointer.finish(job, had_space, cx);
             }
             Work::Remove(job) => {
                 rest(Task::Remove);
                 cx.catalog.garbage.extend(job.0);
+            }
+            Work::Punch(job) => {
+                rest(Task::Punch);
+                self.checkpointer.holes.finish(job, cx);
             }
             Work::Fill(job) => self.fills.finish(job, had_space, cx),
             Work::Compact(job) => self.compactor.finish(job, had_space, cx),
@@ -306,19 +323,18 @@ impl Maintenance {
         self.retainer.review(cx.catalog, changed.iter().copied(), cx.out);
         let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));
         let sizes = changed.into_iter().filter_map(size).collect();
-        let journal_bytes = cx.catalog.contents.sealed.values().sum();
-        self.free_space.report_usage(sizes, space, journal_bytes, cx.out);
+        self.free_space.report_usage(sizes, space, self.sorter.backlog_bytes, cx.out);
         self.rereader.tick(self.has_lost, cx);
         self.scrub.tick(!pacer.has_stalled_within(tick, cx.now.instant), cx);
     }
 
     fn survey(&mut self, cx: &mut Context) {
         cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
-        let survey = cx.catalog.survey();
-        self.checkpointer.is_wanted |= !survey.unused.is_empty()
-            || survey.only_damaged.iter().any(|it| !self.checkpointer.with_holes.contains(it));
+        let survey = Survey::of(cx.catalog);
+        self.checkpointer.is_wanted |= !survey.unused.is_empty();
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
         self.sorter.review(&survey, cx);
+        self.checkpointer.holes.review(&survey, self.sorter.is_wasteful);
         let sorted_before = survey.oldest_unsorted.unwrap_or(cx.catalog.head().file);
         cx.commits.stranded = match cx.allocator.is_full() && self.sorter.is_wasteful {
             true => rewrite::stranded(cx.catalog, sorted_before),
@@ -353,7 +369,7 @@ impl Job {
                 (*space, *has_index) = (files.folder.inspect()?, files.indexes.has_any_to_store());
                 reserve.fit(grant, space.free_bytes).map(|()| Cost::default())?
             }
-            Work::Checkpoint(checkpointer::Job::Holes(job)) => {
+            Work::Punch(job) => {
                 let cost = job.run(files)?;
                 reserve.replenish(grant).map(|()| cost)?
             }

@@ -19,6 +19,8 @@ pub struct Options {
     /// A sealed journal file is not sorted into segments until this much later, since its batches
     /// may expire first.
     pub sort_delay: Duration,
+    /// Batches that lie side by side in runs of this size, on average, are left in the journal.
+    pub large_run_bytes: u64,
     /// The most that a segment holds, whatever its topic allows.
     pub segment_bytes: u64,
     /// The most keys that one pass of compaction holds in memory, at about 30 bytes each.
@@ -45,6 +47,7 @@ impl Default for Options {
             journal_file_bytes: 64 * MIB,
             journal_file_age: Duration::from_secs(30),
             sort_delay: Duration::from_secs(10),
+            large_run_bytes: 256 * KIB,
             segment_bytes: 1024 * MIB,
             compaction_keys: 800_000,
             tick: Duration::from_secs(1),
@@ -64,6 +67,7 @@ impl Options {
             journal_file_bytes: 64 * KIB,
             journal_file_age: Duration::from_secs(2),
             sort_delay: Duration::from_millis(400),
+            large_run_bytes: 256 * KIB,
             segment_bytes: 4 * KIB,
             compaction_keys: 16,
             tick: Duration::from_millis(200),

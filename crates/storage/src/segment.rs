@@ -1,7 +1,7 @@
 //! A segment: a stretch of one replica's committed batches, which expires as a whole.
 //!
 //! A segment begins in the journal, where its batches lie among those of other replicas. Sorting
-//! moves them, oldest first, to a file of the segment's own. Backfill and compaction write straight
+//! moves them, oldest first, to a file of the segment's own, unless they lie in large runs. Backfill and compaction write straight
 //! to such a file.
 //!
 //! # Invariant
@@ -17,6 +17,7 @@ use hawser_model::{Offset, ReplicaId, Timestamp};
 use hawser_protocol::batch::BatchHeader;
 
 use crate::name::{FileId, JournalId, JournalPosition, Name};
+use crate::options::Options;
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// The most that a segment's unsorted batches span.
@@ -65,6 +66,8 @@ pub struct Unsorted {
     pub last: JournalPosition,
     /// About how much of the journal the frames take.
     pub bytes: u64,
+    /// About how many runs of consecutive frames they lie in. Zero if that is not known.
+    pub runs: u64,
 }
 
 hawser_format::schema! {
@@ -75,7 +78,7 @@ hawser_format::schema! {
     }
     enum Origin { 0 Append, 1 Fill, 2 Compaction }
     struct Sorted { 0 end: Offset, 1 bytes: u64, 2 greatest_time: Timestamp }
-    struct Unsorted { 0 first: JournalPosition, 1 last: JournalPosition, 2 bytes: u64 }
+    struct Unsorted { 0 first: JournalPosition, 1 last: JournalPosition, 2 bytes: u64, 3 runs: u64 [optional] }
 }
 
 impl Segment {
@@ -138,6 +141,7 @@ impl Segment {
         self.unsorted = self.unsorted.filter(|_| sorted.end < self.end).map(|it| Unsorted {
             first: rest.at(0).clamp(it.first, it.last),
             bytes: it.bytes.saturating_sub(moved_bytes),
+            runs: it.runs.saturating_sub(moved_bytes / it.run_bytes().max(1)),
             ..it
         });
     }
@@ -149,6 +153,20 @@ impl Segment {
 }
 
 impl Unsorted {
+    /// With no size yet.
+    pub fn between(first: JournalPosition, last: JournalPosition) -> Self {
+        Self { first, last, bytes: 0, runs: 0 }
+    }
+
+    /// Whether its runs are so large that sorting would not make them quicker to read.
+    pub fn is_settled(&self, options: &Options) -> bool {
+        self.run_bytes() >= options.large_run_bytes.max(1)
+    }
+
+    fn run_bytes(&self) -> u64 {
+        self.bytes.checked_div(self.runs).unwrap_or(0)
+    }
+
     /// Whether one of its frames may begin between these positions, both included.
     pub fn overlaps(&self, first: JournalPosition, last: JournalPosition) -> bool {
         first <= self.last && self.first <= last

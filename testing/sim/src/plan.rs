@@ -155,7 +155,7 @@ fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
 }
 
 fn storage_options(dice: &mut Dice) -> Options {
-    Options {
+    let options = Options {
         journal_file_bytes: dice.size(32 << 10..=512 << 10),
         journal_file_age: dice.time(millis(200)..seconds(30)),
         sort_delay: dice.time(millis(10)..seconds(100)),
@@ -163,7 +163,8 @@ fn storage_options(dice: &mut Dice) -> Options {
         scrub_bytes_per_second: 256 << 10,
         scrub_pause: dice.time(seconds(2)..seconds(10)),
         ..Options::tiny()
-    }
+    };
+    Options { large_run_bytes: options.segment_bytes / 16, ..options }
 }
 
 fn forecast(dice: &mut Dice, is_reckless: bool) -> Forecast {

@@ -64,6 +64,8 @@ pub struct Uncommitted {
     pub batch_bytes: Option<u64>,
     /// Whether it is the first batch after a truncation, and so must begin a new segment.
     pub follows_truncation: bool,
+    /// Whether its frame directly follows that of the batch before it.
+    pub continues_run: bool,
     /// `None` during recovery, and afterwards if it is corrupt.
     pub body: Transient<Option<Bytes>>,
 }
@@ -79,6 +81,7 @@ hawser_format::schema! {
     struct Uncommitted {
         0 header: BatchHeader, 1 position: JournalPosition, 2 frame_bytes: u64,
         3 batch_bytes: Option<u64>, 4 follows_truncation: bool, 5 body: Transient<Option<Bytes>>,
+        6 continues_run: bool [optional],
     }
 }
 
@@ -257,9 +260,9 @@ impl Log {
                 Segment::empty(new.next_file.take_even(), Origin::Append, header.base)
             });
             segment.note(&header, batch_bytes);
-            let (first, bytes) = segment.unsorted.map_or((position, 0), |it| (it.first, it.bytes));
-            segment.unsorted =
-                Some(Unsorted { first, last: position, bytes: bytes + batch.frame_bytes });
+            let unsorted = segment.unsorted.get_or_insert(Unsorted::between(position, position));
+            unsorted.runs += u64::from(unsorted.runs == 0 || !batch.continues_run);
+            (unsorted.last, unsorted.bytes) = (position, unsorted.bytes + batch.frame_bytes);
             self.history.store(header.base, segment);
         }
     }
@@ -425,6 +428,7 @@ impl Uncommitted {
             frame_bytes: frame.end - frame.start,
             batch_bytes: body.as_ref().map(|it| (PREFIX_BYTES + it.len()) as u64),
             follows_truncation: false,
+            continues_run: false,
             body: Transient(body),
         }
     }

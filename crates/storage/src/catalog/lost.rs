@@ -37,7 +37,7 @@ impl Lost {
                 let within = |file: JournalId| {
                     let (first, last) =
                         (all.first.max(file.at(0)), all.last.min(file.at(u64::MAX)));
-                    Segment { unsorted: Some(Unsorted { first, last, bytes: 0 }), ..segment }
+                    Segment { unsorted: Some(Unsorted::between(first, last)), ..segment }
                 };
                 let files = first.max(all.first).file.0..=last.min(all.last).file.0;
                 files.map(JournalId).map(within).collect()

@@ -200,6 +200,10 @@ impl File for BadSectorFile {
         self.inner.punch_hole(bytes)
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.inner.used_bytes()
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()
     }

@@ -285,6 +285,10 @@ impl File for FaultyFile {
         self.inner.punch_hole(bytes)
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.inner.used_bytes()
+    }
+
     fn sync(&self) -> io::Result<()> {
         // The size is removed first, so that a fault which loses data from here on also fails this
         // fsync.

@@ -423,6 +423,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        Ok(self.inode.lock().used_bytes() as u64)
+    }
+
     fn sync(&self) -> io::Result<()> {
         let _folder = self.operate()?;
         self.inode.lock().sync();

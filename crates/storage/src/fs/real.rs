@@ -300,6 +300,11 @@ impl File for RealFile {
         }
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        const UNIT_BYTES: u64 = 512;
+        Ok(self.file.metadata()?.blocks() * UNIT_BYTES)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(sync_failure)?;
         self.directory.upgrade().map_or(Ok(()), |directory| directory.check_path().map(drop))

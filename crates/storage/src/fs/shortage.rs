@@ -156,6 +156,10 @@ impl File for RetryingFile {
         self.inner.punch_hole(bytes)
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.retrier.run(|| self.inner.used_bytes())
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.retrier.watch(self.inner.sync())
     }

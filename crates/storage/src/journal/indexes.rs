@@ -5,7 +5,7 @@
 //! A batch is in an index before the catalog refers to it. An index stays in memory until its file
 //! has been written. No lock is held during I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ pub struct Indexes {
     /// Where the files end that recovery has found. Batches beyond that are not indexed, since they
     /// may have the same offsets as those of a log. A file outside the journal's chain ends at 0.
     pub ends: BTreeMap<JournalId, u64>,
+    /// The files whose index has been rebuilt, and so lacks any batch that could not be read then.
+    rebuilt: Mutex<BTreeSet<JournalId>>,
     piece_bytes: u64,
     most_run_bytes: u64,
 }
@@ -54,9 +56,9 @@ impl Rescan {
 
 impl Indexes {
     pub fn new(options: &Options) -> Self {
-        let (in_memory, unfinished, cache, ends) = Default::default();
+        let (in_memory, unfinished, cache, ends, rebuilt) = Default::default();
         let (piece_bytes, most_run_bytes) = (options.piece_bytes(), options.seek_bytes());
-        Self { in_memory, unfinished, cache, ends, piece_bytes, most_run_bytes }
+        Self { in_memory, unfinished, cache, ends, rebuilt, piece_bytes, most_run_bytes }
     }
 
     /// Indexes the batches of a group commit.
@@ -112,6 +114,16 @@ impl Indexes {
         folder.remove(Name::Index(file))?;
         while !self.rebuild_piece(folder, file, end)? {}
         Ok(())
+    }
+
+    /// Whether the file's index is known to list all its batches. That is not kept over a restart.
+    pub fn is_complete(&self, file: JournalId) -> bool {
+        !self.ends.contains_key(&file) && !self.rebuilt.lock().contains(&file)
+    }
+
+    /// For a sealed file from which batches have been punched out. The next checkpoint stores it.
+    pub fn replace(&self, file: JournalId, index: Index) {
+        self.in_memory.lock().insert(file, Arc::new(index));
     }
 
     /// Reads the next piece of the file, and returns its size in bytes. `None` once what was found has
@@ -223,6 +235,7 @@ impl Indexes {
 
     /// Returns true once the index is whole.
     fn rebuild_piece(&self, folder: &Folder, file: JournalId, end: u64) -> io::Result<bool> {
+        self.rebuilt.lock().insert(file);
         let (mut index, from) = self.unfinished.lock().remove(&file).unwrap_or_default();
         let position = self.index_piece(folder, file, from..end, &Index::default(), &mut index)?;
         if position < end {

@@ -10,15 +10,14 @@
 //! refer to it. So sorting needs no record in the journal: after a crash, what it did since the
 //! last checkpoint is simply done again.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use hawser_model::ReplicaId;
 
 use super::context::Context;
-use super::holes;
-use crate::catalog::Log;
+use super::holes::{self, Holes};
+use crate::catalog::{Log, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::files::Files;
 use crate::folder::Label;
@@ -36,11 +35,10 @@ pub struct Checkpointer {
     /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
     step: Option<Step>,
-    /// The journal files that the catalog has dropped, until a checkpoint has been written.
-    freed: Vec<JournalId>,
-    /// The journal files that have been given [holes], and those that the last checkpoint allows to.
-    pub with_holes: BTreeSet<JournalId>,
-    holes: Vec<holes::Job>,
+    /// The journal files that the catalog has dropped, until a checkpoint has been written. Each comes
+    /// with whether it can be reused, which one with holes cannot.
+    freed: Vec<(JournalId, bool)>,
+    pub holes: Holes,
 }
 
 enum Step {
@@ -53,8 +51,7 @@ pub enum Job {
     Index { head: JournalId, stored: Option<JournalId> },
     State { replica_id: ReplicaId, file: StateFile, pieces: Vec<Bytes> },
     Page { replica_id: ReplicaId, number: u32, file: StateFile, body: Bytes },
-    Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId },
-    Holes(holes::Job),
+    Catalog { files: CheckpointFiles, bytes: Vec<u8>, head: JournalId, holes: Option<holes::Plan> },
 }
 
 impl Checkpointer {
@@ -65,8 +62,7 @@ impl Checkpointer {
             is_wanted: false,
             step: None,
             freed: Vec::new(),
-            with_holes: BTreeSet::new(),
-            holes: Vec::new(),
+            holes: Holes::default(),
         }
     }
 
@@ -74,15 +70,11 @@ impl Checkpointer {
         self.is_wanted
             || cx.catalog.has_new_marks
             || self.step.is_some()
-            || !self.holes.is_empty()
+            || self.holes.is_due(cx)
             || cx.commits.checkpointed < cx.catalog.head().file
     }
 
     pub fn next_job(&mut self, cx: &mut Context) -> Job {
-        if let Some(job) = self.holes.pop() {
-            self.with_holes.insert(job.file);
-            return Job::Holes(job);
-        }
         let head = cx.catalog.head().file;
         let Step::States(replicas) = self.step.get_or_insert(Step::Indexes) else {
             return Job::Index { head, stored: None };
@@ -107,20 +99,19 @@ impl Checkpointer {
         }
         (self.is_wanted, self.step) = (false, None);
         cx.catalog.has_new_marks = false;
-        let survey = cx.catalog.survey();
-        let whole = survey.only_damaged.iter().filter(|it| !self.with_holes.contains(it));
-        self.holes = whole.map(|&file| holes::Job::new(file, cx.catalog)).collect();
+        let survey = Survey::of(cx.catalog);
+        let holes = self.holes.plan(&survey, cx);
         for unused in survey.unused {
-            cx.catalog.contents.sealed.remove(&unused);
-            self.freed.push(unused);
+            let end = cx.catalog.contents.sealed.remove(&unused);
+            let punched = cx.catalog.contents.punched.remove(&unused);
+            self.freed.push((unused, punched.is_none_or(|it| Some(it.bytes) == end)));
         }
         let bytes = self.files.encode(&self.label, &cx.catalog.contents);
-        Job::Catalog { files: self.files, bytes, head }
+        Job::Catalog { files: self.files, bytes, head, holes }
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
         match job {
-            Job::Holes(job) => self.holes.extend((!job.is_done).then_some(job)),
             Job::Index { stored: Some(id), .. } => {
                 // A reader may have rebuilt the index of a file that has been freed since.
                 let is_freed = !cx.catalog.contents.sealed.contains_key(&id);
@@ -147,19 +138,18 @@ impl Checkpointer {
                     self.step = Some(Step::States(Vec::new()));
                 }
             }
-            Job::Catalog { files, head, bytes } => {
+            Job::Catalog { files, head, bytes, holes } => {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     let outlines = cx.catalog.drop_outlines(head);
                     cx.commits.checkpointed = head;
                     cx.allocator.checkpoint_bytes = bytes.len() as u64;
-                    for id in self.freed.extract_if(.., |id| self.with_holes.remove(id)) {
+                    for (id, _) in self.freed.extract_if(.., |(_, is_whole)| !*is_whole) {
                         cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);
                     }
-                    let freed = self.freed.drain(..).map(Name::Journal).chain(outlines);
+                    let freed = self.freed.drain(..).map(|it| Name::Journal(it.0)).chain(outlines);
                     cx.commits.spares.extend(freed.map(|name| (name, cx.now.instant)));
-                } else {
-                    self.holes.clear();
+                    self.holes.begin(holes);
                 }
             }
         }
@@ -171,7 +161,7 @@ fn inline_bytes(log: &Log) -> u64 {
 }
 
 impl Job {
-    pub fn run(&mut self, all @ Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
+    pub fn run(&mut self, Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
         match self {
             Self::Index { head, stored } => {
                 let Some((id, bytes)) = indexes.store_one(folder, *head)? else {
@@ -188,7 +178,6 @@ impl Job {
                 *file = file.append(folder, *replica_id, std::slice::from_ref(body))?;
                 Ok(Cost::of_write(2 * body.len() as u64))
             }
-            Self::Holes(job) => job.run(all),
             Self::Catalog { files, bytes, .. } => {
                 files.write(&*folder.fs, bytes)?;
                 Ok(Cost { read_bytes: 0, written_bytes: 2 * bytes.len() as u64, operations: 6 })

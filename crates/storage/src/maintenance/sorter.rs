@@ -1,6 +1,9 @@
 //! Sorts the journal: copies its batches, oldest first, to their segments' own files. That makes
 //! history quick to read, and frees the journal's files of all that has been deleted in them.
 //!
+//! *Settled* segments, whose runs are large, are left out: [holes](super::holes) free what lies around
+//! them. They are sorted only if the disk is full, the holes leave much waste, or they keep too many files.
+//!
 //! A pass takes a few sealed files. It reads them through once, which costs nothing if they are
 //! still in the page cache, and then copies one replica after another.
 //!
@@ -8,7 +11,7 @@
 //!
 //! Nothing waits for sorting, and nothing is lost if it never runs, so it gets only the bandwidth
 //! that is spare. The one exception is a journal with much *waste*: deleted batches in files that
-//! also hold live ones. Only sorting frees that space. A pass of a full disk copies at most one
+//! also hold scattered ones. Only sorting frees that space. A pass of a full disk copies at most one
 //! file's worth before it frees any, and so can always end with what the reserve holds.
 
 use std::collections::VecDeque;
@@ -27,7 +30,7 @@ use crate::fs::{Access, BLOCK};
 use crate::name::{FileId, JournalId, Name};
 use crate::pacer::{Cost, Urgency};
 use crate::reserve::Grant;
-use crate::segment::{Segment, Sorted};
+use crate::segment::{Segment, Sorted, Unsorted};
 use crate::segment_file;
 use crate::walk::{Purpose, Walk};
 
@@ -39,6 +42,10 @@ const WASTE_TOLERATED: u64 = 8;
 /// If the batches to copy are less than the journal's size divided by this, a pass does not read
 /// its files through first.
 const SPARSE: u64 = 16;
+/// Each file is in every checkpoint. So settled batches may keep this many, and beyond that this many
+/// for each that they would fill.
+const SETTLED_FILES_TOLERATED: u64 = 64;
+const SETTLED_FILES_PER_FULL_ONE: u64 = 8;
 
 #[derive(Default)]
 pub struct Sorter {
@@ -47,6 +54,10 @@ pub struct Sorter {
     head: JournalId,
     /// The oldest file with batches to sort, as of the last survey.
     oldest: Option<JournalId>,
+    /// Whether settled segments are to be sorted too.
+    sorts_all: bool,
+    /// The space of the sealed files that are to be sorted or freed.
+    pub backlog_bytes: u64,
     pub is_wasteful: bool,
     /// Whether it has more waste to free than half of the free space.
     pub is_pressed: bool,
@@ -105,7 +116,17 @@ impl Sorter {
                 usual_bytes.min(free_bytes / 2).max(worthwhile_bytes) + options.journal_file_bytes
             }
         };
-        self.oldest = survey.oldest_unsorted;
+        let settled_bytes = survey.unsorted_bytes - survey.scattered_bytes;
+        let tolerated_files = SETTLED_FILES_TOLERATED
+            + SETTLED_FILES_PER_FULL_ONE * settled_bytes / options.journal_file_bytes;
+        self.sorts_all = cx.allocator.is_full()
+            || survey.unpunched_bytes > tolerated_bytes
+            || survey.settled_files > tolerated_files;
+        let (oldest, due_bytes, file_bytes) = match self.sorts_all {
+            true => (survey.oldest_unsorted, survey.unsorted_bytes, survey.kept_bytes),
+            false => (survey.oldest_scattered, survey.scattered_bytes, survey.backlog_bytes),
+        };
+        (self.oldest, self.backlog_bytes) = (oldest, survey.backlog_bytes);
         self.is_wasteful = match &self.pass {
             None => waste_bytes > tolerated_bytes,
             // What a pass has copied so far looks like waste until it ends. But a pass that gets no
@@ -113,7 +134,7 @@ impl Sorter {
             Some(pass) => self.is_wasteful || waste_bytes > tolerated_bytes + pass.copied_bytes,
         };
         self.is_pressed = self.is_wasteful && self.oldest.is_some() && waste_bytes > free_bytes / 2;
-        self.is_sparse = survey.unsorted_bytes < survey.kept_bytes / SPARSE;
+        self.is_sparse = due_bytes < file_bytes / SPARSE;
         self.affordable_bytes = free_bytes.saturating_sub(options.journal_file_bytes) / 2;
     }
 
@@ -198,10 +219,12 @@ impl Sorter {
         }
         let left = files.map(|(&file, _)| file).nth(to_read.len());
         let before = left.unwrap_or(catalog.head().file);
-        let mut to_copy = Vec::new();
+        let is_left = |it: Unsorted| !self.sorts_all && it.is_settled(&catalog.options);
+        let (is_due, mut to_copy) =
+            (|it: Unsorted| it.first.file < before && !is_left(it), Vec::new());
         for (&replica_id, log) in catalog.logs().iter().rev() {
             let segments = log.history.segments().values().rev();
-            let due = segments.filter(|it| it.unsorted.is_some_and(|it| it.first.file < before));
+            let due = segments.filter(|it| it.unsorted.is_some_and(is_due));
             to_copy.extend(due.map(|segment| (replica_id, segment.id)));
         }
         to_read.retain(|(_, bytes)| !self.is_sparse && !bytes.is_empty());

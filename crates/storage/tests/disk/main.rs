@@ -23,6 +23,7 @@ mod retention;
 mod reuse;
 mod rig;
 mod search;
+mod settled;
 mod sharing;
 mod sorting;
 mod sweeps;

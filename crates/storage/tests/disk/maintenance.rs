@@ -64,7 +64,8 @@ fn a_slow_disk_shows_progress_while_writes_wait_for_a_checkpoint_of_many_replica
 
 #[test]
 fn a_large_file_is_removed_a_little_at_a_time() {
-    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..Options::default() });
+    let always_sorting = Options { large_run_bytes: u64::MAX, ..Options::default() };
+    let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..always_sorting });
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
     rig.write(Change::Append { replica_id: REPLICA, batches: huge, committed: Offset::new(1) });
     rig.checkpoint();

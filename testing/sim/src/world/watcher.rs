@@ -178,6 +178,10 @@ impl File for WatchedFile {
         self.inner.punch_hole(bytes)
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.inner.used_bytes()
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()?;
         lock(&self.written).iter_mut().for_each(|it| it.is_fsynced |= it.name == self.name);

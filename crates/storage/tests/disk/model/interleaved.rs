@@ -93,6 +93,10 @@ impl File for Interleaved<Arc<dyn File>> {
         self.0.punch_hole(bytes)
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        self.0.used_bytes()
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.1.around(|| self.0.sync())
     }

@@ -86,6 +86,18 @@ fn all_of_that_holds_whether_the_disk_sorts_at_once_or_never() {
 }
 
 #[test]
+fn all_of_that_holds_when_large_runs_stay_in_the_journal() {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt, Trouble::FullAndCorrupt]
+    {
+        for_each_seed(|seed| {
+            let large_run_bytes = [1, 500, 2000][seed as usize % 3];
+            let options = Options { large_run_bytes, ..Options::tiny() };
+            World { is_wide: seed % 2 == 1, ..World::new(seed, trouble, options) }.run();
+        });
+    }
+}
+
+#[test]
 fn all_of_that_holds_on_a_disk_so_slow_that_its_work_takes_many_turns() {
     for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
         run_seeds_with(trouble, &Options::tiny(), Duration::from_millis(100));
@@ -173,6 +185,8 @@ struct World {
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
     has_outline_corrupted: bool,
+    /// The disk died while it was being damaged. A later power loss must not undo what recovery has seen.
+    has_unsynced_damage: bool,
     /// The rows of the recovery table that have been applied.
     rows: Rows,
     /// The replicas that the last recovery said had lost their tails.
@@ -200,6 +214,7 @@ impl World {
             admitted: Vec::new(),
             has_journal_corrupted: false,
             has_outline_corrupted: false,
+            has_unsynced_damage: false,
             rows: Rows::new(),
             lost_tails: Vec::new(),
         }
@@ -225,6 +240,9 @@ impl World {
     }
 
     fn crash(&mut self) {
+        if std::mem::take(&mut self.has_unsynced_damage) {
+            return self.fs.power_loss(self.random.random());
+        }
         if self.is_wide && self.random.random_bool(0.3) {
             // The last fsync has failed, and the process restarts with the page cache as it was.
             self.fs.mark_clean();

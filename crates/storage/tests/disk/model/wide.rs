@@ -106,7 +106,7 @@ impl World {
         };
         let harm = self.random.random_range(0..7);
         // These fail if the disk has just died.
-        _ = match harm {
+        let outcome = match harm {
             0 => self.fs.remove(name),
             1 => self.fs.open(name, Access::Buffered).and_then(|file| file.resize(at)),
             2 | 3 => overwrite(block, 0, BLOCK_BYTES),
@@ -115,5 +115,6 @@ impl World {
             5 if !self.trouble.fills() => return self.fs.spoil_block(name, at),
             _ => overwrite(block + (at % 200).min(size - 1 - block), 0xff, 4),
         };
+        self.has_unsynced_damage |= outcome.is_err();
     }
 }
