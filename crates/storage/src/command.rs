@@ -375,7 +375,7 @@ pub enum Completion {
         replicas: Vec<(ReplicaId, u64)>,
         total_bytes: u64,
         free_bytes: u64,
-        /// The size of the sealed journal files, which hold the batches that are not sorted yet.
+        /// The size of the sealed journal files that are still to be sorted or freed.
         journal_bytes: u64,
     },
     /// The scrub's progress. It is sent at most once a tick, when it has changed.

@@ -22,8 +22,8 @@
 //! 5. A later write brings a high watermark beyond the batch. It then joins a `segment` in the
 //!    catalog, although its bytes stay where they are (`catalog::log`).
 //! 6. A [`Command::Read`] finds it by the catalog and the journal file's index (`reads`, `walk`).
-//! 7. If there is time, it is copied to its segment's own file (`maintenance::sorter`), and the
-//!    next checkpoint frees the journal file (`maintenance::checkpointer`).
+//! 7. If it lies in a small run and there is time, it is copied to its segment's own file
+//!    (`maintenance::sorter`), and the next checkpoint frees the journal file (`maintenance::checkpointer`).
 //!
 //! # Words
 //!

@@ -165,8 +165,8 @@ impl Reading {
             ),
             (
                 "disk_journal_bytes",
-                "Size of the disk's sealed journal files, in bytes. Their batches are durable, and \
-                 are sorted into segments when the device has bandwidth to spare. Until then they \
+                "Size of the disk's journal files that await sorting, in bytes. Their batches are \
+                 durable, and are sorted when the device has bandwidth to spare. Until then they \
                  are slower to read from the device. If it keeps growing, the device has none to \
                  spare.",
                 |disk| Some(disk.journal_bytes as f64),
