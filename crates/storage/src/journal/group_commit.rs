@@ -59,7 +59,7 @@ pub fn encode<'a>(
     let unpadded = out.end();
     let padding = (unpadded + BARE_HEADER_BYTES as u64).wrapping_neg() % BLOCK;
     let end = out.push(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;
-    assert!(end % BLOCK == 0, "a group commit ends within a block");
+    assert!(end.is_multiple_of(BLOCK), "a group commit ends within a block");
 
     let fields = [end - position, out.checksum_after(HEADER_BYTES)].map(u64::to_le_bytes);
     let mut header = BytesMut::with_capacity(HEADER_BYTES);
