@@ -30,6 +30,7 @@ use crate::links::{self, Links};
 use crate::metadata::{self, Affected};
 use crate::metadata_copy;
 use crate::metrics::BrokerMetrics;
+use crate::mirrors::Mirrors;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
 use crate::requests::{Context, Requests};
@@ -50,6 +51,7 @@ pub struct Broker {
     held_fetches: Vec<Waiter>,
     holds_clients: bool,
     links: Links,
+    mirrors: Mirrors,
 }
 
 impl Broker {
@@ -64,6 +66,7 @@ impl Broker {
             held_fetches: Vec::new(),
             holds_clients: false,
             links: Links::default(),
+            mirrors: Mirrors::default(),
             shared: Shared::new(config, now),
         }
     }
@@ -163,6 +166,9 @@ impl Broker {
                     self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
                 })
             }
+            Event::MirrorCall { id, call } => {
+                self.mirrors.serve(env, (&mut self.replicas, &mut self.coordinators), id, call)
+            }
             Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => env.controller.lose(node),
             Event::ControllerDisk(path) => env.controller.controller_disk = Some(path),
@@ -239,6 +245,7 @@ impl Broker {
             (Waiter::Operator(id), outcome) => {
                 env.out.push(Effect::Answer { id, reply: outcome.answer() })
             }
+            (Waiter::Mirror { id, place }, outcome) => self.mirrors.resume(env, id, place, outcome),
             (Waiter::Nobody, _) => {}
         }
     }
@@ -253,6 +260,7 @@ impl Broker {
         self.resume_waiters();
         let env = &mut self.shared.env();
         self.replicas.tick_peers(env);
+        self.mirrors.tick(env);
         self.links.tick(env, |view| self.replicas.peers(view), self.replicas.overload_time());
         self.shared.view.standing = match env.controller.is_unreachable(env.view.now()) {
             true if self.links.show_exclusion(env.view) => Standing::LeftBehind,
@@ -405,6 +413,7 @@ impl Broker {
         }
         if affected.metadata_answers {
             self.requests.forget_metadata_responses(view);
+            self.mirrors.note_metadata();
         }
         if affected.controllers {
             controller.forget_referrals();

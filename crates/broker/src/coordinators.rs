@@ -123,8 +123,8 @@ impl Coordinators {
     }
 
     /// Waits for an attempt to create the internal topic, which must be missing.
-    pub fn create_topic<M: Coordinator>(&mut self, env: &mut Env, waiter: RequestItem) {
-        M::shards(&mut self.shards).creation.request::<M>(env, waiter);
+    pub fn create_topic<M: Coordinator>(&mut self, env: &mut Env, waiter: impl Into<Waiter>) {
+        M::shards(&mut self.shards).creation.request::<M>(env, waiter.into());
     }
 
     pub fn await_pong(&mut self, env: &mut Env, node: NodeId, waiter: RequestItem) {

@@ -1,8 +1,11 @@
 //! The effects that a broker asks of the I/O layer (the node crate, or the simulator), and the ids that
 //! they share with its [events](crate::Event).
 
+use std::sync::Arc;
+
+use hawser_mirror::calls;
 use hawser_model::NodeId;
-use hawser_model::metadata::{Address, Controller, Quotas};
+use hawser_model::metadata::{Address, Cluster, Controller, Quotas};
 use hawser_protocol::kafka::Response;
 use hawser_protocol::kafka::messages::ApiVersionsRequest;
 use hawser_protocol::peer::{Message, admin};
@@ -58,6 +61,12 @@ pub enum Effect {
     Limit(Quotas),
     /// The topics whose batches the I/O layer must prepare from now on.
     Intakes(crate::intakes::Intakes),
+    /// The metadata by which the I/O layer must run mirrors from now on.
+    Mirrors(Arc<Cluster>),
+    MirrorAnswer {
+        id: u64,
+        answer: calls::Answer,
+    },
     /// The broker is registered and its disks are attached, or have had time to be. Emitted once.
     Ready,
     /// No controller serves this broker until an operator acts, so the command line must get through.

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use hawser_access::{Rights, User};
+use hawser_mirror::calls;
 use hawser_model::{NodeId, Nonce};
 use hawser_protocol::kafka::Request;
 use hawser_protocol::peer::{Message, admin};
@@ -36,6 +37,11 @@ pub enum Event {
         id: u64,
         rights: Rights,
         request: admin::Request,
+    },
+    /// From a mirror's threads, answered by [`Effect::MirrorAnswer`](crate::Effect::MirrorAnswer).
+    MirrorCall {
+        id: u64,
+        call: calls::Call,
     },
     Message {
         from: NodeId,

@@ -9,6 +9,7 @@
 //! | in front of the step | `admission` | `RequestChannel` |
 //! | the step | `broker`, `lifecycle`, `links`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
 //! | client requests | `requests` | `KafkaApis`, and the purgatories |
+//! | copies from other clusters | `mirrors` | |
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
 //! | the replica manager | `replica_manager` | `ReplicaManager` |
 //! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
@@ -43,6 +44,7 @@ mod log_start;
 mod metadata;
 mod metadata_copy;
 mod metrics;
+mod mirrors;
 mod operator;
 mod outbox;
 mod overload_detector;
@@ -61,6 +63,7 @@ pub use broker::Broker;
 pub use config::{Config, Security, Settings};
 pub use event::{ConnectionId, DiskSlot, Effect, Greeting, RequestId};
 pub use group_lag::GroupOffsets;
+pub use hawser_coordinator::partition_for;
 pub use input::{DiskEvent, Event};
 pub use intakes::Intakes;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};

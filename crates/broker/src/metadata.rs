@@ -57,13 +57,15 @@ impl Affected {
             | Record::Secret(_)
             | Record::NewcomersCounted
             | Record::TopicDefaults(_)
+            | Record::Mirror(_)
+            | Record::RemoveMirror(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
             Record::Access(_) => self.access = true,
             Record::Quota(_) => self.quotas = true,
             Record::Broker(broker) => self.brokers.push(broker.id),
             Record::RemoveBroker(id) => self.brokers.push(*id),
-            Record::Topic { id, .. } | Record::RemoveTopic(id) => {
+            Record::Topic { id, .. } | Record::RemoveTopic(id) | Record::Origin(id, _) => {
                 let topic = cluster.topic(*id).into_iter();
                 self.add(own, topic.flat_map(metadata::Topic::partitions));
                 self.deletion |= matches!(record, Record::RemoveTopic(_));

@@ -8,7 +8,7 @@ use hawser_access::{Resource, Rights};
 use hawser_model::metadata::Cluster;
 use hawser_model::{ProducerId, TopicId};
 use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
-use hawser_protocol::peer::admin::{Rejection, Reply, Request, TransactionInDoubt};
+use hawser_protocol::peer::admin::{MirrorChange, Rejection, Reply, Request, TransactionInDoubt};
 use hawser_protocol::peer::control::LEASE;
 
 use crate::coordinators::check_size_if_internal;
@@ -95,6 +95,14 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
         Request::AlterTopics { topics, .. } => {
             topics.iter().try_for_each(|it| of_topic(AlterConfigs, it.topic))
         }
+        Request::Mirror(
+            _,
+            MirrorChange::Create(_) | MirrorChange::Follow(_) | MirrorChange::Halt(_),
+        ) if !rights.are_unlimited() => {
+            let why = "a mirror writes topics and groups past their ACLs, so it takes a super user";
+            Err(Rejection::new(ErrorCode::ClusterAuthorizationFailed, why))
+        }
+        Request::Mirror(..) => rights.demand(Alter, Resource::Cluster),
         Request::AdvanceLogStarts(_) => {
             let advice = "records are deleted through Kafka's DeleteRecords request only";
             Err(Rejection::new(ErrorCode::InvalidRequest, advice))

@@ -24,9 +24,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::{
-    Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+    ClusterNow, Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
 };
-use hawser_protocol::batch::Submitted;
+use hawser_protocol::batch::{Batch, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{DeletionReason, Request};
@@ -122,6 +122,12 @@ impl ReplicaManager {
     pub fn append(&mut self, replica_id: ReplicaId, batch: Submitted, now: Timestamp) -> Offset {
         let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
         leader.append(log, batch, now)
+    }
+
+    /// The same for another cluster's batches, which must continue the log.
+    pub fn append_copied(&mut self, replica_id: ReplicaId, batches: Vec<Batch>, now: ClusterNow) {
+        let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
+        leader.append_copied(log, batches, now)
     }
 
     /// Waits until the batch that ends at offset `last` is committed, or is in doubt.

@@ -38,6 +38,17 @@ pub struct Named<'a> {
 }
 
 impl Named<'_> {
+    /// Fails if only coordinators may write to the topic, or only a mirror.
+    pub fn check_open_to_clients(&self) -> Result<(), ErrorCode> {
+        if self.topic.is_internal() {
+            Err(ErrorCode::InvalidTopicException)
+        } else if self.topic.mirrored().is_some() {
+            Err(ErrorCode::PolicyViolation)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Accepts only a client that names the current leader epoch, or none.
     pub fn admit(&self, claimed: Option<LeaderEpoch>) -> Result<(), ErrorCode> {
         match claimed {

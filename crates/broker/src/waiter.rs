@@ -29,6 +29,11 @@ pub enum Waiter {
     Fetch(SessionKey),
     /// A request from the HTTP interface, by the id of its event.
     Operator(u64),
+    /// One partition of a mirror's call.
+    Mirror {
+        id: u64,
+        place: usize,
+    },
     Replicas(ReplicaTask),
     Coordinators(CoordinatorTask),
     /// The outcome is of no interest.

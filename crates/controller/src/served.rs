@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hawser_model::FeatureLevel;
-use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::admin::{MirrorChange, Reply, Request};
 use hawser_protocol::peer::control::AskId;
 
 pub const REMEMBERED_REPLIES: usize = 256;
@@ -54,6 +54,8 @@ pub fn is_harmless_to_repeat(request: &Request) -> bool {
         | Request::CreatePartitions { validate_only, .. }
         | Request::AlterTopics { validate_only, .. } => *validate_only,
         Request::Operate { dry_run, .. } => *dry_run,
+        // The broker's next survey of the source corrects a stale one.
+        Request::Mirror(_, change) => matches!(change, MirrorChange::Follow(_)),
         Request::DeleteTopics(_)
         | Request::SetThrottles(_)
         | Request::ChangeAccess(_)

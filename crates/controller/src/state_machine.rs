@@ -29,6 +29,7 @@ mod leadership;
 mod limits;
 mod liveness;
 mod log_start;
+mod mirrors;
 mod mover;
 mod offline;
 mod old_disks;
@@ -309,6 +310,9 @@ impl StateMachine {
             }
             Request::ChangeAccess(lists) => {
                 Reply::Each(lists.into_iter().map(|it| change_access(pending, it)).collect())
+            }
+            Request::Mirror(name, change) => {
+                Reply::Each(mirrors::change(pending, held_names, &name, change))
             }
             Request::Status => Reply::Status(Box::new(self.status(heard))),
             Request::SetQuotas(lists) => Reply::Each(

@@ -13,6 +13,7 @@ mod classic;
 mod client;
 mod commit;
 mod consumer;
+mod copied;
 mod generation;
 mod group;
 mod key;

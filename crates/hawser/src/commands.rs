@@ -11,6 +11,7 @@ mod fault;
 mod features;
 mod group;
 mod migrate;
+mod mirror;
 mod node;
 mod operate;
 mod pair;
@@ -54,6 +55,8 @@ pub enum Command {
     Group(group::Arguments),
     /// List the transactions that a loss has left in doubt, or commit or abort them
     Transaction(transaction::Arguments),
+    /// Copy topics from Kafka or from another Hawser, at the same offsets
+    Mirror(mirror::Arguments),
     /// List, set or delete users and their passwords
     User(user::Arguments),
     /// List, add or remove ACLs
@@ -97,6 +100,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Consume(arguments) => consume::run(&arguments)?,
         Command::Group(arguments) => group::run(&arguments)?,
         Command::Transaction(arguments) => transaction::run(arguments)?,
+        Command::Mirror(arguments) => return mirror::run(arguments),
         Command::User(arguments) => user::run(arguments)?,
         Command::Acl(arguments) => acl::run(arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,

@@ -1,7 +1,6 @@
 //! A running cluster, as the command line reaches it: through any broker's Kafka address.
 
 mod brokers;
-mod connection;
 mod group;
 pub mod http;
 mod identity;
@@ -11,13 +10,13 @@ mod target;
 
 use anyhow::{Context, Result};
 use hawser_model::TopicId;
+use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
-use hawser_protocol::kafka::{ErrorCode, StrBytes};
 
 pub use brokers::{Brokers, Isolation, Offsets, Position};
-pub use connection::{Connection, Resource};
 pub use group::{Group, Member, Membership};
-pub use login::Login;
+pub use hawser_node::client::{Connection, Resource, check};
+pub use login::{Login, mechanism, read_password};
 pub use producer::{Producer, Receipt, record_time};
 pub use target::Target;
 
@@ -27,11 +26,6 @@ pub fn name_of(topic: &MetadataResponseTopic) -> &str {
 
 pub fn id_of(topic: &MetadataResponseTopic) -> TopicId {
     TopicId::new(topic.topic_id.as_u64_pair().1 as u32)
-}
-
-/// Fails unless `code` means success.
-pub fn check(code: i16) -> Result<()> {
-    ErrorCode::try_from_code(code).map_or(Ok(()), |error| Err(error.into()))
 }
 
 /// [`check`], in the broker's own words if it gave any.

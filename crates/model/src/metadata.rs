@@ -11,6 +11,7 @@ mod broker;
 mod cluster;
 mod controller;
 mod evidence;
+mod mirror;
 mod partition;
 mod quotas;
 mod record;
@@ -26,6 +27,10 @@ pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use controller::{Controller, ControllerState};
 pub use evidence::{CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog};
+pub use mirror::{
+    Concealed, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source, SourceLogin,
+    SourceTls, SourceTopicId,
+};
 pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, TornTransaction, Truncation,
     WriteOff, count_brokers,

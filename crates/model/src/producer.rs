@@ -75,6 +75,18 @@ impl ProducerId {
         Self(Self::BOUND | (u128::from_le_bytes(hash) as u64 % Self::BOUND))
     }
 
+    /// Whether a Hawser cluster, this one or any other, may have issued it.
+    pub fn may_be_issued_here(self) -> bool {
+        self.0 & Self::ISSUED_HERE != 0
+    }
+
+    /// The id that a transaction of the cluster `source` has in a mirror's copy. Only one that Hawser
+    /// may issue is changed, so a copy of the copy keeps it.
+    pub fn copied_from(self, source: &str) -> Self {
+        let key = ClusterSecret::new([0; 16]);
+        if self.may_be_issued_here() { self.bound_to(source, &key) } else { self }
+    }
+
     /// Whether this id may have come from [`Self::bound_to`].
     pub fn is_bound(self) -> bool {
         self.0 / Self::BOUND == 1

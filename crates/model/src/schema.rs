@@ -62,6 +62,9 @@ schema! {
         12 Secret(secret: ClusterSecret),
         13 TopicDefaults(configs: BTreeMap<String, String>),
         14 NewcomersCounted,
+        20 Mirror(mirror: Box<Mirror>),
+        21 RemoveMirror(name: String),
+        22 Origin(id: TopicId, origin: Box<Origin>),
     }
 }
 
@@ -88,6 +91,7 @@ schema! {
     struct Topic {
         0 id: TopicId, 1 name: String, 2 recreation: Option<Recreation>, 3 settings: TopicSettings,
         4 ever_compacted: bool, 5 partitions: Vec<Partition>,
+        10 origin: Option<Box<Origin>> [optional],
     }
     struct TopicSettings {
         0 overrides: BTreeMap<String, String>, 1 min_isr: u8, 2 max_batch_bytes: u32,

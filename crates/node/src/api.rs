@@ -1,8 +1,10 @@
 //! The paths and bodies of the HTTP interface, shared by the server and its clients.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use hawser_model::NodeId;
+use hawser_model::metadata::{Selection, Source};
 use hawser_storage::fs::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +24,18 @@ pub const PARTITIONS: &str = "/api/partitions/{topic}/{first}";
 pub const ADMIN: &str = "/admin";
 /// POST a [`DiskToOpen`] to a broker.
 pub const DISKS: &str = "/disks";
+/// GET from a broker: its `Report` on each mirror.
+pub const MIRRORS: &str = "/api/mirrors";
+/// GET from a broker: a `Survey` of the mirror's source.
+pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
+/// POST a [`NewMirror`] to a broker, for a [`MirrorPlan`].
+pub const NEW_MIRROR: &str = "/mirrors";
 /// POST an [`Injection`].
 pub const FAULT: &str = "/fault";
 /// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
 pub const POWER_CUT: &str = "/fault/power-cut";
 
-/// After [`ADMIN`] or [`DISKS`], a slash and a broker's `boot` say which process the request is
+/// After [`ADMIN`], [`DISKS`] or a mirror's path, a slash and a broker's `boot` say which process the request is
 /// meant for. Any other node refuses it, also one of a release that knows no such path.
 pub fn meant_for(path: &str, boot: &str) -> String {
     format!("{path}/{boot}")
@@ -86,4 +94,23 @@ pub struct Injection {
     pub disk: Option<usize>,
     #[serde(flatten)]
     pub fault: Fault,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewMirror {
+    pub name: String,
+    pub source: Source,
+    pub selection: Selection,
+    /// If set, nothing is created.
+    pub is_plan: bool,
+}
+
+/// What a mirror would copy of its source as that is now.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MirrorPlan {
+    /// Each with its partition count.
+    pub topics: BTreeMap<String, u32>,
+    pub groups: Vec<String>,
+    /// What cannot be copied, or will be different here, with the topics that it concerns.
+    pub remarks: BTreeMap<String, Vec<String>>,
 }

@@ -19,6 +19,7 @@ use crate::listings::Listings;
 use crate::mailbox::Mailbox;
 use crate::metadata_queue::MetadataQueue;
 use crate::metrics::Metrics;
+use crate::mirrors::Mirrors;
 use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::relay::Relay;
@@ -28,6 +29,7 @@ pub struct BrokerLoop {
     pub pace: Pace,
     pub answers: Outbox,
     pub relay: Arc<Relay>,
+    pub mirrors: Arc<Mirrors>,
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
@@ -96,6 +98,8 @@ impl BrokerLoop {
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
             Effect::Limit(quotas) => self.answers.limit(quotas),
             Effect::Intakes(topics) => self.answers.set_intakes(topics),
+            Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
+            Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),
             // Without the metadata, a user's login would be refused, which is fatal to most clients.
             Effect::AwaitsOperator if self.authenticator.is_some() => {}

@@ -4,6 +4,7 @@ mod browsers;
 mod guard;
 mod listener;
 mod login;
+mod mirrors;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::{Metrics, plain};
+use crate::mirrors::Mirrors;
 use crate::process;
 use crate::relay::Relay;
 use crate::status_query::StatusCollector;
@@ -47,6 +49,7 @@ pub struct Http {
     pub folders: Arc<Folders>,
     pub store: Option<Arc<ControllerStore>>,
     pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
+    pub mirrors: Option<Arc<Mirrors>>,
     pub status_collector: Arc<StatusCollector>,
     pub helpers: Handle,
 }
@@ -74,6 +77,7 @@ impl Http {
             .route(&api::meant_for(api::DISKS, "{boot}"), post(open_disk))
             .route(api::FAULT, post(inject))
             .route(api::POWER_CUT, post(cut_power))
+            .merge(mirrors::routes())
             .with_state(Arc::new(self))
     }
 
@@ -112,7 +116,8 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
             status_collector.own_lags(),
             status_collector.own_overview()
         );
-        let text = node.metrics.text(broker_metrics, lags, overview);
+        let mirrors = node.mirrors.as_ref().map(|it| it.lags()).unwrap_or_default();
+        let text = node.metrics.text(broker_metrics, lags, overview, mirrors);
         if is_open { text } else { plain::from_open_metrics(&text) }
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())

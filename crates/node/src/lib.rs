@@ -15,11 +15,13 @@
 //! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
+//! | `mirror-*` | a mirror's requests to its source, if the cluster has one |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;
 mod authenticator;
 mod broker_loop;
+pub mod client;
 mod clients;
 mod clock;
 pub mod config;
@@ -37,6 +39,7 @@ mod log;
 mod mailbox;
 mod metadata_queue;
 mod metrics;
+mod mirrors;
 mod node;
 mod open_files;
 mod pace;

@@ -6,12 +6,14 @@
 mod broker;
 mod cluster;
 mod groups;
+mod mirrors;
 pub mod plain;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use hawser_broker::BrokerMetrics;
+use hawser_mirror::progress::Lags;
 use hawser_model::text::escape_lines;
 use hawser_protocol::peer::status_query::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
@@ -123,6 +125,7 @@ impl Metrics {
         broker_metrics: Option<BrokerMetrics>,
         lags: Option<Vec<GroupLag>>,
         overview: Option<Arc<Overview>>,
+        mirrors: Vec<(String, Lags)>,
     ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
         self.resource_shortages.inner().store(shortage::count(), Ordering::Relaxed);
@@ -136,6 +139,7 @@ impl Metrics {
         if let Some(overview) = overview {
             registry.register_collector(Box::new(cluster::Reading(overview)));
         }
+        registry.register_collector(Box::new(mirrors::Reading(mirrors)));
         let mut text = format!(
             "# HELP process_cpu_seconds Seconds of CPU time used by all threads of this node.\n\
              # TYPE process_cpu_seconds counter\n\

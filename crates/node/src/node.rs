@@ -18,14 +18,13 @@ use hawser_storage::Owner;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use self::broker_role::BrokerThreads;
+use self::broker_role::{BrokerThreads, RunningBroker};
 use crate::api::Phase;
 use crate::authenticator::Authenticator;
 use crate::config::{Config, Role};
 use crate::console::Console;
 use crate::controller_loop::ControllerLoop;
 use crate::controller_store::ControllerStore;
-use crate::disks::Disks;
 use crate::disks::folders::Folders;
 use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
@@ -35,7 +34,6 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
-use crate::relay::Relay;
 use crate::socket::Port;
 use crate::status_query::{Machines, StatusCollector};
 use crate::tls::Tls;
@@ -96,9 +94,10 @@ impl<'a> Node<'a> {
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
-        let broker = threads.zip(kafka_port);
-        let broker = broker.map(|(threads, port)| node.start_broker(&threads, port));
-        node.start_http(&http_thread, http_listener, broker.transpose()?)?;
+        let (broker, status) = (threads.zip(kafka_port), node.start_status_collector()?);
+        let broker =
+            broker.map(|(threads, port)| node.start_broker(&threads, port, Arc::clone(&status)));
+        node.start_http(&http_thread, http_listener, broker.transpose()?, status);
         Ok(node)
     }
 
@@ -166,9 +165,10 @@ impl<'a> Node<'a> {
         &self,
         thread: &Handle,
         listener: TcpListener,
-        broker: Option<(Arc<Relay>, Arc<Disks>)>,
-    ) -> Result<()> {
-        let status_collector = self.start_status_collector()?;
+        broker: Option<RunningBroker>,
+        status_collector: Arc<StatusCollector>,
+    ) {
+        let (broker, mirrors) = broker.unzip();
         let console = Console::routes(
             self.owner.clone(),
             Arc::clone(&self.peers),
@@ -182,13 +182,13 @@ impl<'a> Node<'a> {
             folders: Arc::clone(&self.folders),
             store: self.store.clone(),
             broker,
+            mirrors,
             status_collector,
             helpers: self.helpers.clone(),
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
         let routes = guard.around(http.routes().merge(console));
         thread.spawn(http::serve(listener, routes, self.tls.clone()));
-        Ok(())
     }
 
     fn start_status_collector(&self) -> Result<Arc<StatusCollector>> {

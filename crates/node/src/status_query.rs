@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use hawser_broker::{Broker, BrokerMetrics};
 use hawser_controller::Controller;
+use hawser_model::metadata::Cluster;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer;
 use hawser_protocol::peer::status_query::{Answer, GroupLag, Message, Overview, Question};
@@ -115,6 +116,11 @@ impl StatusCollector {
     /// `None` unless this node has a broker that is stepping.
     pub async fn own_broker_metrics(&self) -> Option<BrokerMetrics> {
         self.machines.broker.as_ref()?.inspect(Broker::metrics).await
+    }
+
+    /// `None` unless this node has a broker that is stepping.
+    pub async fn own_metadata(&self) -> Option<Cluster> {
+        self.machines.broker.as_ref()?.inspect(|it| it.cluster().clone()).await
     }
 
     /// `None` unless this node is the active controller.

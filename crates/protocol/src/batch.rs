@@ -11,6 +11,7 @@ mod blocks;
 mod build;
 mod check;
 mod compression;
+mod copied;
 mod fingerprint;
 mod intake;
 mod invalid;
@@ -21,6 +22,7 @@ mod record;
 pub use allowance::Allowance;
 pub use build::Builder;
 pub use compression::Compression;
+pub use copied::{Copied, Likeness, Uncopyable};
 pub use fingerprint::{Fingerprint, Fingerprints};
 pub use invalid::Invalid;
 pub use keyless::Keyless;
@@ -58,7 +60,8 @@ pub struct BatchHeader {
 }
 
 /// What a batch's body says about itself. It equals [`Contents::of`] that body, except that the
-/// leader may have bound the producer id to a user with [`ProducerId::bound_to`].
+/// leader may have bound the producer id to a user with [`ProducerId::bound_to`], and that a
+/// [`Copied`] batch has no producer unless it is in a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The number of offsets that the batch covers, at least 1. After compaction it may hold fewer

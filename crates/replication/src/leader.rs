@@ -6,6 +6,7 @@
 //! that has been deposed without knowing it cannot commit, because its successor is among the
 //! replicas that it waits for.
 
+mod copying;
 mod isr;
 mod lag;
 mod newcomer;

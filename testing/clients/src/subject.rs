@@ -30,8 +30,14 @@ impl Subject {
     }
 
     pub fn kafka(brokers: u16) -> Result<Self> {
+        Self::kafka_with(brokers, &[])
+    }
+
+    /// `settings` are lines of `server.properties`.
+    pub fn kafka_with(brokers: u16, settings: &[&str]) -> Result<Self> {
         let folder = TempDir::with_prefix("kafka-")?;
-        let settings = vec!["group.initial.rebalance.delay.ms=0".into()];
+        let settings = ["group.initial.rebalance.delay.ms=0"].iter().chain(settings);
+        let settings = settings.map(|&it| it.to_owned()).collect();
         let shape = KafkaShape { brokers, disks: DISKS, controllers: 1, settings };
         Ok(Self::Kafka(Box::new(Kafka::start(shape, folder.path())?), folder))
     }

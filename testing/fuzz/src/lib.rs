@@ -16,6 +16,7 @@ mod golden;
 #[cfg(test)]
 mod hostile;
 mod logins;
+mod mirrors;
 mod peers;
 mod requests;
 mod stored;
@@ -32,6 +33,8 @@ pub const TARGETS: &[Target] = &[
     requests::REQUEST,
     requests::CONSUMER_PROTOCOL,
     batches::RECORD_BATCH,
+    mirrors::COPIED_BATCHES,
+    mirrors::SOURCE_ANSWER,
     logins::SASL,
     admin::HTTP_BODY,
     peers::PEER_MESSAGE,

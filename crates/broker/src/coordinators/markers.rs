@@ -156,8 +156,10 @@ impl Markers {
     ) {
         let (view, entry, failure) =
             (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
-        let leading =
-            leading(view, replicas, partition).filter(|it| shard::can_commit(replicas, *it));
+        // A transaction can name a copy only once it is promoted, which this broker has yet to hear.
+        let is_copy = view.cluster.topic(partition.topic).is_some_and(|it| it.mirrored().is_some());
+        let leading = leading(view, replicas, partition);
+        let leading = leading.filter(|it| !is_copy && shard::can_commit(replicas, *it));
         let Some(leading) = leading else { return env.out.wake(waiter, failure) };
         let replica_id = leading.replica_id;
         if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {

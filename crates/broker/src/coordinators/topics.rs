@@ -11,7 +11,7 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Rejection, Reply, Request};
 
 use crate::env::Env;
 use crate::view::View;
-use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, ShardTask};
+use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, ShardTask, Waiter};
 
 const WAIT_FOR_CREATION: Duration = Duration::from_secs(2);
 
@@ -39,10 +39,10 @@ impl Kind for Transactions {
 
 /// The requests that wait for the controller to create one internal topic.
 #[derive(Default)]
-pub struct Creation(Vec<RequestItem>);
+pub struct Creation(Vec<Waiter>);
 
 impl Creation {
-    pub fn request<M: Kind>(&mut self, env: &mut Env, waiter: RequestItem) {
+    pub fn request<M: Kind>(&mut self, env: &mut Env, waiter: Waiter) {
         self.0.push(waiter);
         if self.0.len() > 1 {
             return;

@@ -204,7 +204,7 @@ impl ReplicaManager {
                 .command(hosted.slot, Command::SetNeighbourhood { replica_id, neighbourhood });
         }
         hosted.replica.log.set_timestamp_kind(topic.settings.timestamps);
-        let retention = topic.settings.effective_retention();
+        let retention = topic.retention();
         let compaction = topic.settings.effective_compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
@@ -229,6 +229,11 @@ impl ReplicaManager {
         let is_in_sync = partition.in_sync().any(|replica| replica.id == replica_id);
         let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
         hosted.replica.assign(partition, takes_records, now.latest);
+        if topic.origin.as_ref().is_some_and(|it| it.is_promoted)
+            && let Some((leader, log)) = hosted.replica.as_leader()
+        {
+            leader.abort_copied_transactions(log, now);
+        }
         if hosted.replica.following() != followed {
             if let Some((leader, ..)) = followed {
                 self.pulls.unfollow(leader, replica_id, partition.epoch);

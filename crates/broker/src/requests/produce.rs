@@ -29,7 +29,7 @@ use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_replication::RetrySearch;
 
-use self::decision::{decide, refuse_internal};
+use self::decision::decide;
 use self::refusals::{Origin, Refusals};
 use self::retries::Found;
 use self::state::{Attempt, Decision, Event, Records};
@@ -361,8 +361,10 @@ impl Producers {
         let lacks_keys =
             code == ErrorCode::InvalidRecord && needs_keys && !origin.keyless.is_empty();
         let records = lacks_keys.then(|| origin.keyless.clone().into());
-        let message =
-            records.is_some().then_some("a compacted topic takes no record without a key");
+        let message = match code {
+            ErrorCode::PolicyViolation => Some("a mirror's copy is read-only until it is promoted"),
+            _ => lacks_keys.then_some("a compacted topic takes no record without a key"),
+        };
         self.fail(Refusal { code, message, leader, records })
     }
 
@@ -398,7 +400,7 @@ fn join_transaction(
     let (transactional_id, Stamp { id, epoch, .. }) =
         transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
     let named = cx.view.find(&origin.topic, origin.index)?;
-    refuse_internal(named)?;
+    named.check_open_to_clients()?;
     let writer = Writer {
         transactional_id: transactional_id.as_str().into(),
         producer: ProducerIdentity { id, epoch },

@@ -128,7 +128,7 @@ fn writable(
     index: i32,
 ) -> Result<PartitionId, ErrorCode> {
     let named = view.find_for(rights, Write, topic, index)?;
-    if named.topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(named.id) }
+    named.check_open_to_clients().map(|()| named.id)
 }
 
 /// A client sends AddOffsetsToTxn before it has looked for the group's coordinator, so

@@ -67,6 +67,9 @@ fn plan(
     index: i32,
 ) -> Result<(PartitionId, Marker), ErrorCode> {
     let named = cx.view.find(topic, index)?;
+    if named.topic.mirrored().is_some() {
+        return Err(ErrorCode::PolicyViolation);
+    }
     let Leading { leader, log, .. } = cx.leading(named.partition)?;
     let unasked = leader.spans_loss(log, producer.id).then_some(Finding::Unasked);
     let doubt = cx.doubt_about(named.id, producer.id).or(unasked);

@@ -18,8 +18,11 @@ pub fn advance_log_start(pending: &mut PendingImage, proposal: StartProposal) {
         return;
     };
     let is_justified = match reason {
-        DeletionReason::Retention(limits) => limits == topic.settings.effective_retention(),
-        DeletionReason::DeleteRecords => topic.settings.cleanup.delete,
+        DeletionReason::Retention(limits) => limits == topic.retention(),
+        DeletionReason::DeleteRecords => {
+            topic.settings.cleanup.delete && topic.mirrored().is_none()
+        }
+        DeletionReason::Source => topic.mirrored().is_some(),
     };
     if is_justified && start.epoch == partition.epoch && start > partition.start {
         pending.record(Record::LogStart(id, start));

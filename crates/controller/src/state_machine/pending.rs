@@ -357,6 +357,9 @@ impl PendingImage {
             | Record::Topic { .. }
             | Record::LogStart(..)
             | Record::Throttle(_)
+            | Record::Mirror(_)
+            | Record::RemoveMirror(_)
+            | Record::Origin(..)
             | Record::Quota(_) => {}
         }
         self.cluster.apply(record);

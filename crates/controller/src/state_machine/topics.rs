@@ -4,9 +4,9 @@
 //!
 //! Each topic of a request is checked in full before anything is recorded for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Partition, Record, Replica, ReplicaState, Topic};
+use hawser_model::metadata::{Origin, Partition, Record, Replica, ReplicaState, Topic};
 use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{
@@ -126,15 +126,25 @@ pub fn grow_topics(
 ) -> Vec<Outcome> {
     let mut budget = MOST_REPLICAS_AT_ONCE;
     let grow = |pending: &mut PendingImage, growth: &NewPartitions| {
-        let shape = Shape::of_growth(known_topic(pending, growth.topic)?, growth)?;
-        let placer = check_shape(pending, &shape, &mut budget)?;
-        check_limit_on_replicas(pending, shape.partitions * shape.replicas)?;
-        if !validate_only {
-            add_partitions(pending, growth.topic, &shape, placer);
-        }
-        Ok(())
+        refuse_if_mirrored(known_topic(pending, growth.topic)?)?;
+        grow_topic(pending, growth, validate_only, &mut budget)
     };
     serve_each(pending, topics, |growth| growth.topic, grow)
+}
+
+pub fn grow_topic(
+    pending: &mut PendingImage,
+    growth: &NewPartitions,
+    validate_only: bool,
+    budget: &mut usize,
+) -> Outcome {
+    let shape = Shape::of_growth(known_topic(pending, growth.topic)?, growth)?;
+    let placer = check_shape(pending, &shape, budget)?;
+    check_limit_on_replicas(pending, shape.partitions * shape.replicas)?;
+    if !validate_only {
+        add_partitions(pending, growth.topic, &shape, placer);
+    }
+    Ok(())
 }
 
 pub fn alter_topics(
@@ -167,12 +177,34 @@ fn alter_topic(
             None => overrides.remove(name),
         };
     }
+    let is_changed = |name: &&String| overrides.get(*name) != topic.settings.overrides.get(*name);
+    let mut changed = overrides.keys().chain(topic.settings.overrides.keys()).filter(is_changed);
+    if changed.any(|name| Origin::dictates(name)) {
+        refuse_if_mirrored(topic)?;
+    }
+    override_configs(pending, alteration.topic, overrides, validate_only)
+}
+
+/// Only its mirror changes a copy's partition count, and the configs that come from the source.
+fn refuse_if_mirrored(topic: &Topic) -> Outcome {
+    let Some(Origin { mirror, .. }) = topic.mirrored() else { return Ok(()) };
+    let why = format!("the mirror '{mirror}' copies this topic; make the change at its source");
+    reject(ErrorCode::PolicyViolation, why)
+}
+
+pub fn override_configs(
+    pending: &mut PendingImage,
+    id: TopicId,
+    overrides: BTreeMap<String, String>,
+    validate_only: bool,
+) -> Outcome {
+    let topic = known_topic(pending, id)?;
     let settings = checked(pending, topic.settings.altered(overrides, &defaults(pending)?))?;
     check_cleanup(&topic.name, &settings)?;
     let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
     check_limit_on_configs(pending, growth)?;
     if !validate_only {
-        change_settings(pending, alteration.topic, settings);
+        change_settings(pending, id, settings);
     }
     Ok(())
 }
@@ -360,7 +392,7 @@ pub fn check_brokers(
     why.map_or(Ok(()), |why| reject(ErrorCode::InvalidReplicaAssignment, why))
 }
 
-fn check_name(name: &str) -> Outcome {
+pub fn check_name(name: &str) -> Outcome {
     let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
     if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
         let why = format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'");

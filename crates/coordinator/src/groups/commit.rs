@@ -6,7 +6,7 @@ use hawser_protocol::kafka::ErrorCode;
 
 use super::group::Group;
 use super::key::TopicPartition;
-use super::offsets::{Commit, Committed, Offsets, Stored};
+use super::offsets::{Commit, Committed, Committer, Offsets, Stored};
 use super::{Groups, check_group_id};
 use crate::{Context, Entry};
 
@@ -22,10 +22,11 @@ pub struct Position<'a> {
 
 impl Groups {
     pub fn commit(&mut self, context: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
+        let is_copied = matches!(commit.by, Committer::Mirror);
         // An offset whose topic has been deleted while the request waited is of no use to anyone.
         let offsets = Vec::from_iter(commit.offsets.iter().filter_map(|(partition, committed)| {
             let key = TopicPartition::of(*partition, context.cluster)?;
-            Some((key, Stored { topic: partition.topic, committed: committed.clone() }))
+            Some((key, Stored { topic: partition.topic, committed: committed.clone(), is_copied }))
         }));
         let names = offsets.iter().map(|(key, _)| commit.group.len() + key.topic.len());
         if names.sum::<usize>() > MAX_COMMIT_BYTES {

@@ -290,11 +290,13 @@ impl Group {
         let topics = self.offsets.settled().map(|(_, offset)| offset.topic);
         let unread = topics.filter(|it| read.as_ref().is_some_and(|read| !read.contains(it)));
         self.unsubscribed.review(unread, self.membership.changed_at(scope), now.latest);
-        let stale = self.offsets.settled().filter(|(_, Stored { topic, committed: offset })| {
-            let idle_for = self.unsubscribed.since(*topic).map(|it| now.age_of(it.max(offset.at)));
-            scope.cluster.was_deleted(*topic)
-                || idle_for >= Some(offset.retention.unwrap_or(retention))
-        });
+        let stale =
+            self.offsets.settled().filter(|(_, Stored { topic, committed: offset, .. })| {
+                let idle_for =
+                    self.unsubscribed.since(*topic).map(|it| now.age_of(it.max(offset.at)));
+                scope.cluster.was_deleted(*topic)
+                    || idle_for >= Some(offset.retention.unwrap_or(retention))
+            });
         let slice = SWEEP_SLICE_BYTES / (OFFSET_BYTES + scope.group.len());
         let stale = Vec::from_iter(stale.map(|(key, _)| key.clone()).take(slice));
         let has_finished = stale.len() < slice;

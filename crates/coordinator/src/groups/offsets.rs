@@ -39,6 +39,7 @@ pub enum Committer {
     },
     /// The broker has made sure that this partition is part of the producer's open transaction.
     Transaction(ProducerIdentity),
+    Mirror,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +58,8 @@ pub struct Committed {
 pub struct Stored {
     pub topic: TopicId,
     pub committed: Committed,
+    /// Whether a mirror has written it, and no client.
+    pub is_copied: bool,
 }
 
 /// The offsets are under the same keys as their records, so one replaces another exactly when
@@ -150,7 +153,7 @@ impl Offsets {
     /// Each committed offset, in the order of the partitions' ids.
     pub fn committed(&self) -> Vec<(PartitionId, i64)> {
         let mut all =
-            Vec::from_iter(self.committed.iter().map(|(key, Stored { topic, committed })| {
+            Vec::from_iter(self.committed.iter().map(|(key, Stored { topic, committed, .. })| {
                 (PartitionId { topic: *topic, index: key.index }, committed.offset)
             }));
         all.sort_unstable();

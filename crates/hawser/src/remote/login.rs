@@ -2,12 +2,13 @@
 
 mod tls;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use hawser_access::Secret;
 use hawser_access::sasl::Mechanism;
 use hawser_model::metadata::ScramHash;
+use hawser_node::client::{Credentials, Options};
 
 pub use tls::TlsFiles;
 
@@ -39,21 +40,31 @@ impl Login {
     /// `None` if no user was named.
     pub fn credentials(&self) -> Result<Option<(&str, Secret)>> {
         let Some(user) = &self.user else { return Ok(None) };
-        let password = match &self.password_file {
-            Some(path) => {
-                let contents = std::fs::read(path).context("cannot read --password-file")?;
-                Secret::from_file_contents(&contents)
-                    .map_err(anyhow::Error::msg)
-                    .context("--password-file")?
-            }
-            None => Secret::new(std::env::var(PASSWORD_VARIABLE).ok().with_context(|| {
-                format!("give {user}'s password in {PASSWORD_VARIABLE}, or with --password-file")
-            })?),
-        };
-        Ok(Some((user, password)))
+        let file = (self.password_file.as_deref(), "--password-file");
+        Ok(Some((user, read_password(user, PASSWORD_VARIABLE, file)?)))
+    }
+
+    pub fn for_kafka(&self) -> Result<Credentials> {
+        let tls = self.tls.read()?.map(|tls| tls.for_kafka()).transpose()?;
+        let sasl = self.credentials()?.map(|(user, it)| (self.mechanism(), user.to_owned(), it));
+        Ok(Credentials { tls, sasl, options: Options::OWN_CLUSTER })
     }
 }
 
-fn mechanism(name: &str) -> Result<Mechanism, &'static str> {
+/// From the file that `option` has named, or else from the environment.
+pub fn read_password(
+    user: &str,
+    variable: &str,
+    (file, option): (Option<&Path>, &str),
+) -> Result<Secret> {
+    let Some(path) = file else {
+        let advice = || format!("give {user}'s password in {variable}, or with {option}");
+        return std::env::var(variable).ok().map(Secret::new).with_context(advice);
+    };
+    let contents = std::fs::read(path).with_context(|| format!("cannot read {option}"))?;
+    Secret::from_file_contents(&contents).map_err(anyhow::Error::msg).context(option.to_owned())
+}
+
+pub fn mechanism(name: &str) -> Result<Mechanism, &'static str> {
     Mechanism::named(name).ok_or("give SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")
 }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::PartitionId;
 use hawser_node::api::{self};
+use hawser_node::client::{Remote, address_of, cluster_id};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
@@ -54,7 +55,7 @@ impl Target {
     }
 
     pub(super) fn connect(&self, address: &str) -> Result<Connection> {
-        let mut connection = Connection::open(address, &self.login)?;
+        let mut connection = Connection::open(address, &self.login.for_kafka()?)?;
         let identity = Identity::of(&mut connection)?;
         let first = match identity.has_joined() {
             true => self.first_to_answer.get_or_init(|| identity.clone().into()),
@@ -99,7 +100,7 @@ impl Target {
     pub(super) fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
         let request = metadata_request(Some(Vec::new()));
         let brokers = self.with_any_broker(|it| it.call(&request, METADATA_VERSION))?.brokers;
-        Ok(brokers.iter().map(|it| (it.node_id, join(&it.host, &it.port.to_string()))).collect())
+        Ok(brokers.iter().map(|it| (it.node_id, address_of(&it.host, it.port))).collect())
     }
 
     pub fn topic(&self, name: &str) -> Result<MetadataResponseTopic> {
@@ -117,7 +118,20 @@ impl Target {
 
     /// Sends a request to the active controller, without retrying.
     pub fn ask(&self, request: &Request) -> Result<Reply> {
-        self.post(&self.with_any_broker(HttpPort::of)?, api::ADMIN, request)
+        self.post(&self.any_http_port()?, api::ADMIN, request)
+    }
+
+    pub fn any_http_port(&self) -> Result<HttpPort> {
+        self.with_any_broker(HttpPort::of)
+    }
+
+    /// The same cluster, as a mirror would survey it.
+    pub fn remote(&self) -> Result<Remote> {
+        Ok(Remote::new(
+            self.bootstrap.clone(),
+            self.login.for_kafka()?,
+            self.with_any_broker(cluster_id)?,
+        ))
     }
 
     /// Like [`Self::ask`], or through the HTTP address of a broker whose Kafka port may be closed.
@@ -150,6 +164,10 @@ impl Target {
     ) -> Result<T> {
         let path = api::meant_for(path, &port.owner.boot);
         self.http(&port.address)?.post(&path, body)
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, port: &HttpPort, path: &str) -> Result<T> {
+        self.http(&port.address)?.get(&api::meant_for(path, &port.owner.boot))
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
@@ -196,10 +214,6 @@ impl Target {
     }
 }
 
-fn join(host: &str, port: &str) -> String {
-    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
-}
-
 /// Asks about the named topics, or about all if none is named.
 pub(super) fn request_about(topics: &[String]) -> MetadataRequest {
     let named = topics.iter().map(|name| {
@@ -225,7 +239,7 @@ impl HttpPort {
         let port =
             broker.setting(Resource::Broker, &owner.broker.to_string(), "hawser.http.port")?;
         Ok(Self {
-            address: join(broker.host(), &port.context("that broker is not Hawser")?),
+            address: address_of(broker.host(), port.context("that broker is not Hawser")?),
             owner,
         })
     }

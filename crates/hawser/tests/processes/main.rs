@@ -17,6 +17,7 @@ mod full_file_system;
 mod limits;
 mod local_cluster;
 mod log_start;
+mod mirrors;
 mod moves;
 mod node;
 mod replication_factor;

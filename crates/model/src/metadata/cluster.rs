@@ -15,14 +15,14 @@ use uuid::Uuid;
 use self::config_bytes::config_bytes_of;
 use self::history::History;
 use self::producer_ranges::UsedRanges;
-use super::Controller;
 use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
     Replica, ReusedNames, Throttles, Witness,
 };
+use super::{Controller, Mirror, Origin};
 use crate::{
-    BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId, TopicId,
-    TopicSettings,
+    BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId,
+    Retention, TopicId, TopicSettings,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +53,7 @@ pub struct Cluster {
     config_bytes: usize,
     history: History,
     used_ranges: UsedRanges,
+    mirrors: BTreeMap<String, Mirror>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +67,8 @@ pub struct Topic {
     /// stops when the policy changes, so replicas may differ for good in their superseded records.
     pub ever_compacted: bool,
     pub partitions: Vec<Partition>,
+    /// Set if a mirror has created it.
+    pub origin: Option<Box<Origin>>,
 }
 
 impl Cluster {
@@ -100,6 +103,12 @@ impl Cluster {
                 self.topic_ids.remove(&topic.name);
                 self.reused_names.deleted(topic.name.clone());
                 self.catalog_version += 1;
+            }
+            Record::Mirror(it) => _ = self.mirrors.insert(it.name.clone(), Mirror::clone(it)),
+            Record::RemoveMirror(name) => _ = self.mirrors.remove(name),
+            Record::Origin(id, origin) => {
+                let topic = self.topics.get_mut(id).expect("only a known topic has an origin");
+                Arc::make_mut(topic).origin = Some(origin.clone());
             }
             Record::Access(change) => self.access.apply(change),
             Record::Quota(quota) => self.quotas.apply(quota),
@@ -140,16 +149,16 @@ impl Cluster {
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
-        let (recreation, was_compacted, partitions) =
+        let (recreation, was_compacted, partitions, origin) =
             match self.topics.remove(&id).map(Arc::unwrap_or_clone) {
-                Some(old) => (old.recreation, old.ever_compacted, old.partitions),
-                None => (self.reused_names.created(name), false, Vec::new()),
+                Some(old) => (old.recreation, old.ever_compacted, old.partitions, old.origin),
+                None => (self.reused_names.created(name), false, Vec::new(), None),
             };
         let ever_compacted = was_compacted || settings.cleanup.compact;
         let (name, settings) = (name.to_owned(), settings.clone());
         self.topics.insert(
             id,
-            Topic { id, name, recreation, settings, ever_compacted, partitions }.into(),
+            Topic { id, name, recreation, settings, ever_compacted, partitions, origin }.into(),
         );
     }
 
@@ -235,6 +244,14 @@ impl Cluster {
 
     pub fn reused_names(&self) -> &ReusedNames {
         &self.reused_names
+    }
+
+    pub fn mirror(&self, name: &str) -> Option<&Mirror> {
+        self.mirrors.get(name)
+    }
+
+    pub fn mirrors(&self) -> impl Iterator<Item = &Mirror> {
+        self.mirrors.values()
     }
 
     pub fn throttles(&self) -> &Throttles {
@@ -327,6 +344,17 @@ impl Topic {
     /// always compacted, never gains partitions and is never deleted.
     pub fn is_internal_name(name: &str) -> bool {
         name == Self::GROUPS || name == Self::TRANSACTIONS
+    }
+
+    /// The topic's origin, unless clients may write to it.
+    pub fn mirrored(&self) -> Option<&Origin> {
+        self.origin.as_deref().filter(|it| !it.is_promoted)
+    }
+
+    /// The limits under which its leaders delete records. A copy follows its source's log start instead.
+    pub fn retention(&self) -> Retention {
+        let own = self.settings.effective_retention();
+        if self.mirrored().is_some() { Retention { age: None, bytes: None, ..own } } else { own }
     }
 
     pub fn is_internal(&self) -> bool {

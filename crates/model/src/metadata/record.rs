@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccessChange, Broker, ClusterSecret, Controller, LogStart, Partition, Quota, Throttle,
+    AccessChange, Broker, ClusterSecret, Controller, LogStart, Mirror, Origin, Partition, Quota,
+    Throttle,
 };
 use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -68,4 +69,8 @@ pub enum Record {
     /// The configs that a topic takes unless it has its own, under Kafka's names. Each topic that
     /// they change has a record of its own.
     TopicDefaults(BTreeMap<String, String>),
+    /// Creates a mirror, or replaces the one of that name.
+    Mirror(Box<Mirror>),
+    RemoveMirror(String),
+    Origin(TopicId, Box<Origin>),
 }

@@ -16,10 +16,15 @@ use crate::config::{Config, ProcessSettings, Role};
 use crate::disks::{Disks, folders};
 use crate::io_threads::IoThreads;
 use crate::mailbox::Mailbox;
+use crate::mirrors::Mirrors;
 use crate::pace::{Crowd, Pace, Rest};
 use crate::relay::Relay;
 use crate::socket::Port;
+use crate::status_query::StatusCollector;
 use crate::{open_files, threads};
+
+/// What the HTTP interface reaches of a broker.
+pub type RunningBroker = ((Arc<Relay>, Arc<Disks>), Arc<Mirrors>);
 
 pub struct BrokerThreads {
     pub broker: Arc<IoThreads>,
@@ -46,7 +51,8 @@ impl Node<'_> {
         &self,
         threads: &BrokerThreads,
         port: Port,
-    ) -> Result<(Arc<Relay>, Arc<Disks>)> {
+        status: Arc<StatusCollector>,
+    ) -> Result<RunningBroker> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
         let (limits, metrics) = (self.config.clients.clone(), Arc::clone(&self.metrics));
         let io_threads = &threads.broker;
@@ -60,9 +66,13 @@ impl Node<'_> {
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
         let awaits_operator = Arc::new(Notify::new());
+        let relay = Relay::new(events.clone());
+        let to_broker = (events.clone(), Arc::clone(&relay));
+        let mirrors = Mirrors::new(self.config.id, to_broker, status, self.helpers.clone());
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
-            relay: Relay::new(events.clone()),
+            relay,
+            mirrors: Arc::clone(&mirrors),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events, threads.crowd.rest_of(fsync_interval))?,
             pace: Pace::new(threads.crowd.rest_of(batching_interval)),
@@ -77,7 +87,7 @@ impl Node<'_> {
         let shared = (Arc::clone(&broker.relay), Arc::clone(&broker.disks));
         io_threads.home().spawn(broker.run(broker_config(self.config, self.boot)));
         io_threads.home().spawn(Arc::clone(io_threads).supervise(Arc::clone(&self.metrics)));
-        Ok(shared)
+        Ok((shared, mirrors))
     }
 
     fn open_disks(

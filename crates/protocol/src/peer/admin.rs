@@ -2,6 +2,7 @@
 
 mod in_doubt;
 mod metadata_wait;
+mod mirror;
 mod operation;
 mod status;
 
@@ -15,6 +16,7 @@ use crate::kafka::ErrorCode;
 
 pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
 pub use metadata_wait::{MetadataWait, Recovery};
+pub use mirror::{MirrorChange, SourceTopic};
 pub use operation::{Operation, Place, Plan, PlannedMove, Resume};
 pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
 pub use status::{
@@ -60,6 +62,8 @@ pub enum Request {
     Recover(Box<Recovery>),
     /// Answered by the broker: all of this producer's, in the partitions that it leads.
     TransactionsInDoubt(ProducerId),
+    /// Changes the mirror of this name.
+    Mirror(String, MirrorChange),
 }
 
 /// The answer to a [`Request`]. Lists are in the order of the request.
@@ -90,6 +94,8 @@ pub enum DeletionReason {
     /// The records have expired under these limits.
     Retention(Retention),
     DeleteRecords,
+    /// A mirror's source has deleted them.
+    Source,
 }
 
 /// Why nothing was changed, and what to do about it.
@@ -175,6 +181,7 @@ hawser_format::schema! {
         10 Status,
         20 Recover(consent: Box<Recovery>),
         21 TransactionsInDoubt(producer: ProducerId),
+        30 Mirror(name: String, change: MirrorChange),
     }
     enum Reply {
         0 Done,
@@ -187,7 +194,7 @@ hawser_format::schema! {
         21 TransactionsInDoubt(list: Vec<TransactionInDoubt>),
     }
     struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
-    enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords }
+    enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords, 2 Source }
     struct Rejection { 0 code: i16, 1 message: String }
     struct NewTopic { 0 name: String, 1 layout: Layout, 2 settings: BTreeMap<String, String> }
     enum Layout {

@@ -7,6 +7,7 @@ mod franz_suite;
 mod internal_topics;
 mod last_replica;
 mod migration;
+mod mirrors;
 mod mixed_groups;
 mod mutants;
 mod pipelining;

@@ -7,23 +7,27 @@ use hawser_clients::*;
 use tempfile::TempDir;
 
 /// An instance of `java/Totals.java`. Dropping it is `kill -9`, and loses its state.
-struct Instance {
-    _program: Program,
+pub struct Instance {
+    program: Program,
     _state: TempDir,
 }
 
 impl Instance {
-    fn start(cluster: &Subject) -> Result<Self> {
+    pub fn start(cluster: &Subject) -> Result<Self> {
         let state = TempDir::with_prefix("streams-")?;
         let mut java = tool("Totals")?;
         // RocksDB unpacks itself, and a killed JVM would leave that behind.
         java.env("ROCKSDB_SHAREDLIB_DIR", state.path()).arg(cluster.bootstrap()).arg(state.path());
-        Ok(Self { _program: Program::start(&mut java)?, _state: state })
+        Ok(Self { program: Program::start(&mut java)?, _state: state })
+    }
+
+    pub fn close(self) -> Result<()> {
+        self.program.finish().map(drop)
     }
 }
 
 /// How many scans have been counted. Fails unless each key's counts run 1, 2, 3 and so on.
-fn counted(cluster: &Subject) -> Result<usize> {
+pub fn counted(cluster: &Subject) -> Result<usize> {
     let mut latest = BTreeMap::new();
     let totals = read_committed(cluster, "totals", "%k %s\n")?;
     for line in totals.lines() {
@@ -35,7 +39,7 @@ fn counted(cluster: &Subject) -> Result<usize> {
 }
 
 /// Waits until as many are counted as have been written by now.
-fn catch_up(cluster: &Subject) -> Result<()> {
+pub fn catch_up(cluster: &Subject) -> Result<()> {
     let written = cluster.admin().end_offsets("scans")?.iter().sum::<i64>() as usize;
     let outcome = || counted(cluster).map(|sum| (sum >= written).then_some(())).transpose();
     hawser_harness::wait_for("the totals to catch up", PATIENCE, outcome)?

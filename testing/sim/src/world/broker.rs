@@ -55,6 +55,7 @@ impl Sim {
             Effect::Disk { slot, command } => self.submit(node, slot, command),
             Effect::Intakes(topics) => assert!(topics.is_empty(), "no simulated topic has one"),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
+            Effect::Mirrors(_) | Effect::MirrorAnswer { .. } => unreachable!("there is no mirror"),
             Effect::AwaitsOperator => {}
             Effect::Ready => {
                 info!("ready");

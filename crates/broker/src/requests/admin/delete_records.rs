@@ -90,9 +90,7 @@ fn leader(
     index: i32,
 ) -> Result<ReplicaId, ErrorCode> {
     let named = cx.view.find_for(rights, Delete, &TopicRef::Name(topic.clone()), index)?;
-    if named.topic.is_internal() {
-        return Err(ErrorCode::InvalidTopicException);
-    }
+    named.check_open_to_clients()?;
     if !named.topic.settings.cleanup.delete {
         return Err(ErrorCode::PolicyViolation);
     }

@@ -31,7 +31,7 @@ pub fn decide(
     (batch, origin): (&Submitted, &Origin),
     search: Option<Box<RetrySearch>>,
 ) -> Result<(ReplicaId, ControlFlow<Found, Decision>), ErrorCode> {
-    refuse_internal(named)?;
+    named.check_open_to_clients()?;
     let Some((stamp, attempt)) = origin.stamp.zip(origin.attempt.as_ref()) else {
         check_against_topic(batch, named)?;
         let leading = cx.leading(named.partition)?;
@@ -127,10 +127,6 @@ fn explain_missing(
     } else {
         Missing::Unexplained
     }
-}
-
-pub fn refuse_internal(Named { topic, .. }: Named) -> Result<(), ErrorCode> {
-    if topic.is_internal() { Err(ErrorCode::InvalidTopicException) } else { Ok(()) }
 }
 
 fn check_against_topic(batch: &Submitted, Named { topic, .. }: Named) -> Result<(), ErrorCode> {

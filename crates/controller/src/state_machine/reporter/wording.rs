@@ -136,6 +136,15 @@ impl EventText {
         Self::new(Severity::Routine, format!("topic {name} was deleted"), "")
     }
 
+    pub fn mirror_changed(name: &str, what: &str) -> Self {
+        Self::new(Severity::Routine, format!("mirror {name} was {what}"), "")
+    }
+
+    pub fn mirror_halted(name: &str, count: usize, first: &str) -> Self {
+        let text = format!("mirror {name} has stopped copying {count} of its partitions: {first}");
+        Self::new(Severity::Warning, text, "")
+    }
+
     /// `subjects` are what the operations of this kind name.
     pub fn operator_asked(operation: &Operation, subjects: &[String], remarks: &[&String]) -> Self {
         let (severity, action) = match operation {

@@ -16,10 +16,11 @@ const EXPIRING: Schema = Schema { version: 1, ..USUAL };
 
 struct OffsetExtras {
     topic: TopicId,
+    is_copied: bool,
 }
 
 hawser_format::schema! {
-    struct OffsetExtras { 0 topic: TopicId }
+    struct OffsetExtras { 0 topic: TopicId, 10 is_copied: bool [optional] }
 }
 
 impl Stored {
@@ -37,7 +38,7 @@ impl Stored {
                 to.i64((at + retention).get());
             }
         });
-        record.with_extras(&OffsetExtras { topic: self.topic })
+        record.with_extras(&OffsetExtras { topic: self.topic, is_copied: self.is_copied })
     }
 
     pub fn read(record: &Record) -> Result<Self, Unreadable> {
@@ -50,7 +51,7 @@ impl Stored {
             let retention = if expires { Some(Timestamp::new(from.i64()?) - at) } else { None };
             Some(Committed { offset, leader_epoch, metadata, at: record.stamp_of(at), retention })
         })?;
-        let OffsetExtras { topic } = record.read_extras()?;
-        Ok(Self { topic, committed })
+        let OffsetExtras { topic, is_copied } = record.read_extras()?;
+        Ok(Self { topic, committed, is_copied })
     }
 }

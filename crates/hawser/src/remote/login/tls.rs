@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use hawser_node::client::{self, Certificates, Options};
 use hawser_node::{crypto_provider, pem_files};
-use rustls::pki_types::CertificateDer;
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::ClientConfig;
 use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
 
 use super::HEADING;
@@ -23,8 +23,6 @@ pub struct TlsFiles {
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_KEY", value_name = "FILE")]
     tls_key: Option<PathBuf>,
 }
-
-type Certificates = Vec<CertificateDer<'static>>;
 
 /// The contents of the TLS files.
 pub struct Tls {
@@ -51,21 +49,8 @@ impl TlsFiles {
 }
 
 impl Tls {
-    /// The broker's certificate must name `host`.
-    pub fn for_kafka(self, host: &str) -> Result<ClientConnection> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(self.authorities);
-        let config = ClientConfig::builder_with_provider(crypto_provider())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        let config = match self.identity {
-            Some((chain, key)) => {
-                let key = pem_files::private_key(&key).context("--tls-key")?;
-                config.with_client_auth_cert(chain, key).context(BAD_KEY)?
-            }
-            None => config.with_no_client_auth(),
-        };
-        Ok(ClientConnection::new(Arc::new(config), host.to_owned().try_into()?)?)
+    pub fn for_kafka(self) -> Result<Arc<ClientConfig>> {
+        client::tls_config(self.authorities, self.identity, Options::OWN_CLUSTER)
     }
 
     pub fn for_http(self) -> Result<TlsConfig> {

@@ -6,7 +6,7 @@
 //! what its entry takes when it is encoded. So a limit on the sum bounds the metadata image.
 
 use super::Cluster;
-use crate::metadata::{AccessChange, Acl, Credential, Entity, Record};
+use crate::metadata::{AccessChange, Acl, Credential, Entity, Mirror, Record};
 
 /// What an entry costs beyond its strings.
 const ENTRY_BYTES: usize = 256;
@@ -26,7 +26,13 @@ impl Cluster {
         });
         let quotas = self.quotas().iter().map(|(entity, rates)| rates.len() * of_quota(entity));
         let throttles = self.throttles().count() * ENTRY_BYTES;
-        topics.chain(acls).chain(passwords).chain(quotas).sum::<usize>() + throttles
+        topics
+            .chain(acls)
+            .chain(passwords)
+            .chain(quotas)
+            .chain(self.mirrors().map(of_mirror))
+            .sum::<usize>()
+            + throttles
     }
 
     pub(super) fn config_bytes_replaced_by(&self, record: &Record) -> usize {
@@ -48,6 +54,8 @@ impl Cluster {
             Record::Throttle(it) => {
                 self.throttles().set_on(it.broker, it.flow).map(|_| ENTRY_BYTES)
             }
+            Record::Mirror(it) => self.mirror(&it.name).map(of_mirror),
+            Record::RemoveMirror(name) => self.mirror(name).map(of_mirror),
             _ => None,
         };
         replaced.unwrap_or(0)
@@ -67,8 +75,13 @@ pub(super) fn config_bytes_of(record: &Record) -> usize {
         },
         Record::Quota(quota) => quota.per_second.map_or(0, |_| of_quota(&quota.entity)),
         Record::Throttle(throttle) => throttle.bytes_per_second.map_or(0, |_| ENTRY_BYTES),
+        Record::Mirror(mirror) => of_mirror(mirror),
         _ => 0,
     }
+}
+
+fn of_mirror(mirror: &Mirror) -> usize {
+    ENTRY_BYTES + mirror.bytes()
 }
 
 fn of_acl(acl: &Acl) -> usize {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
-    Access, Broker, ClusterSecret, Controller, Position, Quotas, ReusedNames, Throttles,
+    Access, Broker, ClusterSecret, Controller, Mirror, Position, Quotas, ReusedNames, Throttles,
 };
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, ReplicaId, TopicId};
 
@@ -30,6 +30,7 @@ struct ClusterSnapshot {
     history: History,
     used_ranges: UsedRanges,
     topic_defaults: Option<BTreeMap<String, String>>,
+    mirrors: Vec<Mirror>,
 }
 
 hawser_format::schema! {
@@ -46,6 +47,7 @@ hawser_format::schema! {
         20 history: History [optional],
         24 used_ranges: UsedRanges [optional],
         25 newcomers: Vec<NodeId> [optional],
+        30 mirrors: Vec<Mirror> [optional],
     }
 }
 
@@ -72,6 +74,7 @@ impl From<&Cluster> for ClusterSnapshot {
             history: cluster.history.clone(),
             used_ranges: cluster.used_ranges.clone(),
             topic_defaults: cluster.topic_defaults.clone(),
+            mirrors: cluster.mirrors().cloned().collect(),
         }
     }
 }
@@ -100,6 +103,7 @@ impl From<ClusterSnapshot> for Cluster {
             history: snapshot.history,
             used_ranges: snapshot.used_ranges,
             topic_defaults: snapshot.topic_defaults,
+            mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
             config_bytes: 0,
         };
         Self { config_bytes: cluster.count_config_bytes(), ..cluster }

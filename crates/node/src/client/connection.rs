@@ -6,23 +6,24 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::BytesMut;
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
 use hawser_protocol::kafka::messages::{ApiKey, DescribeConfigsRequest};
 use hawser_protocol::peer::control::LEASE;
-use rustls::StreamOwned;
+use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
-use super::Login;
+use super::{Credentials, Options};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// These may wait for a dead broker's lease to run out.
 const CHANGES_OF_RIGHTS: [ApiKey; 3] =
     [ApiKey::CreateAcls, ApiKey::DeleteAcls, ApiKey::AlterUserScramCredentials];
-const READ_BYTES: usize = 256 << 10;
+/// More than the largest batch that either broker takes by any setting.
+const MOST_RESPONSE_BYTES: usize = 256 << 20;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 
 /// What a setting belongs to.
@@ -35,6 +36,7 @@ pub struct Connection {
     address: String,
     socket: Box<dyn Stream>,
     has_answered: bool,
+    options: Options,
 }
 
 /// With or without TLS.
@@ -43,23 +45,37 @@ trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
 impl Connection {
-    pub fn open(address: &str, login: &Login) -> Result<Self> {
+    pub fn open(
+        address: &str,
+        &Credentials { ref tls, ref sasl, options }: &Credentials,
+    ) -> Result<Self> {
         let connect = || -> Result<TcpStream> {
-            let found = address.to_socket_addrs()?.next().context("the name has no address")?;
-            let socket = TcpStream::connect_timeout(&found, CONNECT_TIMEOUT)?;
+            let mut socket = Err(anyhow!("the name has no address"));
+            for found in address.to_socket_addrs()? {
+                socket =
+                    socket.or_else(|_| Ok(TcpStream::connect_timeout(&found, CONNECT_TIMEOUT)?));
+            }
+            let socket = socket?;
             socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+            socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
             socket.set_nodelay(true)?;
             Ok(socket)
         };
-        let advice = || format!("no broker answers at {address}; name another with --bootstrap");
+        let advice =
+            || format!("no broker answers at {address}; name another with {}", options.address);
         let socket = connect().with_context(advice)?;
-        let socket: Box<dyn Stream> = match login.tls.read()? {
-            Some(tls) => Box::new(StreamOwned::new(tls.for_kafka(host_of(address))?, socket)),
+        let socket: Box<dyn Stream> = match tls.clone() {
+            // The broker's certificate must name the host.
+            Some(tls) => {
+                let tls = ClientConnection::new(tls, host_of(address).to_owned().try_into()?)?;
+                Box::new(StreamOwned::new(tls, socket))
+            }
             None => Box::new(socket),
         };
-        let mut connection = Self { address: address.to_owned(), socket, has_answered: false };
-        if let Some((user, password)) = login.credentials()? {
-            let outcome = connection.log_in(login.mechanism(), user, &password);
+        let mut connection =
+            Self { address: address.to_owned(), socket, has_answered: false, options };
+        if let Some((mechanism, user, password)) = sasl {
+            let outcome = connection.log_in(*mechanism, user, password);
             outcome.with_context(|| format!("cannot log in at {address}"))?;
         }
         Ok(connection)
@@ -72,8 +88,14 @@ impl Connection {
     pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
         let answer = self.exchange(request, version);
         self.has_answered |= answer.is_ok();
-        let hint = if self.has_answered { "" } else { " (does it need --user, or --tls-ca?)" };
-        answer.with_context(|| format!("the broker at {} did not answer{hint}", self.address))
+        answer.with_context(|| {
+            let (address, prefix) = (&self.address, self.options.prefix);
+            let hint = format!(" (does it need {prefix}user, or {prefix}tls-ca?)");
+            format!(
+                "the broker at {address} did not answer{}",
+                if self.has_answered { "" } else { &hint }
+            )
+        })
     }
 
     pub fn setting(&mut self, kind: Resource, name: &str, key: &str) -> Result<Option<String>> {
@@ -103,25 +125,35 @@ impl Connection {
         client::encode_request(request, version, 0, &mut buffer)?;
         self.socket.write_all(&buffer.split())?;
         self.socket.flush()?;
-        let mut piece = vec![0; READ_BYTES];
         let is_of_rights = CHANGES_OF_RIGHTS.iter().any(|&key| key as i16 == C::KEY);
-        let (began, patience) =
-            (Instant::now(), if is_of_rights { 2 * LEASE } else { Duration::ZERO });
-        loop {
-            if let Some(frame) = client::split_response(&mut buffer) {
-                return Ok(client::decode_response::<C>(frame, version)?.1);
-            }
-            let length = match self.socket.read(&mut piece) {
+        let deadline = Instant::now() + if is_of_rights { 2 * LEASE } else { Duration::ZERO };
+        let mut length = [0; 4];
+        self.fill(&mut length, deadline)?;
+        let length = u32::from_be_bytes(length) as usize;
+        ensure!(
+            length <= MOST_RESPONSE_BYTES,
+            "it does not speak Kafka's protocol, or not without TLS"
+        );
+        let mut frame = vec![0; length];
+        self.fill(&mut frame, deadline)?;
+        Ok(client::decode_response::<C>(frame.into(), version)?.1)
+    }
+
+    /// A silence is borne only until the deadline.
+    fn fill(&mut self, mut rest: &mut [u8], deadline: Instant) -> Result<()> {
+        while !rest.is_empty() {
+            let length = match self.socket.read(rest) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    ensure!(began.elapsed() < patience, "it was silent for {ANSWER_TIMEOUT:?}");
+                    ensure!(Instant::now() < deadline, "it was silent for {ANSWER_TIMEOUT:?}");
                     continue;
                 }
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 read => read?,
             };
             ensure!(length > 0, "it closed the connection");
-            buffer.extend_from_slice(&piece[..length]);
+            rest = &mut rest[length..];
         }
+        Ok(())
     }
 }
 
@@ -157,7 +189,8 @@ mod tests {
     #[test]
     fn a_read_that_a_signal_interrupts_is_made_again() {
         let socket = Box::new(Continued(true));
-        let mut connection = Connection { address: String::new(), socket, has_answered: false };
+        let (address, options) = (String::new(), Options::OWN_CLUSTER);
+        let mut connection = Connection { address, socket, has_answered: false, options };
         let ended =
             connection.exchange(&DescribeConfigsRequest::default(), DESCRIBE_CONFIGS_VERSION);
         assert_eq!(ended.unwrap_err().to_string(), "it closed the connection");

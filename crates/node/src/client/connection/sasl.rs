@@ -8,7 +8,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 
 use super::Connection;
-use crate::remote::check;
+use crate::client::check;
 
 const HANDSHAKE_VERSION: i16 = 1;
 const AUTHENTICATE_VERSION: i16 = 2;
@@ -38,10 +38,10 @@ impl Connection {
         let offered: Vec<_> = response.mechanisms.iter().map(|name| name.as_str()).collect();
         match ErrorCode::try_from_code(response.error_code) {
             Some(ErrorCode::IllegalSaslState) => {
-                bail!("no password is asked for; leave out --user")
+                bail!("no password is asked for; leave out {}user", self.options.prefix)
             }
             Some(ErrorCode::UnsupportedSaslMechanism) => {
-                bail!("give --sasl {}", offered.join(" or "))
+                bail!("give {}sasl {}", self.options.prefix, offered.join(" or "))
             }
             _ => check(response.error_code),
         }
@@ -52,7 +52,8 @@ impl Connection {
         let response = self.call(&request, AUTHENTICATE_VERSION)?;
         ensure!(
             response.error_code == 0,
-            "wrong user name or password, or none set for this --sasl"
+            "wrong user name or password, or none set for this {}sasl",
+            self.options.prefix
         );
         Ok(response.auth_bytes)
     }

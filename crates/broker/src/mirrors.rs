@@ -1,0 +1,210 @@
+//! The broker's part in mirrors: it tells the I/O layer of their metadata, and serves the calls that come
+//! back with what was fetched. See [`hawser_mirror::calls`].
+//!
+//! # Invariant
+//!
+//! Each call is answered exactly once. A cluster without a mirror does no work here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hawser_coordinator::Groups;
+use hawser_coordinator::groups::Committed;
+use hawser_mirror::calls::{Answer, Call, CopiedLog, CopiedOffset, LastBatch, Led, Run};
+use hawser_model::metadata::{MirrorState, Topic};
+use hawser_model::{Map, Offset, PartitionId, ReplicaId};
+use hawser_protocol::batch::{Batch, Likeness};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::DeletionReason;
+use hawser_storage::Priority;
+
+use crate::clock::Every;
+use crate::coordinators::{Coordinators, Intent, coordinating_partition};
+use crate::disks::Query;
+use crate::env::Env;
+use crate::event::Effect;
+use crate::replica_manager::ReplicaManager;
+use crate::replicas::Leading;
+use crate::view::View;
+use crate::waiter::{Outcome, Waiter};
+
+/// A partition that cannot commit holds up the others of its fetch for this long, once.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Mirrors {
+    /// Whether the I/O layer's metadata has a mirror, and whether it is out of date.
+    has_published: bool,
+    is_stale: bool,
+    publishing: Every,
+    /// The calls that wait for commits or reads, with how many of each are not over.
+    waiting: Map<u64, (Vec<Option<CopiedLog>>, usize)>,
+}
+
+impl Mirrors {
+    pub fn note_metadata(&mut self) {
+        self.is_stale = true;
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        let has_mirrors = env.view.cluster.mirrors().next().is_some();
+        if self.is_stale
+            && (has_mirrors || self.has_published)
+            && self.publishing.is_due(PUBLISH_EVERY, env.view.now())
+        {
+            (self.has_published, self.is_stale) = (has_mirrors, false);
+            env.out.push(Effect::Mirrors(Arc::new(env.view.cluster.clone())));
+        }
+    }
+
+    pub fn serve(
+        &mut self,
+        env: &mut Env,
+        (replicas, coordinators): (&mut ReplicaManager, &mut Coordinators),
+        id: u64,
+        call: Call,
+    ) {
+        let mut waits = 0;
+        let mut wait = |place| {
+            waits += 1;
+            Waiter::Mirror { id, place }
+        };
+        let logs = match call {
+            Call::Locate(led) => {
+                let locate = |(place, led)| locate(env, replicas, led, || wait(place));
+                led.into_iter().enumerate().map(locate).collect()
+            }
+            Call::Append(runs) => {
+                let append = |(place, run)| append(env, replicas, run, || wait(place));
+                runs.into_iter().enumerate().map(append).collect()
+            }
+            Call::CopyOffsets(groups) => {
+                if env.view.cluster.topic_named(Topic::GROUPS).is_none() {
+                    coordinators.create_topic::<Groups>(env, Waiter::Nobody);
+                }
+                let copy =
+                    |it| copy_offsets(env, replicas, coordinators, it).map_err(|it| it.code());
+                let answer = Answer::Groups(groups.into_iter().map(copy).collect());
+                return env.out.push(Effect::MirrorAnswer { id, answer });
+            }
+        };
+        self.answer_unless_waiting(env, id, (logs, waits));
+    }
+
+    pub fn resume(&mut self, env: &mut Env, id: u64, place: usize, outcome: Outcome) {
+        let (mut logs, waits) = self.waiting.remove(&id).expect("the call waits");
+        logs[place] = logs[place].and_then(|log| match outcome {
+            Outcome::Committed(Ok(())) => Some(log),
+            Outcome::Read(chunk) if chunk.range.end >= log.end => Some(CopiedLog {
+                last: chunk.batches.last().map(|it| last_batch(env.view, it)),
+                ..log
+            }),
+            _ => None,
+        });
+        self.answer_unless_waiting(env, id, (logs, waits - 1));
+    }
+
+    fn answer_unless_waiting(
+        &mut self,
+        env: &mut Env,
+        id: u64,
+        call: (Vec<Option<CopiedLog>>, usize),
+    ) {
+        match call {
+            (logs, 0) => env.out.push(Effect::MirrorAnswer { id, answer: Answer::Logs(logs) }),
+            _ => _ = self.waiting.insert(id, call),
+        }
+    }
+}
+
+fn is_being_copied(view: &View, id: PartitionId) -> bool {
+    let origin = view.cluster.topic(id.topic).and_then(Topic::mirrored);
+    let mirror = origin.filter(|it| !it.halts.contains_key(&id.index)).map(|it| &it.mirror);
+    mirror.and_then(|it| view.cluster.mirror(it)).is_some_and(|it| it.state == MirrorState::Running)
+}
+
+/// The partition's leader and log, if it can take a copy of this size now.
+fn open_to_copies(
+    view: &View,
+    replicas: &ReplicaManager,
+    led: Led,
+    bytes: usize,
+) -> Option<(ReplicaId, CopiedLog)> {
+    let partition = view.cluster.partition(led.partition)?;
+    let leading = replicas.replicas().leading(view.config.id, partition).ok()?;
+    let Leading { replica_id, leader, log, .. } = leading;
+    let is_open = is_being_copied(view, led.partition)
+        && leader.epoch() == led.epoch
+        && leader.meets_min_isr()
+        && !leader.is_cut_off()
+        && replicas.takes_records(leading, bytes).is_ok();
+    let has_loss = partition.losses().next().is_some();
+    is_open.then(|| {
+        (replica_id, CopiedLog { start: log.start(), end: log.end(), last: None, has_loss })
+    })
+}
+
+fn locate(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    led: Led,
+    wait: impl FnOnce() -> Waiter,
+) -> Option<CopiedLog> {
+    let (replica_id, mut log) = open_to_copies(env.view, replicas, led, 0)?;
+    if log.start < log.end {
+        let range = Offset::new(log.end.get() - 1)..log.end;
+        let found = replicas.replicas().log(replica_id)?.in_memory(range.clone());
+        log.last = found.and_then(|mut it| it.next()).map(|it| last_batch(env.view, it));
+        if log.last.is_none() {
+            let query = Query::Batches { max_bytes: 1, priority: Priority::Client };
+            replicas.read(env, replica_id, range, query, wait());
+        }
+    }
+    Some(log)
+}
+
+fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {
+    let age = view.clock.cluster_now().latest - header.appended_at;
+    LastBatch { source_epoch: header.source_epoch(), age, likeness: Likeness::of(batch) }
+}
+
+fn append(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    Run { led, from, batches, source_start }: Run,
+    wait: impl FnOnce() -> Waiter,
+) -> Option<CopiedLog> {
+    let bytes = batches.iter().map(Batch::size).sum();
+    let open = open_to_copies(env.view, replicas, led, bytes);
+    let (replica_id, mut log) = open.filter(|(_, log)| log.end == from && !log.has_loss)?;
+    if source_start > log.start {
+        let reason = DeletionReason::Source;
+        replicas.propose_log_start(env, replica_id, source_start, reason, Waiter::Nobody);
+    }
+    if let Some(last) = batches.last().map(|it| it.header) {
+        log.end = last.end();
+        replicas.append_copied(replica_id, batches, env.view.clock.cluster_now());
+        replicas.await_commit(env, replica_id, last.base, COMMIT_TIMEOUT, wait());
+    }
+    Some(log)
+}
+
+/// The source's leader epochs mean nothing here, so the offsets are stored without them.
+fn copy_offsets(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    coordinators: &mut Coordinators,
+    (group, offsets): (String, Vec<CopiedOffset>),
+) -> Result<Vec<PartitionId>, ErrorCode> {
+    let (view, at) = (env.view, env.view.clock.cluster_now().latest);
+    let shard = (coordinating_partition::<Groups>(view, &group)?.index, Intent::Write);
+    let offsets = offsets.into_iter().filter(|it| is_being_copied(view, it.partition));
+    let offsets = offsets.map(|CopiedOffset { partition, offset, metadata }| {
+        let offset = offset.to_wire();
+        (partition, Committed { offset, leader_epoch: None, metadata, at, retention: None })
+    });
+    coordinators.call(env, replicas, shard, None, |groups: &mut Groups, context| {
+        groups.copy_offsets(context, &group, offsets.collect())
+    })?
+}

@@ -1,0 +1,235 @@
+//! `hawser mirror status` and `list`. A broker surveys the source, and this command surveys the copy as any
+//! client would, so what it calls copied has been committed.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hawser_mirror::progress::{Progress, Report, Surveys};
+use hawser_mirror::survey::Survey;
+use hawser_model::metadata::MirrorState;
+use hawser_node::api;
+use serde::Serialize;
+
+use super::some_of;
+use crate::remote::{Brokers, Target};
+use crate::show;
+
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A source that is being written counts as caught up with, once the copy has what it had this long ago.
+const MOST_LAG: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+struct Status<'a> {
+    mirror: &'a str,
+    state: &'static str,
+    from: &'a [String],
+    lag_seconds: f64,
+    #[serde(flatten)]
+    progress: &'a Progress,
+    troubles: Vec<String>,
+}
+
+/// One comparison of the two clusters.
+pub struct Look {
+    pub reports: Vec<Report>,
+    pub progress: Progress,
+    /// The source, as it was last seen.
+    pub source: Survey,
+}
+
+/// What each broker that answers knows of the mirror.
+pub fn reports(target: &Target, name: &str) -> Result<Vec<Report>> {
+    let (mut brokers, mut found, mut failure) = (Brokers::of(target)?, Vec::new(), None);
+    for id in brokers.ids() {
+        match brokers.http_port(id).and_then(|port| target.get::<Vec<Report>>(&port, api::MIRRORS))
+        {
+            Ok(reports) => {
+                let report = reports.into_iter().find(|it| it.name == name);
+                found.push(report.context(Unknown(name.to_owned()))?)
+            }
+            Err(why) => failure = Some(why),
+        }
+    }
+    // The last has the latest metadata.
+    found.reverse();
+    if found.is_empty() { Err(failure.context("no broker is up")?) } else { Ok(found) }
+}
+
+#[derive(Debug)]
+struct Unknown(String);
+
+impl std::fmt::Display for Unknown {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "there is no mirror '{}'; `hawser mirror list` shows them", self.0)
+    }
+}
+
+pub fn state_of(reports: &[Report]) -> Option<MirrorState> {
+    reports[0].about.as_ref().map(|it| it.state)
+}
+
+pub fn survey_source(target: &Target, name: &str) -> Result<Survey> {
+    let path = api::MIRROR_SOURCE.replace("{name}", name);
+    target.get(&target.any_http_port()?, &path).context("cannot ask the source")
+}
+
+/// Surveys this cluster, for the topics and groups that `source` has.
+pub fn survey_copy(target: &Target, reports: &[Report], source: &Survey) -> Result<Survey> {
+    let is_wanted =
+        |name: &str| source.topics.contains_key(name) || reports[0].topics.contains_key(name);
+    target.remote()?.survey(|name, _| is_wanted(name), |name| source.groups.contains_key(name))
+}
+
+impl Look {
+    /// Whether the copy has all that the source had `before`.
+    pub fn since(target: &Target, name: &str, before: &Survey) -> Result<Self> {
+        // The reports come second, so that they list every topic that the mirror had created by then.
+        let copy = survey_copy(target, &reports(target, name)?, before)?;
+        let (reports, source) = (reports(target, name)?, survey_source(target, name)?);
+        let progress = Progress::of(&Surveys { before, copy: &copy, after: &source }, &reports);
+        Ok(Self { reports, progress, source })
+    }
+
+    pub fn describe(&self, name: &str) -> String {
+        describe(&status(name, &self.reports, &self.progress))
+    }
+}
+
+pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
+    let (began, mut reports) = (Instant::now(), reports(target, name)?);
+    let (mut before, mut progress) = (None, Progress::default());
+    while matches!(state_of(&reports), Some(MirrorState::Running | MirrorState::Paused)) {
+        let mut look = || {
+            let known = before.take().filter(|(_, at): &(_, Instant)| at.elapsed() < MOST_LAG);
+            let (survey, at) = match known {
+                Some(known) => known,
+                None => (survey_source(target, name)?, Instant::now()),
+            };
+            let look = Look::since(target, name, &survey)?;
+            before = Some((survey, at));
+            anyhow::Ok(look)
+        };
+        match look() {
+            Ok(look) => (reports, progress) = (look.reports, look.progress),
+            Err(why) if why.is::<Unknown>() => return Err(why),
+            Err(why) => {
+                progress = Progress { problems: vec![format!("{why:#}")], ..Progress::default() }
+            }
+        }
+        if progress.caught_up || !progress.faults.is_empty() || began.elapsed() >= wait {
+            break;
+        }
+        std::thread::sleep(ASK_AGAIN_AFTER);
+    }
+    if state_of(&reports) == Some(MirrorState::Promoted) {
+        progress = Progress { caught_up: true, ..Progress::default() };
+    }
+    target.print(&status(name, &reports, &progress), describe);
+    Ok(if progress.caught_up { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+pub fn list(target: &Target) -> Result<()> {
+    let reports: Vec<Report> = target.get(&target.any_http_port()?, api::MIRRORS)?;
+    let rows = Vec::from_iter(reports.iter().map(|it| {
+        let pattern = it.about.as_ref().map(|it| &it.selection.topics);
+        serde_json::json!({ "mirror": it.name, "state": word_for(it), "from": from(it), "topics": pattern })
+    }));
+    target.print(&rows, |_| {
+        let row = |it: &Report| {
+            let pattern = it.about.as_ref().map_or("-", |it| &it.selection.topics);
+            [&it.name, word_for(it), &show::list(from(it)), pattern].map(str::to_owned)
+        };
+        show::table(["MIRROR", "STATE", "FROM", "TOPICS"], reports.iter().map(row))
+    });
+    Ok(())
+}
+
+fn word_for(report: &Report) -> &'static str {
+    match report.about.as_ref().map(|it| it.state) {
+        Some(MirrorState::Running) => "running",
+        Some(MirrorState::Paused) => "paused",
+        Some(MirrorState::Promoted) => "promoted",
+        None => "deleted",
+    }
+}
+
+fn from(report: &Report) -> &[String] {
+    report.about.as_ref().map_or(&[], |it| &it.from)
+}
+
+fn status<'a>(mirror: &'a str, reports: &'a [Report], progress: &'a Progress) -> Status<'a> {
+    let mut troubles = Vec::from_iter(reports.iter().flat_map(|it| it.troubles.clone()));
+    // Without an answer from the source, only the metadata says which partitions have stopped.
+    for (topic, origin) in reports[0].topics.iter().filter(|_| progress.topics.is_empty()) {
+        troubles
+            .extend(origin.halts.iter().map(|(index, halt)| format!("{topic}-{index}: {halt}")));
+    }
+    troubles.retain(|_| !progress.caught_up);
+    let lag_seconds = reports.iter().map(|it| it.lag.seconds).fold(0.0, f64::max);
+    Status {
+        mirror,
+        state: word_for(&reports[0]),
+        from: from(&reports[0]),
+        lag_seconds,
+        progress,
+        troubles,
+    }
+}
+
+fn describe(
+    &Status { mirror, state, from, lag_seconds, progress, ref troubles }: &Status,
+) -> String {
+    let from = show::list(from);
+    let mut lines = vec![match state {
+        "promoted" => format!("The mirror '{mirror}' from {from} has been promoted."),
+        "deleted" => format!("The mirror '{mirror}' was deleted, and has left read-only topics."),
+        _ if progress.caught_up => {
+            format!("The mirror '{mirror}' from {from} is {state}, and has caught up.")
+        }
+        _ => format!(
+            "The mirror '{mirror}' from {from} is {state}, and has not caught up. It is {lag_seconds:.1} s behind."
+        ),
+    }];
+    if !progress.topics.is_empty() {
+        let rows = progress.topics.iter();
+        let rows =
+            rows.map(|it| [it.name.clone(), it.partitions.to_string(), it.lag_records.to_string()]);
+        lines.push(format!("\n{}", show::table(["TOPIC", "PARTITIONS", "LAG"], rows)));
+        lines.push(format!(
+            "The offsets of {} are up to date.",
+            show::count(progress.groups_copied, "group")
+        ));
+    }
+    let lists = [
+        ("Groups that are behind", &progress.groups_behind),
+        (
+            "Groups that are left alone, since they have members or commits here",
+            &progress.groups_moved,
+        ),
+        ("Partitions with an open transaction", &progress.open_transactions),
+    ];
+    let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
+    lines.extend(lists.map(|(what, names)| format!("{what}: {}", some_of(names))));
+    let notes = progress.faults.iter().chain(&progress.problems).chain(troubles);
+    lines.extend(notes.map(|it| format!("- {}", hawser_model::text::escape_line(it))));
+    if !progress.faults.is_empty() {
+        lines.push(
+            "What was copied is kept. To copy a topic afresh, delete it in this cluster."
+                .to_owned(),
+        );
+    }
+    lines.join("\n")
+}
+
+/// Fails unless the mirror can still catch up.
+pub fn ensure_running(name: &str, reports: &[Report]) -> Result<()> {
+    ensure!(
+        state_of(reports).is_some(),
+        "the mirror '{name}' was deleted; create it again, or give --force"
+    );
+    if state_of(reports) == Some(MirrorState::Paused) {
+        bail!("the mirror '{name}' is paused; resume it first, or give --force");
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! A mirror between two clusters that ask who is calling.
+
+use anyhow::Result;
+use hawser_harness::{Authority, run};
+
+use crate::security::{Locked, password};
+use crate::shell::{feed, numbers};
+use crate::{complaint_of, one_broker};
+
+#[test]
+fn only_a_super_user_creates_a_mirror_which_logs_in_over_tls_and_shows_no_secret() -> Result<()> {
+    let (ours, foreign) = (Authority::new()?, Authority::new()?);
+    let identity = ours.issue("node")?;
+    let source =
+        Locked::start(one_broker().set("tls.certificate", &identity).set("tls.key", &identity))?;
+    let copy = Locked::start(one_broker())?;
+    let at_source =
+        |words: &str| source.hawser("admin", &format!("{words} --tls-ca {}", ours.root()));
+    run(&mut at_source("topic create scans --partitions 1"))?;
+    feed(&mut at_source("produce scans"), numbers(0..10))?;
+    run(&mut at_source("group reset billing --topic scans --to 4"))?;
+    // The rights that the page on migration lists.
+    feed(&mut at_source("user set reader"), password("reader"))?;
+    run(&mut at_source("acl add reader read,describe-configs --topic *"))?;
+    run(&mut at_source("acl add reader describe --group *"))?;
+    feed(&mut copy.hawser("admin", "user set operator"), password("operator"))?;
+    run(&mut copy.hawser("admin", "acl add operator all --cluster"))?;
+
+    let create = |user: &str, trusted: &Authority, secret: &str| {
+        let (from, root) = (source.cluster.bootstrap(), trusted.root());
+        let words =
+            format!("mirror create old --from {from} --from-user reader --from-tls-ca {root}");
+        let mut command = copy.hawser(user, &words);
+        command.env("HAWSER_FROM_PASSWORD", password(secret));
+        command
+    };
+    assert!(complaint_of(&mut create("operator", &ours, "reader")).contains("only a super user"));
+    assert!(complaint_of(&mut create("admin", &foreign, "reader")).contains("certificate"));
+    assert!(
+        complaint_of(&mut create("admin", &ours, "guess")).contains("wrong user name or password")
+    );
+    let mut said = run(create("admin", &ours, "reader").arg("--json"))?;
+    for words in ["mirror status old --wait 60s --json", "mirror list --json", "status --json"] {
+        said += &run(&mut copy.hawser("admin", words))?;
+    }
+
+    let as_bytes = format!("{:?}", password("reader").as_bytes()).replace(' ', "");
+    assert!(!said.contains(&password("reader")) && !said.contains(&as_bytes), "{said}");
+    assert_eq!(
+        run(&mut copy.hawser("admin", "consume scans --group billing --until end"))?,
+        numbers(4..10)
+    );
+    copy.finish().and(source.finish())
+}

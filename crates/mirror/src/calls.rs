@@ -1,0 +1,74 @@
+//! What a mirror's threads ask of their own broker, and its answers.
+//!
+//! # Invariant
+//!
+//! The broker trusts no call. It acts only on a topic that a running mirror copies, in the leader epoch
+//! that the call names, and only at the end of the log. So a fetch that was in flight during a failover, a
+//! pause or a promotion changes nothing.
+
+use std::time::Duration;
+
+use hawser_model::{LeaderEpoch, Offset, PartitionId};
+use hawser_protocol::batch::{Batch, Likeness};
+
+#[derive(Debug)]
+pub enum Call {
+    /// Answered with [`Answer::Logs`].
+    Locate(Vec<Led>),
+    /// Answered with [`Answer::Logs`], once the batches are committed.
+    Append(Vec<Run>),
+    /// For groups that this broker coordinates. It also creates `__consumer_offsets` if need be.
+    CopyOffsets(Vec<(String, Vec<CopiedOffset>)>),
+}
+
+/// Each list is in the order of the call.
+#[derive(Debug)]
+pub enum Answer {
+    /// `None` for a partition that takes no copies now, or whose batches may not have been committed.
+    Logs(Vec<Option<CopiedLog>>),
+    /// For each group, the partitions in which it goes its own way here, or one of Kafka's error codes.
+    Groups(Vec<Result<Vec<PartitionId>, i16>>),
+}
+
+/// A partition that this broker leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Led {
+    pub partition: PartitionId,
+    pub epoch: LeaderEpoch,
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub led: Led,
+    /// Where the log must end.
+    pub from: Offset,
+    /// None, if only the log start offset is to move.
+    pub batches: Vec<Batch>,
+    pub source_start: Offset,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopiedLog {
+    pub start: Offset,
+    pub end: Offset,
+    /// Only in the answer to [`Call::Locate`], and unless the log has no batch.
+    pub last: Option<LastBatch>,
+    /// Whether an unclean election has given up any of it.
+    pub has_loss: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastBatch {
+    /// `None` if it only fills the offsets before the source's first record.
+    pub source_epoch: Option<LeaderEpoch>,
+    /// How long ago it was copied.
+    pub age: Duration,
+    pub likeness: Likeness,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopiedOffset {
+    pub partition: PartitionId,
+    pub offset: Offset,
+    pub metadata: String,
+}

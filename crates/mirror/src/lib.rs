@@ -1,0 +1,18 @@
+//! Mirrors: copying topics from another cluster, over Kafka's protocol, at the same offsets.
+//!
+//! This crate decides and does no I/O. A mirror's threads in `node` carry its requests to the source, and its
+//! [`calls`] to their own broker.
+//!
+//! | module | decides |
+//! |---|---|
+//! | [`fetcher`] | what to fetch from one of the source's brokers, and when a partition must halt |
+//! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
+//! | [`groups`] | which offsets of which groups are copied |
+//! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
+
+pub mod calls;
+pub mod fetcher;
+pub mod groups;
+pub mod progress;
+pub mod survey;
+pub mod topics;

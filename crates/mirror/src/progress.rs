@@ -1,0 +1,222 @@
+//! Compares a mirror's copy with its source.
+//!
+//! # Invariant
+//!
+//! A mirror has caught up only if both clusters have answered for every partition and group, and the copy has
+//! all that the source had when it was asked. Whatever is not known counts against that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::metadata::{MirrorState, Origin, Selection};
+use serde::{Deserialize, Serialize};
+
+use crate::survey::{Survey, SurveyedTopic};
+
+const RECENTLY: Duration = Duration::from_secs(5);
+
+/// What one broker knows of a mirror. It has none of the secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    /// `None` for a mirror that was deleted, and whose topics are still read-only.
+    pub about: Option<About>,
+    pub topics: BTreeMap<String, Origin>,
+    /// Of the partitions that this broker leads.
+    pub lag: Lags,
+    /// What has lately kept this broker from copying.
+    pub troubles: Vec<String>,
+    /// For the groups that this broker coordinates: the partitions in which each has moved here, by topic.
+    pub moved: BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct About {
+    pub state: MirrorState,
+    pub from: Vec<String>,
+    pub selection: Selection,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lags {
+    pub records: u64,
+    /// The longest that a partition has gone without having all that the source had.
+    pub seconds: f64,
+    /// How many partitions those two cover, how many the source has not answered about yet, and how many
+    /// have halted.
+    pub measured: u64,
+    pub unmeasured: u64,
+    pub halted: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Progress {
+    pub caught_up: bool,
+    pub lag_records: u64,
+    pub topics: Vec<TopicProgress>,
+    pub groups_copied: usize,
+    pub groups_behind: Vec<String>,
+    /// The groups that have members or commits of their own here, and are left alone.
+    pub groups_moved: Vec<String>,
+    pub open_transactions: Vec<String>,
+    /// What will not mend by waiting.
+    pub faults: Vec<String>,
+    /// What may.
+    pub problems: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TopicProgress {
+    pub name: String,
+    pub partitions: usize,
+    pub lag_records: u64,
+}
+
+/// The source is surveyed before the copy and after it, since both may be changing.
+pub struct Surveys<'a> {
+    pub before: &'a Survey,
+    pub copy: &'a Survey,
+    pub after: &'a Survey,
+}
+
+impl Progress {
+    /// There is a report from each broker, and the first has the latest metadata.
+    pub fn of(surveys: &Surveys, reports: &[Report]) -> Self {
+        let (mut progress, copies) = (Self::default(), &reports[0].topics);
+        for (name, topic) in &surveys.before.topics {
+            if surveys.after.topics.get(name).is_some_and(|it| it.id == topic.id) {
+                progress.add_topic(surveys, name, topic, copies.get(name));
+            }
+        }
+        for (name, origin) in copies {
+            let fault = match surveys.after.topics.get(name) {
+                None => "the source has deleted this topic, or hides it from the mirror's user",
+                Some(it) if it.id != origin.source_id => {
+                    "the source has deleted and re-created this topic"
+                }
+                Some(_) => continue,
+            };
+            progress.faults.push(format!("{name}: stopped, because {fault}"));
+        }
+        progress.add_groups(surveys, reports);
+        let is_running =
+            reports[0].about.as_ref().is_some_and(|it| it.state == MirrorState::Running);
+        if is_running
+            && progress.lag_records == 0
+            && progress.faults.is_empty()
+            && !progress.is_vouched_for(reports, RECENTLY)
+        {
+            progress
+                .problems
+                .push("not every partition has lately been checked against the source".into());
+        }
+        let Self { lag_records, groups_behind, faults, problems, .. } = &progress;
+        progress.caught_up = *lag_records == 0
+            && groups_behind.is_empty()
+            && faults.is_empty()
+            && problems.is_empty();
+        progress
+    }
+
+    /// Equal end offsets do not show that the records are the same. The leaders do, for as long as they fetch.
+    pub fn is_vouched_for(&self, reports: &[Report], within: Duration) -> bool {
+        let partitions: usize = self.topics.iter().map(|it| it.partitions).sum();
+        reports.iter().map(|it| it.lag.measured).sum::<u64>() >= partitions as u64
+            && reports
+                .iter()
+                .all(|it| it.lag.unmeasured == 0 && it.lag.seconds <= within.as_secs_f64())
+    }
+
+    fn add_topic(
+        &mut self,
+        surveys: &Surveys,
+        name: &str,
+        source: &SurveyedTopic,
+        origin: Option<&Origin>,
+    ) {
+        let copy = surveys.copy.topics.get(name);
+        match origin {
+            Some(origin) if origin.source_id != source.id => return,
+            None if copy.is_some() => {
+                let why = "this cluster has another topic of that name; delete it, or exclude it";
+                return self.faults.push(format!("{name}: not copied, because {why}"));
+            }
+            _ => {}
+        }
+        let (mut lag_records, mut unknown) = (0, Vec::new());
+        for (index, before) in (0..).zip(&source.ends) {
+            let (here, after) = (surveys.copy.end(name, index), surveys.after.end(name, index));
+            let [there, copied] =
+                [*before, here].map(|it| it.map_or(0, |it| it.high_watermark.get()));
+            lag_records = there.saturating_sub(copied).saturating_add(lag_records);
+            match (origin.and_then(|it| it.halts.get(&index)), before.and(after), here) {
+                (Some(halt), ..) => self.faults.push(format!("{name}-{index}: {halt}")),
+                (_, None, _) => unknown.push((index, "the source's leader does not answer")),
+                (.., None) if copy.is_none_or(|it| it.ends.len() <= index as usize) => {
+                    unknown.push((index, "it has yet to be created here"))
+                }
+                (.., None) => unknown.push((index, "its leader here does not answer")),
+                (_, Some(after), Some(here)) if here.high_watermark > after.high_watermark => {
+                    unknown.push((index, "the copy is longer than the source"))
+                }
+                (_, Some(after), Some(here))
+                    if after.has_open_transaction || here.has_open_transaction =>
+                {
+                    self.open_transactions.push(format!("{name}-{index}"))
+                }
+                _ => {}
+            }
+        }
+        self.problems.extend(unknown.first().map(|(index, why)| match unknown.len() - 1 {
+            0 => format!("{name}-{index}: {why}"),
+            more => format!("{name}-{index} and {more} more: {why}"),
+        }));
+        self.lag_records = self.lag_records.saturating_add(lag_records);
+        self.topics.push(TopicProgress {
+            name: name.to_owned(),
+            partitions: source.ends.len(),
+            lag_records,
+        });
+    }
+
+    fn add_groups(&mut self, &Surveys { before, copy, after }: &Surveys, reports: &[Report]) {
+        let failure = [before, after, copy].into_iter().find_map(|it| it.groups_failure.as_ref());
+        self.problems
+            .extend(failure.map(|why| format!("some groups could not be compared: {why}")));
+        for (group, topics) in &before.groups {
+            let moved = reports.iter().find_map(|it| it.moved.get(group));
+            let all =
+                topics.iter().flat_map(|(topic, it)| it.keys().map(move |index| (topic, *index)));
+            let is_copied = |&(topic, index): &(&String, u32)| {
+                let Some(later) = after.committed(group, topic, index) else { return true };
+                let earlier = before.committed(group, topic, index).unwrap_or(later);
+                let passed = earlier.min(later)..=earlier.max(later);
+                moved.and_then(|it| it.get(topic)).is_some_and(|it| it.contains(&index))
+                    || copy.committed(group, topic, index).is_some_and(|it| passed.contains(&it))
+            };
+            match all.clone().all(|it| is_copied(&it)) {
+                false => self.groups_behind.push(group.clone()),
+                true if moved.is_some() => self.groups_moved.push(group.clone()),
+                true => self.groups_copied += 1,
+            }
+        }
+    }
+}
+
+/// The topics and groups that were written between two surveys of one cluster.
+pub fn written(before: &Survey, after: &Survey) -> Vec<String> {
+    let is_written = |name: &String, now: &SurveyedTopic| {
+        let differ =
+            |ends: (&Option<_>, &Option<_>)| ends.0.zip(*ends.1).is_some_and(|(a, b)| a != b);
+        before.topics.get(name).is_none_or(|it| {
+            (it.id, it.ends.len()) != (now.id, now.ends.len())
+                || it.ends.iter().zip(&now.ends).any(differ)
+        })
+    };
+    let topics = after.topics.iter().filter(|(name, now)| is_written(name, now));
+    let groups = after.groups.iter().filter(|(name, now)| {
+        before.groups.get(*name).map_or(before.groups_failure.is_none(), |it| it != *now)
+    });
+    let topics = topics.map(|(name, _)| format!("topic {name}"));
+    topics.chain(groups.map(|(name, _)| format!("group {name}"))).collect()
+}

@@ -1,0 +1,71 @@
+//! What a cluster says about its topics and groups, when it is asked over Kafka's protocol.
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::SourceTopicId;
+use hawser_model::{LeaderEpoch, NodeId, Offset};
+use hawser_protocol::kafka::messages::MetadataResponse;
+use serde::{Deserialize, Serialize};
+
+/// Topics by name.
+pub type Catalog = BTreeMap<String, ListedTopic>;
+/// A group's offsets, each with its metadata, by topic and partition.
+pub type GroupOffsets = BTreeMap<String, BTreeMap<u32, (Offset, String)>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedTopic {
+    pub id: SourceTopicId,
+    pub is_internal: bool,
+    /// By partition. `None` for one that is offline.
+    pub leaders: Vec<Option<(NodeId, LeaderEpoch)>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub topics: BTreeMap<String, SurveyedTopic>,
+    pub groups: BTreeMap<String, GroupOffsets>,
+    /// Why some of the groups may be missing.
+    pub groups_failure: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyedTopic {
+    pub id: SourceTopicId,
+    /// By partition. `None` for one whose leader gave no answer.
+    pub ends: Vec<Option<End>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End {
+    pub high_watermark: Offset,
+    pub has_open_transaction: bool,
+}
+
+impl Survey {
+    pub fn end(&self, topic: &str, index: u32) -> Option<End> {
+        *self.topics.get(topic)?.ends.get(index as usize)?
+    }
+
+    /// An offset beyond the log's end counts as that end, since its copy does.
+    pub fn committed(&self, group: &str, topic: &str, index: u32) -> Option<Offset> {
+        let (offset, _) = self.groups.get(group)?.get(topic)?.get(&index)?;
+        Some(self.end(topic, index).map_or(*offset, |end| end.high_watermark.min(*offset)))
+    }
+}
+
+/// Leaves out the topics that come with an error, or without an id.
+pub fn catalog_of(metadata: MetadataResponse) -> Catalog {
+    let usable =
+        metadata.topics.into_iter().filter(|it| it.error_code == 0 && !it.topic_id.is_nil());
+    let listed = usable.filter_map(|topic| {
+        let mut leaders = vec![None; topic.partitions.len()];
+        for it in &topic.partitions {
+            let leader =
+                NodeId::from_wire(*it.leader_id).zip(LeaderEpoch::from_wire(it.leader_epoch));
+            *leaders.get_mut(usize::try_from(it.partition_index).ok()?)? = leader;
+        }
+        let (id, is_internal) = (topic.topic_id.into(), topic.is_internal);
+        Some((topic.name?.to_string(), ListedTopic { id, is_internal, leaders }))
+    });
+    listed.collect()
+}

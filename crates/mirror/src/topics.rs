@@ -1,0 +1,209 @@
+//! Which of the source's topics a mirror copies, what their copies are to be like, and which of the
+//! source's brokers each partition is fetched from.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
+use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
+use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResourceResult;
+use hawser_protocol::peer::admin::SourceTopic;
+use regex_lite::Regex;
+
+use crate::calls::Led;
+use crate::fetcher::{Key, Task};
+use crate::survey::{Catalog, ListedTopic};
+
+/// Kafka's code for a config that is set on the topic itself.
+const SET_ON_TOPIC: i8 = 1;
+
+/// A [`Selection`], compiled.
+#[derive(Clone, Debug)]
+pub struct Selector {
+    topics: Regex,
+    excluded_topics: Regex,
+    groups: Regex,
+}
+
+impl Selector {
+    pub fn new(selection: &Selection) -> Result<Self, String> {
+        let compile = |pattern: &str| {
+            // By itself first, so that no stray bracket can pair up with the ones around it.
+            let whole = Regex::new(pattern).and_then(|_| Regex::new(&format!("^(?s:{pattern})$")));
+            whole.map_err(|why| format!("'{pattern}' is not a regular expression: {why}"))
+        };
+        Ok(Self {
+            topics: compile(&selection.topics)?,
+            excluded_topics: compile(&selection.excluded_topics)?,
+            groups: compile(&selection.groups)?,
+        })
+    }
+
+    pub fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
+        !listed.is_internal
+            && !Topic::is_internal_name(name)
+            && self.topics.is_match(name)
+            && !self.excluded_topics.is_match(name)
+    }
+
+    pub fn takes_group(&self, name: &str) -> bool {
+        self.groups.is_match(name)
+    }
+}
+
+/// The mirror's topics that are still read-only.
+pub fn copies<'a>(
+    cluster: &'a Cluster,
+    mirror: &str,
+) -> impl Iterator<Item = (&'a Topic, &'a Origin)> {
+    let all = cluster.topics().filter_map(|it| Some((it, it.mirrored()?)));
+    all.filter(move |(_, origin)| origin.mirror == mirror)
+}
+
+/// The partitions that the broker `own` is to copy.
+pub fn led<'a>(
+    cluster: &'a Cluster,
+    mirror: &str,
+    own: NodeId,
+) -> impl Iterator<Item = (&'a Topic, Key, Led)> {
+    copies(cluster, mirror).flat_map(move |(topic, origin)| {
+        let here = topic.partitions().filter(move |(id, it)| {
+            it.leading_replica().is_some_and(|it| it.node == own)
+                && !origin.halts.contains_key(&id.index)
+        });
+        here.map(move |(partition, it)| {
+            (topic, (origin.source_id, partition.index), Led { partition, epoch: it.epoch })
+        })
+    })
+}
+
+/// The same, by the broker that leads each at the source. A topic that has been deleted or created anew
+/// there has no tasks, and so its copy stays as it is.
+pub fn tasks(
+    cluster: &Cluster,
+    mirror: &str,
+    own: NodeId,
+    source: &Catalog,
+) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
+    let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
+        let listed = source.get(&topic.name).filter(|it| it.id == id);
+        if let Some((leader, source_epoch)) =
+            listed.and_then(|it| *it.leaders.get(index as usize)?)
+        {
+            let tombstone_age = topic.settings.effective_compaction().map(|it| it.tombstone_age);
+            let task =
+                Task { led, topic: Arc::from(topic.name.as_str()), source_epoch, tombstone_age };
+            tasks.entry(leader).or_default().insert(key, task);
+        }
+    }
+    tasks
+}
+
+/// The one broker that looks for new topics and configs. Two that both think so do no harm.
+pub fn steward(cluster: &Cluster) -> Option<NodeId> {
+    cluster.brokers().find(|it| it.is_up()).map(|it| it.id)
+}
+
+/// The copy of a listed topic, if it has one.
+pub fn copy_of<'a>(
+    cluster: &'a Cluster,
+    mirror: &str,
+    name: &str,
+    listed: &ListedTopic,
+) -> Option<&'a Topic> {
+    let is_copy = |it: &Origin| it.mirror == mirror && it.source_id == listed.id;
+    cluster.topic_named(name).filter(|topic| topic.mirrored().is_some_and(is_copy))
+}
+
+/// Whether the controller has anything to do for a topic to be like this.
+pub fn differs(cluster: &Cluster, wanted: &SourceTopic) -> bool {
+    cluster.topic_named(&wanted.name).is_none_or(|topic| {
+        let dictated = topic.settings.overrides.iter().filter(|(name, _)| Origin::dictates(name));
+        topic.partitions.len() < wanted.partitions as usize || dictated.ne(&wanted.configs)
+    })
+}
+
+/// A copy's configs, and how it will differ from its source.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Configs {
+    pub copied: BTreeMap<String, String>,
+    pub remarks: Vec<String>,
+}
+
+/// A default of the source's is copied too wherever this cluster's is another, or a topic that the source
+/// keeps for ever would expire here.
+pub fn configs(cluster: &Cluster, described: &[DescribeConfigsResourceResult]) -> Configs {
+    let defaults = cluster.topic_defaults().cloned().unwrap_or_default();
+    let defaults = TopicSettings::default().overridden(defaults).unwrap_or_default();
+    let mut configs = Configs::default();
+    for row in described {
+        let Some(value) = row.value.as_deref() else { continue };
+        let (name, is_own) = (row.name.as_str(), row.config_source == SET_ON_TOPIC);
+        let Some(setting) = TopicSetting::named(name) else {
+            configs
+                .remarks
+                .extend(is_own.then(|| format!("{name} is not copied: Hawser has no such config")));
+            continue;
+        };
+        let here = setting.value_in(&defaults);
+        let is_usable = || defaults.overridden([(name.to_owned(), value.to_owned())].into());
+        match setting.value {
+            SettingValue::Needless { .. } => {}
+            _ if value == here && !(is_own && Origin::dictates(name)) => {}
+            _ if let Err(why) = is_usable() => {
+                configs.remarks.push(format!("not copied, since {why}"))
+            }
+            _ if !Origin::dictates(name) => {
+                configs.remarks.push(format!("{name} is {value} at the source, and will be {here}"))
+            }
+            // Kafka's default would only make compaction and retention coarser.
+            _ if name == "segment.bytes" && !is_own => {}
+            _ => _ = configs.copied.insert(name.to_owned(), value.to_owned()),
+        }
+    }
+    configs
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::SourceTopicId;
+
+    use super::*;
+
+    fn selector(topics: &str) -> Result<Selector, String> {
+        let (excluded_topics, groups) = ("_.*".to_owned(), ".*".to_owned());
+        Selector::new(&Selection { topics: topics.to_owned(), excluded_topics, groups })
+    }
+
+    #[test]
+    fn a_pattern_must_match_a_whole_name() {
+        let listed =
+            ListedTopic { id: SourceTopicId((1, 1)), is_internal: false, leaders: Vec::new() };
+        let selector = selector("scans|.*bills").unwrap();
+        let taken =
+            ["scans", "scans-2", "old-bills", "_bills"].map(|it| selector.takes_topic(it, &listed));
+        assert_eq!(taken, [true, false, true, false]);
+        assert!(self::selector("a)|(b").unwrap_err().contains("not a regular expression"));
+    }
+
+    #[test]
+    fn a_default_that_differs_is_copied_and_what_cannot_be_is_named() {
+        let row = |(name, value, source): (&'static str, &'static str, i8)| {
+            let row = DescribeConfigsResourceResult::default().with_name(name.into());
+            row.with_value(Some(value.into())).with_config_source(source)
+        };
+        let described = [
+            ("retention.ms", "-1", 4),
+            ("retention.bytes", "-1", 5),
+            ("cleanup.policy", "delete", SET_ON_TOPIC),
+            ("min.insync.replicas", "1", 5),
+            ("remote.storage.enable", "true", SET_ON_TOPIC),
+            ("flush.ms", "7", SET_ON_TOPIC),
+        ];
+        let Configs { copied, remarks } = configs(&Cluster::default(), &described.map(row));
+
+        assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
+        assert!(remarks.len() == 2 && remarks[1].contains("no tiered storage"), "{remarks:?}");
+    }
+}

@@ -1,0 +1,199 @@
+//! Mirrors, which copy topics from another cluster at the same offsets.
+//!
+//! # Invariant
+//!
+//! A topic has its [`Origin`] from the decision that creates it, and is read-only until one later
+//! decision promotes it. Nothing makes a writable topic read-only, so no log has a client's record
+//! before a copied one.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Offset, SettingValue, TopicSetting};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirror {
+    pub name: String,
+    pub source: Source,
+    /// The id of the cluster that answered when the mirror was created. No other is read.
+    pub source_cluster: String,
+    pub selection: Selection,
+    pub state: MirrorState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MirrorState {
+    Running,
+    Paused,
+    Promoted,
+}
+
+/// How to reach the other cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub bootstrap: Vec<String>,
+    pub login: Option<SourceLogin>,
+    pub tls: Option<SourceTls>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceLogin {
+    /// The name of a SASL mechanism.
+    pub mechanism: String,
+    pub user: String,
+    pub password: Concealed,
+}
+
+/// The contents of PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceTls {
+    pub authorities: Concealed,
+    /// A client certificate, and its key.
+    pub identity: Option<(Concealed, Concealed)>,
+}
+
+/// Bytes that must be stored and sent to brokers, but never printed.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Concealed(pub Vec<u8>);
+
+impl fmt::Debug for Concealed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("[secret]")
+    }
+}
+
+/// Regular expressions, each of which must match a whole name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub topics: String,
+    pub excluded_topics: String,
+    pub groups: String,
+}
+
+/// The id that a topic has at the source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceTopicId(pub (u64, u64));
+
+/// Where a topic's records were copied from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The mirror's name. The mirror may have been deleted.
+    pub mirror: String,
+    pub source_id: SourceTopicId,
+    pub is_promoted: bool,
+    /// The partitions that are not being copied any more, by index.
+    pub halts: BTreeMap<u32, Halt>,
+}
+
+/// Why a partition's copy cannot go on beyond `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    pub at: Offset,
+    pub cause: HaltCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HaltCause {
+    /// The source has lost records that were copied. The two logs agree at most before this offset.
+    Truncated(Offset),
+    /// The source has deleted the records before this offset.
+    Expired(Offset),
+    /// The copy fell so far behind that compaction may have removed tombstones and markers.
+    Compacted,
+    /// The next batch is corrupt, or of a format from before Kafka 0.11.
+    Unreadable,
+    /// An unclean election in this cluster has given up some of the copy.
+    LostHere,
+}
+
+impl Mirror {
+    /// At least its size in bytes when it is encoded.
+    pub fn bytes(&self) -> usize {
+        let Source { bootstrap, login, tls } = &self.source;
+        let Selection { topics, excluded_topics, groups } = &self.selection;
+        let texts = [&self.name, &self.source_cluster, topics, excluded_topics, groups].into_iter();
+        let texts =
+            texts.chain(bootstrap).chain(login.iter().flat_map(|it| [&it.mechanism, &it.user]));
+        let identity = tls.iter().flat_map(|it| &it.identity).flat_map(|(chain, key)| [chain, key]);
+        let secrets =
+            login.iter().map(|it| &it.password).chain(tls.iter().map(|it| &it.authorities));
+        let lengths =
+            texts.map(String::len).chain(secrets.chain(identity).map(|it| 2 * it.0.len()));
+        lengths.map(|bytes| bytes + size_of::<u64>()).sum()
+    }
+}
+
+impl Origin {
+    /// Whether a topic config follows the source's. The others have no effect, or concern replicas.
+    pub fn dictates(config: &str) -> bool {
+        let is_honoured = |it: &TopicSetting| matches!(it.value, SettingValue::Honoured { .. });
+        config != "min.insync.replicas" && TopicSetting::named(config).is_some_and(is_honoured)
+    }
+}
+
+impl From<Uuid> for SourceTopicId {
+    fn from(id: Uuid) -> Self {
+        Self(id.as_u64_pair())
+    }
+}
+
+impl From<SourceTopicId> for Uuid {
+    fn from(SourceTopicId((high, low)): SourceTopicId) -> Self {
+        Self::from_u64_pair(high, low)
+    }
+}
+
+impl fmt::Display for Halt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "stopped at offset {}: ", self.at)?;
+        match self.cause {
+            HaltCause::Truncated(agreed) => write!(
+                f,
+                "the source was truncated, so the copy has records from offset {agreed} on, or from \
+                 earlier, that the source has lost"
+            ),
+            HaltCause::Expired(start) => {
+                write!(
+                    f,
+                    "the source expired the records before offset {start} before they were copied"
+                )
+            }
+            HaltCause::Compacted => f.write_str(
+                "the copy fell behind by more than delete.retention.ms, so the source may have \
+                 compacted away tombstones that it lacks",
+            ),
+            HaltCause::Unreadable => f.write_str(
+                "the source's next batch is corrupt, or of a format from before Kafka 0.11",
+            ),
+            HaltCause::LostHere => {
+                f.write_str("an unclean election in this cluster has given up some of the copy")
+            }
+        }
+    }
+}
+
+hawser_format::schema! {
+    struct Mirror {
+        0 name: String, 1 source: Source, 2 source_cluster: String, 3 selection: Selection,
+        4 state: MirrorState,
+    }
+    enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
+    struct Source { 0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls> }
+    struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
+    struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }
+    newtype Concealed(Vec<u8>)
+    struct Selection { 0 topics: String, 1 excluded_topics: String, 2 groups: String }
+    newtype SourceTopicId((u64, u64))
+    struct Origin {
+        0 mirror: String, 1 source_id: SourceTopicId, 2 is_promoted: bool, 3 halts: BTreeMap<u32, Halt>,
+    }
+    struct Halt { 0 at: Offset, 1 cause: HaltCause }
+    enum HaltCause {
+        0 Truncated(agreed: Offset), 1 Expired(start: Offset), 2 Compacted, 3 Unreadable, 4 LostHere,
+    }
+}

@@ -1,0 +1,173 @@
+//! The brokers of one cluster that speaks Kafka's protocol, with a connection to each that is in use.
+//!
+//! # Invariant
+//!
+//! Nothing is asked of a broker of another cluster, whatever an address has come to lead to. A connection
+//! that has failed is dropped, so no late response is taken for another.
+
+mod survey;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hawser_mirror::survey::{Catalog, catalog_of};
+use hawser_model::NodeId;
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::client::Call;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::{ApiKey, ApiVersionsRequest, MetadataRequest};
+
+use super::{Connection, Credentials, Resource, address_of};
+
+const METADATA_VERSION: i16 = 12;
+
+pub struct Remote {
+    bootstrap: Vec<String>,
+    credentials: Credentials,
+    /// See [`cluster_id`].
+    cluster: String,
+    /// The brokers that were up at the last listing.
+    addresses: BTreeMap<NodeId, String>,
+    open: BTreeMap<String, Connection>,
+    /// The address that last gave a listing.
+    lister: Option<String>,
+}
+
+/// Kafka's cluster id. Hawser gives its cluster's name, which another may share, so the id of its metadata
+/// log is added.
+pub fn cluster_id(connection: &mut Connection) -> Result<String> {
+    let served = connection.call(&ApiVersionsRequest::default(), 0)?.api_keys;
+    let serves = |key: ApiKey, version| {
+        served.iter().any(|it| it.api_key == key as i16 && it.max_version >= version)
+    };
+    ensure!(
+        serves(ApiKey::Metadata, METADATA_VERSION) && serves(ApiKey::Fetch, Remote::FETCH_VERSION),
+        "that cluster cannot fetch by topic id, which takes Kafka 3.1 or later"
+    );
+    let metadata = connection.call(&metadata_request(Some(&[])), METADATA_VERSION)?;
+    let name = metadata.cluster_id.context("that broker names no cluster")?;
+    // A Hawser broker names itself as the controller. Kafka has no such config.
+    let own = connection.setting(
+        Resource::Broker,
+        &metadata.controller_id.to_string(),
+        "hawser.identity",
+    )?;
+    let log = own.as_deref().and_then(|it| it.split_once('/')).map(|(log, _)| log);
+    ensure!(log != Some(""), "that broker has not joined its cluster yet");
+    Ok(log.map_or(name.to_string(), |log| format!("{name}/{log}")))
+}
+
+fn metadata_request(topics: Option<&[&str]>) -> MetadataRequest {
+    let named = |name: &&str| {
+        MetadataRequestTopic::default().with_name(Some(StrBytes::from((*name).to_owned()).into()))
+    };
+    let topics = topics.map(|names| names.iter().map(named).collect());
+    MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false)
+}
+
+impl Remote {
+    pub const FETCH_VERSION: i16 = 13;
+    pub const LIST_OFFSETS_VERSION: i16 = 7;
+
+    pub fn new(bootstrap: Vec<String>, credentials: Credentials, cluster: String) -> Self {
+        let (addresses, open, lister) = Default::default();
+        Self { bootstrap, credentials, cluster, addresses, open, lister }
+    }
+
+    /// The cluster of the first address that answers.
+    pub fn find(bootstrap: Vec<String>, credentials: Credentials) -> Result<Self> {
+        let ask = |address: &str| cluster_id(&mut Connection::open(address, &credentials)?);
+        let (_, cluster) = first_to_answer(bootstrap.clone(), ask)?;
+        Ok(Self::new(bootstrap, credentials, cluster))
+    }
+
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
+    pub fn addresses(&self) -> &BTreeMap<NodeId, String> {
+        &self.addresses
+    }
+
+    /// Lists the named topics, or all, and learns the brokers' addresses.
+    pub fn catalog(&mut self, topics: Option<&[&str]>) -> Result<Catalog> {
+        let metadata = self.call_any(&metadata_request(topics), METADATA_VERSION)?;
+        let brokers = metadata.brokers.iter().filter_map(|it| {
+            Some((NodeId::from_wire(*it.node_id)?, address_of(&it.host, it.port)))
+        });
+        self.addresses = brokers.collect();
+        self.open.retain(|address, _| {
+            self.lister.iter().chain(self.addresses.values()).any(|it| it == address)
+        });
+        Ok(catalog_of(metadata))
+    }
+
+    /// The next listing is to come from another broker, since this one may have been cut off from its cluster.
+    pub fn doubt_listing(&mut self) {
+        let later =
+            self.addresses.values().skip_while(|it| Some(*it) != self.lister.as_ref()).skip(1);
+        self.lister = later.chain(self.addresses.values()).next().cloned();
+    }
+
+    pub fn call_any<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        let known = self.lister.iter().chain(self.addresses.values());
+        let addresses = Vec::from_iter(known.chain(&self.bootstrap).cloned());
+        let (address, answer) =
+            first_to_answer(addresses, |it| self.call_at(it, request, version))?;
+        self.lister = Some(address);
+        Ok(answer)
+    }
+
+    pub fn call<C: Call>(
+        &mut self,
+        broker: NodeId,
+        request: &C,
+        version: i16,
+    ) -> Result<C::Response> {
+        let address =
+            self.addresses.get(&broker).with_context(|| format!("broker {broker} is down"))?;
+        self.call_at(&address.clone(), request, version)
+    }
+
+    pub fn call_at<C: Call>(
+        &mut self,
+        address: &str,
+        request: &C,
+        version: i16,
+    ) -> Result<C::Response> {
+        let mut connection = match self.open.remove(address) {
+            Some(connection) => connection,
+            None => self.connect(address)?,
+        };
+        let answer = connection.call(request, version)?;
+        self.open.insert(address.to_owned(), connection);
+        Ok(answer)
+    }
+
+    fn connect(&self, address: &str) -> Result<Connection> {
+        let mut connection = Connection::open(address, &self.credentials)?;
+        let (found, wanted) = (cluster_id(&mut connection)?, &self.cluster);
+        ensure!(
+            found == *wanted,
+            "the broker at {address} is of the cluster {found:?}, and not of {wanted:?}"
+        );
+        Ok(connection)
+    }
+}
+
+/// Tries each address once. If none answers, the error is that of the first.
+fn first_to_answer<T>(
+    addresses: Vec<String>,
+    mut ask: impl FnMut(&str) -> Result<T>,
+) -> Result<(String, T)> {
+    let mut failure = None;
+    for (place, address) in addresses.iter().enumerate() {
+        if !addresses[..place].contains(address) {
+            match ask(address) {
+                Ok(answer) => return Ok((address.clone(), answer)),
+                Err(error) => _ = failure.get_or_insert(error),
+            }
+        }
+    }
+    Err(failure.unwrap_or_else(|| anyhow!("give the address of a broker")))
+}

@@ -1,0 +1,172 @@
+//! Asks a cluster for its end offsets, its groups' offsets and its topics' configs.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hawser_mirror::survey::{Catalog, End, GroupOffsets, ListedTopic, Survey, SurveyedTopic};
+use hawser_model::metadata::Topic;
+use hawser_model::{NodeId, Offset};
+use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
+use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
+use hawser_protocol::kafka::messages::list_offsets_request::{
+    ListOffsetsPartition, ListOffsetsTopic,
+};
+use hawser_protocol::kafka::messages::offset_fetch_request::OffsetFetchRequestGroup;
+use hawser_protocol::kafka::messages::{
+    BrokerId, DescribeConfigsRequest, ListGroupsRequest, ListOffsetsRequest, OffsetFetchRequest,
+    TopicName,
+};
+
+use super::Remote;
+use crate::client::{Resource, check};
+
+const LIST_GROUPS_VERSION: i16 = 4;
+const OFFSET_FETCH_VERSION: i16 = 8;
+const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+const LATEST: i64 = -1;
+/// How many groups or topics one request asks about.
+const NAMES_AT_ONCE: usize = 200;
+
+impl Remote {
+    /// Groups come first, so that their offsets lie within the end offsets.
+    pub fn survey(
+        &mut self,
+        takes_topic: impl Fn(&str, &ListedTopic) -> bool,
+        takes_group: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
+        let (mut groups, failure) = self.group_offsets(takes_group)?;
+        let mut catalog = self.catalog(None)?;
+        catalog.retain(|name, listed| takes_topic(name, listed));
+        groups.retain(|_, topics| {
+            topics.retain(|name, _| catalog.contains_key(name));
+            !topics.is_empty()
+        });
+        let groups_failure = failure.map(|why| format!("{why:#}"));
+        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure })
+    }
+
+    /// The offsets of as many groups as could be asked, and the first reason why some could not.
+    pub fn group_offsets(
+        &mut self,
+        takes_group: impl Fn(&str) -> bool,
+    ) -> Result<(BTreeMap<String, GroupOffsets>, Option<anyhow::Error>)> {
+        let shards = self.catalog(Some(&[Topic::GROUPS]))?.remove(Topic::GROUPS);
+        let (mut groups, mut failure) = (BTreeMap::new(), None);
+        if shards.is_some_and(|it| it.leaders.contains(&None)) {
+            failure = Some(anyhow::anyhow!("a partition of {} has no leader", Topic::GROUPS));
+        }
+        for broker in Vec::from_iter(self.addresses().keys().copied()) {
+            let outcome = self.add_groups_of(broker, &takes_group, &mut groups);
+            failure = failure.or(outcome.with_context(|| format!("broker {broker}")).err());
+        }
+        Ok((groups, failure))
+    }
+
+    fn add_groups_of(
+        &mut self,
+        broker: NodeId,
+        takes_group: impl Fn(&str) -> bool,
+        groups: &mut BTreeMap<String, GroupOffsets>,
+    ) -> Result<()> {
+        let listed = self.call(broker, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
+        let mut outcome = check(listed.error_code);
+        // A share group has no offsets of this kind.
+        let listed = listed.groups.into_iter().filter(|it| it.protocol_type.as_str() != "share");
+        let names = Vec::from_iter(listed.map(|it| it.group_id).filter(|it| takes_group(it)));
+        for names in names.chunks(NAMES_AT_ONCE) {
+            let asked = OffsetFetchRequestGroup::default().with_topics(None);
+            let asked = names.iter().map(|name| asked.clone().with_group_id(name.clone()));
+            let request = OffsetFetchRequest::default().with_groups(asked.collect());
+            for group in self.call(broker, &request, OFFSET_FETCH_VERSION)?.groups {
+                let (name, mut offsets) = (group.group_id.to_string(), GroupOffsets::new());
+                let mut found = check(group.error_code);
+                for (topic, it) in group
+                    .topics
+                    .iter()
+                    .flat_map(|it| it.partitions.iter().map(move |row| (it, row)))
+                {
+                    found = found.and(check(it.error_code));
+                    let metadata = it.metadata.as_deref().unwrap_or_default().to_owned();
+                    let offset =
+                        Offset::from_wire(it.committed_offset).filter(|_| it.error_code == 0);
+                    if let Some((index, offset)) = it.partition_index.try_into().ok().zip(offset) {
+                        offsets
+                            .entry(topic.name.to_string())
+                            .or_default()
+                            .insert(index, (offset, metadata));
+                    }
+                }
+                outcome = outcome.and(found.with_context(|| format!("group {name}")));
+                groups.extend((!offsets.is_empty()).then_some((name, offsets)));
+            }
+        }
+        outcome
+    }
+
+    fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
+        let mut asked = BTreeMap::<NodeId, BTreeMap<&str, Vec<_>>>::new();
+        for (name, topic) in catalog {
+            for (index, &(leader, epoch)) in
+                (0..).zip(&topic.leaders).filter_map(|(it, led)| Some((it, led.as_ref()?)))
+            {
+                let row = ListOffsetsPartition::default().with_partition_index(index);
+                let row = row.with_current_leader_epoch(epoch.to_wire()).with_timestamp(LATEST);
+                asked.entry(leader).or_default().entry(name).or_default().push(row);
+            }
+        }
+        let mut found = [BTreeMap::new(), BTreeMap::new()];
+        for (leader, topics) in asked {
+            let topics = topics.into_iter().map(|(name, rows)| {
+                ListOffsetsTopic::default()
+                    .with_name(TopicName(name.to_owned().into()))
+                    .with_partitions(rows)
+            });
+            let mut request = ListOffsetsRequest::default()
+                .with_replica_id(BrokerId(-1))
+                .with_topics(topics.collect());
+            // The high watermark first, so that only an open transaction keeps the last stable offset below it.
+            for (isolation, found) in (0..).zip(&mut found) {
+                request.isolation_level = isolation;
+                let Ok(answer) = self.call(leader, &request, Self::LIST_OFFSETS_VERSION) else {
+                    break;
+                };
+                for topic in answer.topics {
+                    let rows = topic.partitions.iter().filter(|it| it.error_code == 0);
+                    let rows = rows
+                        .filter_map(|it| Some((it.partition_index, Offset::from_wire(it.offset)?)));
+                    found.entry(topic.name.to_string()).or_insert_with(BTreeMap::new).extend(rows);
+                }
+            }
+        }
+        let surveyed = catalog.iter().map(|(name, topic)| {
+            let end = |index| {
+                let [high_watermark, stable] =
+                    found.each_ref().map(|it| it.get(name)?.get(&index).copied());
+                Some(End {
+                    high_watermark: high_watermark?,
+                    has_open_transaction: stable? < high_watermark?,
+                })
+            };
+            let ends = (0..).take(topic.leaders.len()).map(end).collect();
+            (name.clone(), SurveyedTopic { id: topic.id, ends })
+        });
+        surveyed.collect()
+    }
+
+    /// One result for each topic, which may be an error.
+    pub fn topic_configs(&mut self, topics: &[&str]) -> Result<Vec<DescribeConfigsResult>> {
+        let mut described = Vec::new();
+        for names in topics.chunks(NAMES_AT_ONCE) {
+            let topic =
+                DescribeConfigsResource::default().with_resource_type(Resource::Topic as i8);
+            let topic = topic.with_configuration_keys(None);
+            let asked = names
+                .iter()
+                .map(|name| topic.clone().with_resource_name((*name).to_owned().into()));
+            let request = DescribeConfigsRequest::default().with_resources(asked.collect());
+            described.extend(self.call_any(&request, DESCRIBE_CONFIGS_VERSION)?.results);
+        }
+        ensure!(described.len() == topics.len(), "the broker left some topics' configs out");
+        Ok(described)
+    }
+}

@@ -1,0 +1,52 @@
+//! How far this broker's share of each mirror is behind its source.
+
+use std::fmt;
+
+use hawser_mirror::progress::Lags;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+
+type Series = (&'static str, &'static str, fn(&Lags) -> f64);
+
+const SERIES: [Series; 4] = [
+    (
+        "mirror_lag_records",
+        "Offsets that the source had at its last answer and the copy lacks, summed over the partitions \
+         that this broker leads. A forced promotion would lose them.",
+        |it| it.records as f64,
+    ),
+    (
+        "mirror_lag_seconds",
+        "The longest that a partition of this broker has gone without having all that the source had. \
+         It is under 1 while the mirror keeps up, and grows while the source is out of reach.",
+        |it| it.seconds,
+    ),
+    (
+        "mirror_partitions_unmeasured",
+        "Partitions of this broker about which the source has not answered yet, so that their lag is \
+         unknown. If it stays above 0, `hawser mirror status` says why.",
+        |it| it.unmeasured as f64,
+    ),
+    (
+        "mirror_partitions_halted",
+        "Partitions of this broker that have stopped copying until an operator acts, for example because \
+         the source was truncated. `hawser mirror status` says why.",
+        |it| it.halted as f64,
+    ),
+];
+
+#[derive(Debug)]
+pub struct Reading(pub Vec<(String, Lags)>);
+
+impl Collector for Reading {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        for (name, help, value) in SERIES.iter().filter(|_| !self.0.is_empty()) {
+            let mut series = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for (mirror, lags) in &self.0 {
+                series.encode_family(&[("mirror", mirror.as_str())])?.encode_gauge(&value(lags))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Runs this broker's share of each mirror, on blocking threads that carry requests to the source and calls
+//! to the broker. [`hawser_mirror`] makes the decisions.
+//!
+//! | thread | does |
+//! |---|---|
+//! | `mirror-leaders` | finds the source's leader of each partition that this broker leads |
+//! | `mirror-fetch` | one for each of those leaders: fetches, checks and hands on the batches |
+//! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
+//! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
+//!
+//! # Invariant
+//!
+//! No thread runs unless the metadata has a mirror, and none keeps anything that matters after a crash.
+
+mod fetching;
+mod groups;
+mod http;
+mod topics;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, bail};
+use hawser_access::sasl::Mechanism;
+use hawser_access::{Rights, Secret};
+use hawser_broker::Event;
+use hawser_mirror::calls::{Answer, Call};
+use hawser_mirror::progress::Lags;
+use hawser_model::metadata::{Cluster, MirrorState, Source};
+use hawser_model::{Map, NodeId};
+use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+
+use self::worker::Worker;
+use crate::client::{self, Credentials, Options};
+use crate::mailbox::Mailbox;
+use crate::relay::Relay;
+use crate::status_query::StatusCollector;
+use crate::tls::pem_files;
+
+const MOST_QUESTIONS: usize = 8;
+
+pub struct Mirrors {
+    home: Arc<Home>,
+    workers: Mutex<BTreeMap<String, Arc<Worker>>>,
+    /// For the command line's questions.
+    turns: Arc<Semaphore>,
+}
+
+/// How a mirror's threads reach their own cluster.
+pub struct Home {
+    id: NodeId,
+    events: Mailbox<Event>,
+    relay: Arc<Relay>,
+    status: Arc<StatusCollector>,
+    /// For work that blocks.
+    helpers: Handle,
+    next_id: AtomicU64,
+    waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
+}
+
+impl Mirrors {
+    pub fn new(
+        id: NodeId,
+        (events, relay): (Mailbox<Event>, Arc<Relay>),
+        status: Arc<StatusCollector>,
+        helpers: Handle,
+    ) -> Arc<Self> {
+        let (next_id, waiting, workers) = Default::default();
+        Arc::new(Self {
+            home: Home { id, events, relay, status, helpers, next_id, waiting }.into(),
+            workers,
+            turns: Semaphore::new(MOST_QUESTIONS).into(),
+        })
+    }
+
+    /// Starts and stops mirrors as the metadata says.
+    pub fn learn(&self, cluster: &Arc<Cluster>) {
+        let mut workers = self.workers.lock();
+        workers.retain(|_, worker| worker.learn(cluster));
+        for mirror in cluster.mirrors().filter(|it| it.state != MirrorState::Promoted) {
+            workers.entry(mirror.name.clone()).or_insert_with(|| {
+                let worker = Arc::new(Worker::new(Arc::clone(&self.home), mirror, cluster));
+                worker.spawn("mirror-leaders", fetching::assign);
+                worker.spawn("mirror-topics", topics::follow);
+                worker.spawn("mirror-groups", groups::copy);
+                worker
+            });
+        }
+    }
+
+    pub fn answer(&self, id: u64, answer: Answer) {
+        // The thread that asked may have ended.
+        _ = self.home.waiting.lock().remove(&id).map(|asker| asker.send(answer));
+    }
+
+    /// This looks at every mirrored partition, so call it only on demand.
+    pub fn lags(&self) -> Vec<(String, Lags)> {
+        let workers = self.workers.lock().clone();
+        workers.into_iter().map(|(name, worker)| (name, worker.lags())).collect()
+    }
+}
+
+impl Home {
+    fn call(&self, call: Call) -> oneshot::Receiver<Answer> {
+        let (id, (asker, answer)) =
+            (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        self.waiting.lock().insert(id, asker);
+        self.events.send(Event::MirrorCall { id, call });
+        answer
+    }
+
+    /// Blocks until the controller has answered.
+    fn change(&self, mirror: &str, change: MirrorChange) -> Result<Vec<Result<(), Rejection>>> {
+        let request = admin::Request::Mirror(mirror.to_owned(), change);
+        match self.status.thread.block_on(self.relay.ask(Rights::UNLIMITED, request)) {
+            Some(Reply::Each(outcomes)) => Ok(outcomes),
+            _ => bail!("no controller of this cluster answered in time"),
+        }
+    }
+}
+
+fn credentials(source: &Source) -> Result<Credentials> {
+    let options = Options::SOURCE;
+    let tls = source.tls.as_ref().map(|tls| {
+        let identity = tls.identity.as_ref().map(|(chain, key)| {
+            anyhow::Ok((
+                pem_files::certificates(&chain.0).context("--from-tls-certificate")?,
+                key.0.clone(),
+            ))
+        });
+        let authorities = pem_files::certificates(&tls.authorities.0).context("--from-tls-ca")?;
+        client::tls_config(authorities, identity.transpose()?, options)
+    });
+    let sasl = source.login.as_ref().map(|it| {
+        let mechanism = Mechanism::named(&it.mechanism).context("no such SASL mechanism")?;
+        anyhow::Ok((mechanism, it.user.clone(), Secret::new(it.password.0.clone())))
+    });
+    Ok(Credentials { tls: tls.transpose()?, sasl: sasl.transpose()?, options })
+}

@@ -1,0 +1,194 @@
+//! The threads that fetch from the source's brokers, and the one that gives them their partitions.
+//!
+//! # Invariant
+//!
+//! A fetcher has at most one fetch being committed and one on its way. So a mirror goes no faster than this
+//! cluster commits, and holds little memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, mpsc};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use hawser_mirror::calls::{Answer, Call, CopiedLog};
+use hawser_mirror::fetcher::{Fetcher, Key, Task};
+use hawser_mirror::topics::{self, Selector};
+use hawser_model::metadata::Cluster;
+use hawser_model::{Set, Timestamp};
+use hawser_protocol::peer::admin::MirrorChange;
+use tokio::sync::oneshot;
+
+use super::worker::{Worker, now};
+use crate::client::Remote;
+
+const OFFSET_FOR_LEADER_EPOCH_VERSION: i16 = 4;
+/// The source's leaders are listed at least and at most this often.
+const LIST_EVERY: Duration = Duration::from_secs(2);
+const LIST_PAUSE: Duration = Duration::from_millis(150);
+const IDLE_PAUSE: Duration = Duration::from_millis(50);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+const REPORT_EVERY: Duration = Duration::from_millis(250);
+
+type Tasks = Arc<BTreeMap<Key, Task>>;
+/// By the source's address. A fetcher ends when its sender is dropped.
+type Fetchers = BTreeMap<String, (Tasks, mpsc::Sender<Tasks>)>;
+
+pub fn assign(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
+    let mut fetchers = Fetchers::new();
+    while let Some(cluster) = worker.cluster() {
+        worker.note(
+            "finding the source's leaders",
+            reassign(worker, &cluster, &mut source, &mut fetchers),
+        );
+        drop(cluster);
+        sleep(LIST_PAUSE);
+        let mut has_news = worker.has_news.lock();
+        worker.news.wait_while_for(&mut has_news, |it| !*it, LIST_EVERY);
+        if std::mem::take(&mut *has_news) {
+            source.doubt_listing();
+        }
+    }
+}
+
+fn reassign(
+    worker: &Arc<Worker>,
+    cluster: &Cluster,
+    source: &mut Remote,
+    fetchers: &mut Fetchers,
+) -> Result<()> {
+    let (name, own) = (&worker.mirror.name, worker.home.id);
+    let (partitions, names): (Set<_>, BTreeSet<_>) = topics::led(cluster, name, own)
+        .map(|(topic, _, led)| (led.partition, &*topic.name))
+        .unzip();
+    worker.lag_by_partition.lock().retain(|id, _| partitions.contains(id));
+    if names.is_empty() || !worker.is_running(cluster) {
+        fetchers.clear();
+        return Ok(());
+    }
+    let catalog = source.catalog(Some(&Vec::from_iter(names)))?;
+    let mut earlier = std::mem::take(fetchers);
+    for (leader, tasks) in topics::tasks(cluster, name, own, &catalog) {
+        let Some(address) = source.addresses().get(&leader) else { continue };
+        let (old, sender) = earlier.remove(address).unwrap_or_else(|| {
+            let ((sender, orders), address) = (mpsc::channel(), address.clone());
+            worker.spawn("mirror-fetch", move |worker, source, _| {
+                Fetching { worker, source, address, fetcher: Fetcher::default(), committing: None }
+                    .run(&orders)
+            });
+            (Tasks::default(), sender)
+        });
+        let tasks = Arc::new(tasks);
+        if tasks == old || sender.send(Arc::clone(&tasks)).is_ok() {
+            fetchers.insert(address.clone(), (tasks, sender));
+        }
+    }
+    Ok(())
+}
+
+struct Fetching<'a> {
+    worker: &'a Worker,
+    source: Remote,
+    address: String,
+    fetcher: Fetcher,
+    committing: Option<(Vec<Key>, oneshot::Receiver<Answer>)>,
+}
+
+impl Fetching<'_> {
+    fn run(mut self, orders: &mpsc::Receiver<Tasks>) {
+        let (activity, mut next_report) =
+            (format!("fetching from {}", self.address), Timestamp::MIN);
+        loop {
+            match orders.try_recv() {
+                Ok(tasks) => self.fetcher.assign(&orders.try_iter().last().unwrap_or(tasks)),
+                Err(mpsc::TryRecvError::Empty) => {}
+                Err(mpsc::TryRecvError::Disconnected) => {
+                    return self.worker.note(&activity, Ok(()));
+                }
+            }
+            if let Err(why) = self.fetch() {
+                self.worker.note(&activity, Err(why));
+                self.fetcher.start_over();
+                sleep(RECONNECT_PAUSE);
+            }
+            if let Some(why) = self.fetcher.take_trouble() {
+                self.worker.note(&activity, Err(anyhow!(why)));
+            }
+            if self.fetcher.take_wish_for_metadata() {
+                self.worker.announce();
+            }
+            if now() >= next_report {
+                next_report = now() + REPORT_EVERY;
+                self.worker.lag_by_partition.lock().extend(self.fetcher.lags());
+                self.worker.note("recording a halt", self.report_halts());
+            }
+        }
+    }
+
+    fn fetch(&mut self) -> Result<()> {
+        let Self { worker, source, address, fetcher, committing } = self;
+        let (keys, led): (Vec<_>, _) = fetcher.to_locate(now()).into_iter().unzip();
+        if !keys.is_empty() {
+            // A late refusal of an earlier run must not count against the new location.
+            committing
+                .take()
+                .map(|(keys, answer)| take_receipts(fetcher, keys, answer))
+                .transpose()?;
+            let (logs, lags) =
+                (logs(worker.home.call(Call::Locate(led)))?, worker.lag_by_partition.lock());
+            let found = keys.into_iter().zip(logs).filter_map(|(key, log)| Some((key, log?)));
+            found.for_each(|(key, log)| fetcher.take_location(key, log, &lags, now()));
+        }
+        if let Some(request) = fetcher.epochs_request() {
+            fetcher.take_epochs(source.call_at(
+                address,
+                &request,
+                OFFSET_FOR_LEADER_EPOCH_VERSION,
+            )?);
+        }
+        if let Some(request) = fetcher.starts_request() {
+            fetcher.take_starts(source.call_at(address, &request, Remote::LIST_OFFSETS_VERSION)?);
+        }
+        let Some(request) = fetcher.fetch_request() else {
+            sleep(IDLE_PAUSE);
+            return Ok(());
+        };
+        let sent_at = now();
+        let answer = source.call_at(address, &request, Remote::FETCH_VERSION)?;
+        committing.take().map(|(keys, answer)| take_receipts(fetcher, keys, answer)).transpose()?;
+        let runs = fetcher.take_fetched(answer, source.cluster(), (sent_at, now()));
+        let (keys, runs): (Vec<_>, _) = runs.into_iter().unzip();
+        if keys.is_empty() {
+            // A source that answers at once with nothing must not be asked without a pause.
+            sleep(IDLE_PAUSE.saturating_sub(now() - sent_at));
+        } else {
+            *committing = Some((keys, worker.home.call(Call::Append(runs))));
+        }
+        Ok(())
+    }
+
+    fn report_halts(&mut self) -> Result<()> {
+        let halts = Vec::from_iter(
+            self.fetcher.halts().map(|(led, halt)| (led.partition, (led.epoch, halt))),
+        );
+        if !halts.is_empty() {
+            self.worker.home.change(&self.worker.mirror.name, MirrorChange::Halt(halts))?;
+            self.fetcher.forget_halts(now());
+        }
+        Ok(())
+    }
+}
+
+fn take_receipts(
+    fetcher: &mut Fetcher,
+    keys: Vec<Key>,
+    answer: oneshot::Receiver<Answer>,
+) -> Result<()> {
+    keys.into_iter().zip(logs(answer)?).for_each(|(key, log)| fetcher.take_receipt(key, log));
+    Ok(())
+}
+
+fn logs(answer: oneshot::Receiver<Answer>) -> Result<Vec<Option<CopiedLog>>> {
+    let Ok(Answer::Logs(logs)) = answer.blocking_recv() else { bail!("this broker has stopped") };
+    Ok(logs)
+}

@@ -1,0 +1,142 @@
+//! What the command line asks a broker about mirrors. Only brokers have the secrets to reach a source.
+//!
+//! # Invariant
+//!
+//! No answer has a secret, and only a super user can make a broker connect to a new address.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use hawser_access::Rights;
+use hawser_mirror::progress::{About, Report};
+use hawser_mirror::survey::Survey;
+use hawser_mirror::topics::{self, Selector};
+use hawser_model::metadata::{Cluster, Mirror, MirrorState};
+use hawser_protocol::peer::admin::{MirrorChange, Request};
+
+use super::topics::describe;
+use super::worker::reach;
+use super::{Mirrors, credentials};
+use crate::api::{MirrorPlan, NewMirror};
+use crate::client::Remote;
+
+impl Mirrors {
+    /// One for each mirror, and for each deleted one that has left read-only topics.
+    pub async fn reports(self: &Arc<Self>) -> Result<Vec<Report>> {
+        self.with_latest_metadata(|mirrors, cluster| {
+            let copies = cluster.topics().filter_map(|it| Some(&it.mirrored()?.mirror));
+            let names = std::collections::BTreeSet::from_iter(
+                cluster.mirrors().map(|it| &it.name).chain(copies),
+            );
+            Ok(names.into_iter().map(|name| mirrors.report(cluster, name)).collect())
+        })
+        .await
+    }
+
+    fn report(&self, cluster: &Cluster, name: &str) -> Report {
+        let worker = self.workers.lock().get(name).cloned();
+        let about = cluster.mirror(name).map(|it| About {
+            state: it.state,
+            from: it.source.bootstrap.clone(),
+            selection: it.selection.clone(),
+        });
+        let topics = topics::copies(cluster, name)
+            .map(|(topic, it)| (topic.name.clone(), it.clone()))
+            .collect();
+        let known = worker.map(|it| (it.lags(), it.troubles(), it.moved.lock().clone()));
+        let (lag, troubles, moved) = known.unwrap_or_default();
+        Report { name: name.to_owned(), about, topics, lag, troubles, moved }
+    }
+
+    pub async fn survey_source(self: &Arc<Self>, name: String) -> Result<Survey> {
+        self.with_latest_metadata(move |_, cluster| {
+            let mirror =
+                cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
+            let (mut source, selector) = reach(mirror)?;
+            source.survey(|name, it| selector.takes_topic(name, it), |it| selector.takes_group(it))
+        })
+        .await
+    }
+
+    /// The caller must be a super user.
+    pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
+        self.with_latest_metadata(move |mirrors, cluster| {
+            let NewMirror { name, source, selection, is_plan } = new;
+            let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
+            let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
+            let own = cluster.metadata_log_id().map(|it| format!("/{it}"));
+            ensure!(
+                own.is_none_or(|it| !remote.cluster().ends_with(&it)),
+                "--from leads to this very cluster"
+            );
+            let plan = plan(&mut remote, &selector, cluster, &name)?;
+            if !is_plan {
+                let (source_cluster, state) = (remote.cluster().to_owned(), MirrorState::Running);
+                let mirror =
+                    Mirror { name: name.clone(), source, source_cluster, selection, state };
+                for outcome in mirrors.home.change(&name, MirrorChange::Create(mirror.into()))? {
+                    outcome.map_err(|why| anyhow::anyhow!(why.message))?;
+                }
+            }
+            Ok(plan)
+        })
+        .await
+    }
+
+    /// Runs `act` on a thread that may block, with metadata that has every earlier decision.
+    async fn with_latest_metadata<T: Send + 'static>(
+        self: &Arc<Self>,
+        act: impl FnOnce(&Self, &Cluster) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (home, mirrors) = (&self.home, Arc::clone(self));
+        home.relay
+            .ask(Rights::UNLIMITED, Request::Barrier)
+            .await
+            .context("no controller answered in time")?;
+        let cluster = home.status.own_metadata().await.context("this broker is not responding")?;
+        // A source that hangs must not use up the threads that hash passwords and look up names.
+        let turn = Arc::clone(&self.turns).acquire_owned().await?;
+        home.helpers.spawn_blocking(move || (act(&mirrors, &cluster), turn).0).await?
+    }
+}
+
+fn plan(
+    source: &mut Remote,
+    selector: &Selector,
+    cluster: &Cluster,
+    mirror: &str,
+) -> Result<MirrorPlan> {
+    let mut catalog = source.catalog(None)?;
+    catalog.retain(|name, it| selector.takes_topic(name, it));
+    let (groups, failure) = source.group_offsets(|it| selector.takes_group(it))?;
+    let mut plan = MirrorPlan::default();
+    let mut remark = |what: String, topic: Option<&String>| {
+        plan.remarks.entry(what).or_default().extend(topic.cloned());
+    };
+    catalog.retain(|name, it| {
+        let is_free = cluster.topic_named(name).is_none()
+            || topics::copy_of(cluster, mirror, name, it).is_some();
+        if !is_free {
+            remark(
+                "not copied, since this cluster has another topic of that name".into(),
+                Some(name),
+            );
+        }
+        is_free
+    });
+    let mut topics = BTreeMap::new();
+    for described in describe(source, cluster, &catalog)? {
+        match described {
+            Ok((topic, remarks)) => {
+                remarks.into_iter().for_each(|it| remark(it, Some(&topic.name)));
+                topics.insert(topic.name, topic.partitions);
+            }
+            Err(why) => remark(format!("{why:#}, so it is not copied"), None),
+        }
+    }
+    failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));
+    let groups =
+        groups.into_iter().filter(|(_, it)| it.keys().any(|name| topics.contains_key(name)));
+    Ok(MirrorPlan { groups: groups.map(|(name, _)| name).collect(), topics, ..plan })
+}

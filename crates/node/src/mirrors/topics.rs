@@ -1,0 +1,91 @@
+//! Tells the controller of the source's new topics, new partitions and changed configs.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use hawser_mirror::survey::Catalog;
+use hawser_mirror::topics::{self, Selector};
+use hawser_model::metadata::Cluster;
+use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
+
+use super::worker::Worker;
+use crate::client::{Remote, check};
+
+const LEAST_PAUSE: Duration = Duration::from_millis(500);
+/// A large source is looked at less often, so that this takes at most a fifth of the time.
+const PAUSE_PER_WORK: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// Repeats a look at the source for as long as the mirror lasts, except while it is paused.
+pub fn repeat(worker: &Worker, activity: &str, mut look: impl FnMut(&Cluster) -> Result<()>) {
+    while let Some(cluster) = worker.cluster() {
+        let began = Instant::now();
+        worker.note(activity, if worker.is_running(&cluster) { look(&cluster) } else { Ok(()) });
+        drop(cluster);
+        sleep((began.elapsed() * PAUSE_PER_WORK).clamp(LEAST_PAUSE, LONGEST_PAUSE));
+    }
+}
+
+pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
+    let name = &worker.mirror.name;
+    repeat(worker, "following the source's topics", |cluster| {
+        if topics::steward(cluster) != Some(worker.home.id) {
+            return Ok(());
+        }
+        source.doubt_listing();
+        let mut catalog = source.catalog(None)?;
+        // The status names those that are in the way.
+        catalog.retain(|topic, it| {
+            selector.takes_topic(topic, it)
+                && (cluster.topic_named(topic).is_none()
+                    || topics::copy_of(cluster, name, topic, it).is_some())
+        });
+        let (mut outcome, mut changed) = (Ok(()), Vec::new());
+        for described in describe(&mut source, cluster, &catalog)? {
+            match described {
+                Ok((topic, _)) => {
+                    changed.extend(Some(topic).filter(|it| topics::differs(cluster, it)))
+                }
+                Err(why) => outcome = outcome.and(Err(why)),
+            }
+        }
+        if changed.is_empty() {
+            return outcome;
+        }
+        // Configs are described by a topic's name, which may meanwhile have become another's.
+        let names = Vec::from_iter(changed.iter().map(|it| &*it.name));
+        let again = source.catalog(Some(&names))?;
+        changed.retain(|topic| again.get(&topic.name).is_some_and(|it| it.id == topic.id));
+        let names = Vec::from_iter(changed.iter().map(|it| it.name.clone()));
+        let answers = worker.home.change(name, MirrorChange::Follow(changed))?;
+        let refused = names.iter().zip(answers).find_map(|(name, it)| Some((name, it.err()?)));
+        outcome.and(refused.map_or(Ok(()), |(name, why)| Err(anyhow!("{name}: {}", why.message))))
+    });
+}
+
+type Described = (SourceTopic, Vec<String>);
+
+/// What each topic's copy is to be like, and how it will differ from its source.
+pub fn describe(
+    source: &mut Remote,
+    cluster: &Cluster,
+    catalog: &Catalog,
+) -> Result<Vec<Result<Described>>> {
+    let described = source.topic_configs(&Vec::from_iter(catalog.keys().map(String::as_str)))?;
+    let described = described.into_iter().filter_map(|result| {
+        let (name, listed) = catalog.get_key_value(result.resource_name.as_str())?;
+        let allowed =
+            check(result.error_code).with_context(|| format!("cannot read the configs of {name}"));
+        Some(allowed.map(|()| {
+            let topics::Configs { copied, remarks } = topics::configs(cluster, &result.configs);
+            let partitions = listed.leaders.len() as u32;
+            (
+                SourceTopic { name: name.clone(), id: listed.id, partitions, configs: copied },
+                remarks,
+            )
+        }))
+    });
+    Ok(described.collect())
+}

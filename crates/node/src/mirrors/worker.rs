@@ -1,0 +1,142 @@
+//! What the threads of one mirror on this broker share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use hawser_mirror::fetcher::Lag;
+use hawser_mirror::progress::Lags;
+use hawser_mirror::topics::{self, Selector};
+use hawser_model::metadata::{Cluster, Mirror, MirrorState};
+use hawser_model::{Instant, Map, PartitionId, Timestamp};
+use parking_lot::{Condvar, Mutex};
+
+use super::{Home, credentials};
+use crate::client::Remote;
+use crate::{clock, threads};
+
+/// Every thread tries again sooner, even after a timeout, so a trouble that lasts is always listed.
+const TROUBLE_LASTS: Duration = Duration::from_secs(15);
+
+pub struct Worker {
+    pub home: Arc<Home>,
+    /// Its state is out of date. The rest never changes.
+    pub mirror: Mirror,
+    /// `None` once the mirror has been promoted or deleted.
+    cluster: Mutex<Option<Arc<Cluster>>>,
+    /// Signalled when that changes, and when a fetcher wants the source's leaders to be listed again.
+    pub news: Condvar,
+    pub has_news: Mutex<bool>,
+    pub lag_by_partition: Mutex<Map<PartitionId, Lag>>,
+    pub moved: Mutex<BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>>,
+    /// The last of each activity, and when it was met.
+    troubles: Mutex<BTreeMap<String, (String, Instant)>>,
+}
+
+/// The monotonic clock, as a time from which an age can be subtracted.
+pub fn now() -> Timestamp {
+    Timestamp::default() + (clock::instant() - Instant::default())
+}
+
+impl Worker {
+    pub fn new(home: Arc<Home>, mirror: &Mirror, cluster: &Arc<Cluster>) -> Self {
+        let (news, has_news, lag_by_partition, moved, troubles) = Default::default();
+        let (mirror, cluster) = (mirror.clone(), Some(Arc::clone(cluster)).into());
+        Self { home, mirror, cluster, news, has_news, lag_by_partition, moved, troubles }
+    }
+
+    /// Returns false if its work is over. Another mirror may have been created under its name.
+    pub fn learn(&self, cluster: &Arc<Cluster>) -> bool {
+        let goes_on = cluster.mirror(&self.mirror.name).is_some_and(|it| {
+            it.state != MirrorState::Promoted
+                && *it == Mirror { state: it.state, ..self.mirror.clone() }
+        });
+        *self.cluster.lock() = goes_on.then(|| Arc::clone(cluster));
+        self.announce();
+        goes_on
+    }
+
+    pub fn announce(&self) {
+        *self.has_news.lock() = true;
+        self.news.notify_all();
+    }
+
+    /// The latest metadata, unless the mirror's work is over.
+    pub fn cluster(&self) -> Option<Arc<Cluster>> {
+        self.cluster.lock().clone()
+    }
+
+    pub fn is_running(&self, cluster: &Cluster) -> bool {
+        cluster.mirror(&self.mirror.name).is_some_and(|it| it.state == MirrorState::Running)
+    }
+
+    /// Never blocks, since it is called on the broker's thread.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &'static str,
+        work: impl FnOnce(&Arc<Self>, Remote, Selector) + Send + 'static,
+    ) {
+        let worker = Arc::clone(self);
+        let run = move || match reach(&worker.mirror) {
+            Ok((source, selector)) => work(&worker, source, selector),
+            Err(why) => {
+                tracing::error!(mirror = worker.mirror.name, "the mirror cannot run: {why:#}")
+            }
+        };
+        self.home.helpers.spawn_blocking(move || threads::spawn_when_possible(name, run));
+    }
+
+    /// Records how an activity's latest attempt went. A new trouble is logged.
+    pub fn note(&self, activity: &str, outcome: Result<()>) {
+        let (mut troubles, now) = (self.troubles.lock(), clock::instant());
+        let Err(why) = outcome else { return drop(troubles.remove(activity)) };
+        let why = format!("{why:#}");
+        if troubles
+            .insert(activity.to_owned(), (why.clone(), now))
+            .is_none_or(|(_, at)| now - at > TROUBLE_LASTS)
+        {
+            tracing::warn!(
+                mirror = self.mirror.name,
+                why,
+                "the mirror has trouble {activity}, and keeps trying"
+            );
+        }
+    }
+
+    pub fn troubles(&self) -> Vec<String> {
+        let (troubles, now) = (self.troubles.lock(), clock::instant());
+        let recent = troubles.iter().filter(|(_, (_, at))| now - *at <= TROUBLE_LASTS);
+        recent
+            .map(|(activity, (why, _))| format!("broker {}, {activity}: {why}", self.home.id))
+            .collect()
+    }
+
+    pub fn lags(&self) -> Lags {
+        let Some(cluster) = self.cluster() else { return Lags::default() };
+        let (known, mut lags) = (self.lag_by_partition.lock().clone(), Lags::default());
+        for (_, _, led) in topics::led(&cluster, &self.mirror.name, self.home.id) {
+            let Some(lag) = known.get(&led.partition) else {
+                lags.unmeasured += 1;
+                continue;
+            };
+            lags.measured += 1;
+            lags.records = lags.records.saturating_add(lag.records);
+            lags.seconds = lags.seconds.max((now() - lag.caught_up_at).as_secs_f64());
+        }
+        for (topic, origin) in topics::copies(&cluster, &self.mirror.name) {
+            let leaders = origin
+                .halts
+                .keys()
+                .filter_map(|it| topic.partitions[*it as usize].leading_replica());
+            lags.halted += leaders.filter(|it| it.node == self.home.id).count() as u64;
+        }
+        lags
+    }
+}
+
+pub fn reach(mirror: &Mirror) -> Result<(Remote, Selector)> {
+    let selector = Selector::new(&mirror.selection).map_err(anyhow::Error::msg)?;
+    let (bootstrap, cluster) = (mirror.source.bootstrap.clone(), mirror.source_cluster.clone());
+    Ok((Remote::new(bootstrap, credentials(&mirror.source)?, cluster), selector))
+}

@@ -1,0 +1,43 @@
+//! What operators and brokers ask the controller about a mirror.
+
+use std::collections::BTreeMap;
+
+use hawser_model::metadata::{Halt, Mirror, SourceTopicId};
+use hawser_model::{LeaderEpoch, PartitionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorChange {
+    Create(Box<Mirror>),
+    Pause,
+    /// Also lets the partitions that have halted try again.
+    Resume,
+    /// Ends the copying, and makes all of the mirror's topics writable at once.
+    Promote,
+    /// Forgets the mirror and its secrets. Its topics stay as they are.
+    Delete,
+    /// From a broker: creates, grows or alters the copies of these topics.
+    Follow(Vec<SourceTopic>),
+    /// From the leaders of these partitions, in these epochs.
+    Halt(Vec<(PartitionId, (LeaderEpoch, Halt))>),
+}
+
+/// What a topic's copy is to be like.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceTopic {
+    pub name: String,
+    pub id: SourceTopicId,
+    pub partitions: u32,
+    pub configs: BTreeMap<String, String>,
+}
+
+hawser_format::schema! {
+    enum MirrorChange {
+        0 Create(mirror: Box<Mirror>), 1 Pause, 2 Resume, 3 Promote, 4 Delete,
+        5 Follow(topics: Vec<SourceTopic>),
+        6 Halt(halts: Vec<(PartitionId, (LeaderEpoch, Halt))>),
+    }
+    struct SourceTopic {
+        0 name: String, 1 id: SourceTopicId, 2 partitions: u32, 3 configs: BTreeMap<String, String>,
+    }
+}

@@ -1,0 +1,169 @@
+//! Live applications move to Hawser through a mirror, from Apache Kafka and from another Hawser, while brokers
+//! die on both sides.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use hawser_clients::*;
+use hawser_harness::{binary, run, wait_for};
+use hawser_protocol::kafka::messages::CreateTopicsRequest;
+use hawser_protocol::kafka::messages::create_topics_request::{
+    CreatableTopic, CreatableTopicConfig,
+};
+
+use crate::streams::{Instance, catch_up, counted};
+
+const TRANSACTIONS: usize = 12;
+const KEYS: usize = 20;
+const COMPACTED: [(&str, &str); 3] =
+    [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
+
+fn mirror(cluster: &Subject, words: &str) -> Result<String> {
+    run(Command::new(binary()?)
+        .arg("mirror")
+        .args(words.split(' '))
+        .args(["-b", &cluster.bootstrap()]))
+}
+
+/// All that a `read_committed` consumer can tell of a topic's records.
+fn records(cluster: &Subject, topic: &str) -> Result<Vec<String>> {
+    let text = read_committed(cluster, topic, "%p %o %T %k %s\n")?;
+    let mut lines = Vec::from_iter(text.lines().map(str::to_owned));
+    lines.sort();
+    Ok(lines)
+}
+
+/// Two of every three commit.
+fn transact(producer: &mut Program, transactions: std::ops::Range<usize>) -> Result<()> {
+    transactions.into_iter().try_for_each(|it| {
+        let end = if it % 3 == 1 { "abort" } else { "commit" };
+        producer.write(&format!("begin\n{}\n{}\n{end}\n", scan(2 * it), scan(2 * it + 1)))
+    })
+}
+
+/// Writes the same keys until compaction has left holes.
+fn fill_compacted(cluster: &Subject) -> Result<()> {
+    let configs = COMPACTED.map(|(key, value)| {
+        CreatableTopicConfig::default().with_name(name(key)).with_value(Some(name(value)))
+    });
+    let topic = CreatableTopic::default().with_name(name("latest")).with_configs(configs.into());
+    let topic = topic.with_num_partitions(1).with_replication_factor(3);
+    let request = CreateTopicsRequest::default().with_timeout_ms(60_000).with_topics(vec![topic]);
+    cluster.admin().connect(1)?.call(5, &request)?;
+    cluster.admin().wait_until_in_sync("latest")?;
+    let mut round = 0;
+    retry(|| {
+        round += 1;
+        let lines =
+            String::from_iter((0..KEYS).map(|key| format!("{}={round}\n", key * round % KEYS)));
+        let mut kcat = hawser_stock::kcat()?;
+        Program::run(
+            kcat.args(["-P", "-b", &cluster.bootstrap(), "-t", "latest", "-K=", "-z", "gzip"]),
+            &lines,
+        )?;
+        ensure!(
+            round > 2 && records(cluster, "latest")?.len() < (round - 1) * KEYS,
+            "it is not compacted"
+        );
+        Ok(())
+    })
+}
+
+fn move_in_from(mut old: Subject) -> Result<()> {
+    let mut new = Subject::hawser(4)?;
+    for topic in ["scans", "totals", "bills"] {
+        old.admin().create_topic(topic, 3)?;
+    }
+    let mut fleet = Fleet::start(Client::Java, &old, "scans")?;
+    let totals = Instance::start(&old)?;
+    let reader = Client::FranzGo.consumer(&old, "scans", "billing", "cooperative")?;
+    let mut biller = Client::Java.producer(&old, "bills", &["lz4", "biller"])?;
+    transact(&mut biller, 0..TRANSACTIONS / 2)?;
+    fill_compacted(&old)?;
+    catch_up(&old)?;
+
+    mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
+    mirror(&new, "status old --wait 3m")?;
+    let victims = (old.admin().leader("scans", 0)?, new.admin().leader("scans", 1)?);
+    old.kill(victims.0)?;
+    new.replace_disk(victims.1)?;
+    transact(&mut biller, TRANSACTIONS / 2..TRANSACTIONS)?;
+    new.admin().wait_until_in_sync("scans")?;
+    new.admin().move_leaders("scans")?;
+    fleet.wait_for_progress()?;
+    old.restart(victims.0)?;
+    new.kill(new.admin().leader("totals", 0)?)?;
+    wait_for("the group to read", PATIENCE, || (!reader.output().is_empty()).then_some(()))?;
+
+    // The applications stop at different points of their input.
+    let mut read = reader.finish()?;
+    totals.close()?;
+    fleet.wait_for_progress()?;
+    let sent = fleet.finish(&old)?;
+    biller.finish()?;
+    mirror(&new, "promote old --wait 3m")?;
+
+    for topic in ["scans", "totals", "bills"] {
+        ensure!(records(&new, topic)? == records(&old, topic)?, "{topic} differs");
+    }
+    // Each cluster compacts at its own pace.
+    retry(|| {
+        let (here, there) = (records(&new, "latest")?, records(&old, "latest")?);
+        let newest = |all: &[String]| {
+            let mut by_offset = Vec::from_iter(
+                all.iter().map(|it| Vec::from_iter(it.split(' ').map(str::to_owned))),
+            );
+            by_offset.sort_by_key(|it| it[1].parse::<u64>().ok());
+            std::collections::BTreeMap::from_iter(
+                by_offset.into_iter().map(|it| (it[3].clone(), it)),
+            )
+        };
+        ensure!(
+            newest(&here) == newest(&there) && newest(&here).len() == KEYS,
+            "{here:?} {there:?}"
+        );
+        Ok(())
+    })?;
+    drop(old);
+
+    let _totals = Instance::start(&new)?;
+    let reader = Client::FranzGo.consumer(&new, "scans", "billing", "cooperative")?;
+    let mut biller = Client::Java.producer(&new, "bills", &["lz4", "biller"])?;
+    transact(&mut biller, TRANSACTIONS..TRANSACTIONS + 3)?;
+    let mut trucks = Client::Java.producer(&new, "scans", &["none"])?;
+    let total = sent.count() + 100;
+    trucks.write(&String::from_iter((sent.count()..total).map(|it| scan(it) + "\n")))?;
+    trucks.finish().and(biller.finish())?;
+
+    let left = total - Ledger::parse(&read)?.count();
+    wait_for("the group to read on", PATIENCE, || {
+        (reader.output().lines().count() >= left).then_some(())
+    })?;
+    let read_here = reader.finish()?;
+    ensure!(read_here.lines().count() == left, "the group did not go on where it had stopped");
+    read += &read_here;
+    let log = Ledger::read(&new, "scans")?;
+    log.check_holds_exactly(0..total).and(log.check_same_as(&Ledger::parse(&read)?))?;
+    new.admin().wait_until_no_transaction_is_open("bills")?;
+    let billed = (0..2 * (TRANSACTIONS + 3)).filter(|it| it / 2 % 3 != 1);
+    Ledger::read(&new, "bills")?.check_holds_exactly(billed)?;
+    catch_up(&new)?;
+    assert_eq!(counted(&new)?, total);
+    new.finish()
+}
+
+#[test]
+fn live_applications_move_in_from_kafka_with_every_record_at_its_old_offset() -> Result<()> {
+    let quick = [
+        "log.cleaner.backoff.ms=200",
+        "broker.session.timeout.ms=4000",
+        "broker.heartbeat.interval.ms=500",
+    ];
+    move_in_from(Subject::kafka_with(3, &quick)?)
+}
+
+#[test]
+fn live_applications_move_in_from_another_hawser_with_every_record_at_its_old_offset() -> Result<()>
+{
+    move_in_from(Subject::hawser(3)?)
+}

@@ -1,0 +1,113 @@
+//! What another cluster answers a mirror.
+
+use bytes::{Bytes, BytesMut};
+use hawser_mirror::calls::{CopiedLog, Led};
+use hawser_mirror::fetcher::{Fetcher, Task};
+use hawser_mirror::survey::catalog_of;
+use hawser_model::metadata::SourceTopicId;
+use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp, TransactionSerial};
+use hawser_protocol::batch::{Batch, Compression, Contents, Copied, Kind, Outcome, Submitted};
+use hawser_protocol::kafka::client::{Call, decode_response};
+use hawser_protocol::kafka::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use hawser_protocol::kafka::messages::metadata_response::{
+    MetadataResponsePartition, MetadataResponseTopic,
+};
+use hawser_protocol::kafka::messages::{
+    FetchRequest, FetchResponse, MetadataRequest, MetadataResponse,
+};
+use kafka_protocol::protocol::Encodable;
+
+use crate::batches::{PRODUCER, input_for, sample, with_length_and_crc};
+use crate::{MIB, Target, join, split};
+
+/// Batches, each as its base offset and then all that its CRC covers.
+pub const COPIED_BATCHES: Target =
+    Target { name: "copied-batches", run: copy, seeds: batch_seeds, max_heap_bytes: 256 * MIB };
+
+/// A Fetch or Metadata response.
+pub const SOURCE_ANSWER: Target =
+    Target { name: "source-answer", run: answer, seeds: answer_seeds, max_heap_bytes: 256 * MIB };
+
+const TOPIC: SourceTopicId = SourceTopicId((7, 7));
+const FETCH_VERSION: i16 = 13;
+const METADATA_VERSION: i16 = 12;
+
+fn records(input: &[u8]) -> Bytes {
+    let batches = split(input).into_iter().filter_map(<[u8]>::split_first_chunk::<8>);
+    batches.flat_map(|(base, rest)| [base, &with_length_and_crc(rest)[8..]].concat()).collect()
+}
+
+fn copy(input: &[u8]) {
+    if let Ok(copied) = Copied::read(records(input), (Offset::ZERO, None), "old") {
+        assert_eq!(check(&copied.batches), copied.end);
+    }
+}
+
+/// What a log demands of the batches that it is given. Returns their end.
+fn check(batches: &[Batch]) -> Offset {
+    batches.iter().fold(Offset::ZERO, |end, batch @ Batch { header, body }| {
+        let (kept, own) = (header.contents, Contents::of(body).expect("it can be read back"));
+        assert!(header.base == end && header.end().to_wire() > 0);
+        assert_eq!(
+            kept,
+            Contents { producer: own.producer.filter(|_| own.kind != Kind::Plain), ..own }
+        );
+        assert!(kept.producer.is_none_or(|it| !it.id.may_be_issued_here()));
+        assert!(Batch::marker_with(*header).is_none_or(|it| it == *batch));
+        header.end()
+    })
+}
+
+fn answer(input: &[u8]) {
+    let frame = Bytes::copy_from_slice(input);
+    if let Ok((_, metadata)) = decode_response::<MetadataRequest>(frame.clone(), METADATA_VERSION) {
+        catalog_of(metadata);
+    }
+    let Ok((_, fetched)) = decode_response::<FetchRequest>(frame, FETCH_VERSION) else { return };
+    let (mut fetcher, key, now) = (Fetcher::default(), (TOPIC, 0), Timestamp::default());
+    let (source_epoch, tombstone_age) = (LeaderEpoch::default(), None);
+    let led = Led { partition: PartitionId::default(), epoch: source_epoch };
+    fetcher
+        .assign(&[(key, Task { led, topic: "scans".into(), source_epoch, tombstone_age })].into());
+    fetcher.take_location(key, CopiedLog::default(), &Map::default(), now);
+    fetcher.fetch_request();
+    for (_, run) in fetcher.take_fetched(fetched, "old", (now, now)) {
+        check(&run.batches);
+    }
+    _ = (fetcher.fetch_request(), fetcher.lags().count());
+}
+
+fn batch_seeds() -> Vec<Vec<u8>> {
+    let (id, epoch, time) = (PRODUCER.id, PRODUCER.epoch, Timestamp::new(1));
+    let log = [
+        (0_u64, sample(Compression::Lz4).finish()),
+        (7, sample(Compression::None).transactional(PRODUCER).finish()),
+        (10, Submitted::marker(id, epoch, Outcome::Abort, TransactionSerial::new(1), time)),
+        (11, Submitted::skip(5)),
+    ];
+    vec![join(&log.map(|(base, batch)| [base.to_be_bytes().into(), input_for(&batch)].concat()))]
+}
+
+fn answer_seeds() -> Vec<Vec<u8>> {
+    fn frame<C: Call>(answer: &C::Response, version: i16) -> Vec<u8> {
+        let mut frame = BytesMut::zeroed(5);
+        answer.encode(&mut frame, version).expect("it fits its version");
+        frame.into()
+    }
+    let row = PartitionData::default().with_log_start_offset(0).with_high_watermark(16);
+    let rows = vec![row.with_records(Some(records(&batch_seeds()[0])))];
+    let fetched =
+        FetchableTopicResponse::default().with_topic_id(TOPIC.into()).with_partitions(rows);
+    let listed = MetadataResponseTopic::default().with_topic_id(TOPIC.into());
+    let listed = listed.with_partitions(vec![MetadataResponsePartition::default()]);
+    vec![
+        frame::<FetchRequest>(
+            &FetchResponse::default().with_responses(vec![fetched]),
+            FETCH_VERSION,
+        ),
+        frame::<MetadataRequest>(
+            &MetadataResponse::default().with_topics(vec![listed]),
+            METADATA_VERSION,
+        ),
+    ]
+}
