@@ -208,8 +208,8 @@ impl Disks {
             if found.is_foreign_to(&view.cluster) || is_attached && found.is_ahead_of(&view.cluster)
             {
                 return Err(format!(
-                    "{} has seen later metadata than the controllers have: their disks were lost \
-                     or restored from older images; recover them before starting this broker",
+                    "{} has seen metadata that the controllers lack: their disks were lost or \
+                     restored from older images. Start this broker again, and follow `hawser status`",
                     disk.path()
                 ));
             }

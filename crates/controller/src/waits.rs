@@ -68,7 +68,10 @@ pub fn for_a_choice(witnesses: &Witnesses, one: &Cluster) -> MetadataWait {
     };
     let [these, others] = [true, false].map(|side| {
         let brokers = histories.clone().filter(|it| is_of_one(it) == side).map(|it| it.0);
-        name("broker", &Vec::from_iter(brokers))
+        match &Vec::from_iter(brokers)[..] {
+            [] => "no running broker".to_owned(),
+            brokers => name("broker", brokers),
+        }
     });
     let text = format!(
         "the metadata has two histories, that of {these} and that of {others}. Choose one with \

@@ -28,7 +28,9 @@ mod transactions;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::{Cluster, Position};
-use hawser_model::{DiskId, LeaderEpoch, Map, Offset, PartitionId, ProducerId, ReplicaId, Set};
+use hawser_model::{
+    DiskId, LeaderEpoch, Map, MetadataLogId, Offset, PartitionId, ProducerId, ReplicaId, Set,
+};
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -77,7 +79,10 @@ impl Checks {
     }
 
     /// The metadata on which the latest write was decided, for each disk that has this replica.
-    fn metadata_followed_by(&self, replica_id: ReplicaId) -> impl Iterator<Item = Position> {
+    fn metadata_followed_by(
+        &self,
+        replica_id: ReplicaId,
+    ) -> impl Iterator<Item = (Option<MetadataLogId>, Position)> {
         self.disks.values().filter_map(move |shadow| shadow.metadata_followed_by(replica_id))
     }
 

@@ -163,7 +163,6 @@ impl Ruin {
             holders().take(1).for_each(|&(_, slot)| fates[slot] = Fate::Intact);
         }
         let has_old_holder = holders().any(|&(_, slot)| fates[slot] == Fate::Restored);
-        let has_emptied_holder = holders().any(|&(_, slot)| fates[slot] == Fate::Wiped);
         let end_left = |&(replica, slot): &(&Replica, usize)| match fates[slot] {
             _ if has_old_holder && !replica.state.is_holder() => None,
             Fate::Intact | Fate::OpenedLate => Some(self.end_on_disk(replica)),
@@ -179,7 +178,9 @@ impl Ruin {
 
         let back_by = self.strike(images, &fates);
         self.run_noting_losses(back_by + seconds(8));
-        if has_emptied_holder {
+        // The controllers may have admitted a holder just before the blackout, and told nobody yet.
+        let is_emptied = |it: &Replica| self.sim.bay_of(it.node, it.disk).is_none();
+        if self.sim.partition(self.id).holders().any(is_emptied) {
             self.resume_without_empty_disks(has_old_holder);
         }
         let is_helped = self.do_as_an_operator_would();

@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use hawser_model::metadata::Position;
-use hawser_model::{DiskId, LeaderEpoch, NodeId, Nonce, Offset, PartitionId, ReplicaId};
+use hawser_model::{
+    DiskId, LeaderEpoch, MetadataLogId, NodeId, Nonce, Offset, PartitionId, ReplicaId,
+};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{
     Change, Command, Completion, MetadataChange, MetadataOutcome, ReadId, Recovered,
@@ -34,6 +36,7 @@ pub struct Shadow {
     deleted: Vec<ReplicaId>,
     /// The latest metadata that it has durably noted.
     witnessed: Position,
+    metadata_log_id: Option<MetadataLogId>,
     /// The metadata on which its latest write was decided.
     decided_on: Position,
     /// How far its copy of the metadata goes, unless it has been tampered with since the last save.
@@ -58,8 +61,11 @@ pub struct ShadowImage {
 
 impl Shadow {
     /// The metadata on which the disk's latest write was decided, if it has this replica.
-    pub(super) fn metadata_followed_by(&self, replica_id: ReplicaId) -> Option<Position> {
-        self.given.contains_key(&replica_id).then_some(self.decided_on)
+    pub(super) fn metadata_followed_by(
+        &self,
+        replica_id: ReplicaId,
+    ) -> Option<(Option<MetadataLogId>, Position)> {
+        self.given.contains_key(&replica_id).then_some((self.metadata_log_id, self.decided_on))
     }
 }
 
@@ -162,6 +168,11 @@ impl Checks {
         self.disks.get(&disk).map(|shadow| shadow.witnessed).unwrap_or_default()
     }
 
+    /// The cluster that a disk belongs to, if it has ever been written.
+    pub(crate) fn metadata_log_of(&self, disk: DiskId) -> Option<MetadataLogId> {
+        self.disks.get(&disk)?.metadata_log_id
+    }
+
     /// How far a disk's copy of the metadata goes.
     pub fn metadata_copy(&self, disk: DiskId) -> Position {
         self.disks.get(&disk).map(|shadow| shadow.copied).unwrap_or_default()
@@ -235,6 +246,7 @@ impl Checks {
             // It has gone on in a new file, after a checkpoint.
             shadow.traces = Traces::default();
         }
+        shadow.metadata_log_id = recovered.witness.map(|it| it.metadata_log_id);
         shadow.witnessed = recovered.witness.map(|it| it.position).unwrap_or_default();
         self.coverage.count_if(hurt, "disk: reopened with damage");
         self.coverage.count_if(!shadow.writing.is_empty(), "disk: reopened with writes in doubt");
@@ -257,6 +269,7 @@ impl Checks {
         match command {
             Command::Write { ticket, witness, changes } => {
                 shadow.decided_on = witness.position;
+                shadow.metadata_log_id = Some(witness.metadata_log_id);
                 shadow.writing.push_back((*ticket, witness.position, changes.clone()));
                 let node = shadow.node;
                 let mut own = self.disks.values().filter(|it| it.node == node);
@@ -302,7 +315,8 @@ impl Checks {
         let cut = cut.filter(|_| matches!(change, Change::Truncate { .. }));
         let committed = apply(logs, change);
         let Some(partition) = logs.get(&replica_id).map(|log| log.partition) else {
-            let followed = self.metadata.branch_at(self.disks[&disk].decided_on);
+            let shadow = &self.disks[&disk];
+            let followed = self.metadata.branch_at((shadow.metadata_log_id, shadow.decided_on));
             // Moves that two branches had only begun may have given one id to replicas on two disks.
             let mut listed = followed.partitions().filter_map(|(_, it)| it.replica(replica_id));
             let is_replica = listed.any(|it| it.disk == disk);
@@ -383,6 +397,7 @@ impl Checks {
             Completion::SaveDue { .. } => self.coverage.count("disk: asked for a save"),
             Completion::Metadata(MetadataOutcome::Saved(witness)) => {
                 shadow.copied = witness.position;
+                shadow.metadata_log_id = Some(witness.metadata_log_id);
                 shadow.witnessed = shadow.witnessed.max(witness.position);
                 shadow.ever_copied = witness.position;
             }

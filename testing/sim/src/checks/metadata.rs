@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
@@ -40,10 +41,14 @@ pub struct Metadata {
     /// That may happen again with any change, since those controllers have yet to catch up.
     may_lose_decisions: bool,
     has_met_a_disaster: bool,
-    /// The terms in which controllers went on from an older state, unaware of that.
+    /// The longest leap of the cluster time that a broker has reported since then.
+    longest_leap: Duration,
+    /// The terms of this log in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
     /// What they have made of that state, for as long as they still do.
     pub stray: Option<Cluster>,
+    /// The logs of the clusters that emptied controllers have founded beside this one.
+    second_logs: Set<MetadataLogId>,
     /// How far the brokers' disks and processes have seen the metadata, while decisions may be lost.
     remembered: Option<Vec<Position>>,
 }
@@ -53,13 +58,14 @@ impl Metadata {
         self.minimums[&partition]
     }
 
-    pub fn is_stray(&self, position: Position) -> bool {
-        self.stray_terms.contains(&position.term)
+    /// A second cluster may be in the same term as the first.
+    pub fn is_stray(&self, (log_id, position): (Option<MetadataLogId>, Position)) -> bool {
+        self.is_second(log_id) || self.stray_terms.contains(&position.term)
     }
 
-    /// The latest metadata of the branch that a broker at `position` follows.
-    pub(super) fn branch_at(&self, position: Position) -> &Cluster {
-        self.stray.as_ref().filter(|_| self.is_stray(position)).unwrap_or(&self.cluster)
+    /// The latest metadata of the branch that a broker at this place follows.
+    pub(super) fn branch_at(&self, place: (Option<MetadataLogId>, Position)) -> &Cluster {
+        self.stray.as_ref().filter(|_| self.is_stray(place)).unwrap_or(&self.cluster)
     }
 
     /// Whether `next` has all that the surviving disks and processes are known to have seen.
@@ -80,7 +86,29 @@ impl Metadata {
         let has_taken_over = |stray: &Cluster| {
             log_id == stray.metadata_log_id() || log_id != self.cluster.metadata_log_id()
         };
-        self.is_stray(change) || self.stray.as_ref().is_some_and(has_taken_over)
+        self.is_stray((log_id, change)) || self.stray.as_ref().is_some_and(has_taken_over)
+    }
+
+    fn note_stray(&mut self, log_id: Option<MetadataLogId>, position: Position) {
+        self.stray_terms.extend((!self.is_second(log_id)).then_some(position.term));
+    }
+
+    fn is_second(&self, log_id: Option<MetadataLogId>) -> bool {
+        log_id != self.cluster.metadata_log_id()
+            && log_id.is_some_and(|it| self.second_logs.contains(&it))
+    }
+
+    /// A controller that was removed and then emptied has only its file to go by, however well the others are.
+    fn note_second_cluster(&mut self, second: &Cluster) {
+        let is_listed = |id| self.cluster.controllers().iter().any(|it| it.id == id);
+        let are_all_removed = second.controllers().iter().all(|it| !is_listed(it.id));
+        assert!(
+            self.has_lost_decisions
+                || self.is_second(second.metadata_log_id())
+                || self.has_met_a_disaster && are_all_removed,
+            "a second cluster was founded: {second:?}"
+        );
+        self.second_logs.extend(second.metadata_log_id());
     }
 
     fn follow_stray(&mut self, after: u64, changes: &[Arc<Change>]) {
@@ -120,6 +148,20 @@ impl Checks {
     /// Whether controllers that have lost more than Raft makes good are on a branch of their own.
     pub(crate) fn has_two_histories(&self) -> bool {
         self.metadata.has_met_a_disaster && self.metadata.stray.is_some()
+    }
+
+    /// Whether this is the log of a cluster that was founded beside the first.
+    pub(crate) fn is_of_a_second_cluster(&self, log_id: Option<MetadataLogId>) -> bool {
+        self.metadata.is_second(log_id)
+    }
+
+    pub(crate) fn has_had_a_second_cluster(&self) -> bool {
+        !self.metadata.second_logs.is_empty()
+    }
+
+    /// Controllers that have lost the cluster time begin it again at the date. Records then expire that much later.
+    pub(crate) fn leap_after_a_disaster(&self) -> Duration {
+        self.metadata.longest_leap
     }
 
     pub(crate) fn may_lose_decisions(&self) -> bool {
@@ -185,6 +227,9 @@ impl Checks {
         if let Some(before) = metadata.applied.insert(heartbeat.clock.boot, now) {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
+        if metadata.has_met_a_disaster {
+            metadata.longest_leap = metadata.longest_leap.max(heartbeat.clock.suspension.length);
+        }
         for proposal in &heartbeat.proposals {
             self.coverage.count_if(!proposal.join.is_empty(), "ISR: join proposed");
             let latest = metadata.proposals.entry(proposal.partition).or_insert(proposal.clone());
@@ -206,7 +251,7 @@ impl Checks {
         for change in changes {
             let metadata = &mut self.metadata;
             if metadata.is_of_a_stray(log_id, change.position) {
-                metadata.stray_terms.insert(change.position.term);
+                metadata.note_stray(log_id, change.position);
                 return metadata.follow_stray(after, changes);
             }
             let index = change.position.index;
@@ -249,8 +294,11 @@ impl Checks {
         let is_apart = !ours.descends_from(snapshot.position)
             && !snapshot.descends_from(ours.position)
             || is_of_another_log;
-        if self.metadata.has_lost_decisions && is_apart && !is_salvage {
-            self.metadata.stray_terms.insert(snapshot.position.term);
+        if is_of_another_log {
+            self.metadata.note_second_cluster(snapshot);
+        }
+        if is_of_another_log || self.metadata.has_lost_decisions && is_apart && !is_salvage {
+            self.metadata.note_stray(snapshot.metadata_log_id(), snapshot.position);
             self.metadata.stray = Some(snapshot.clone());
             self.forget_what_nobody_remembers();
         } else if self.metadata.may_lose_decisions

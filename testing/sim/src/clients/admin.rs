@@ -187,7 +187,9 @@ impl Client for Admin {
             }
             Errand::Grow | Errand::Reconfigure => None,
         };
-        self.acknowledged = (code == Some(0)).then_some(errand);
+        // What a second cluster has acknowledged is given up with it.
+        let is_binding = port.sim.brokers_of_a_second_cluster().is_empty();
+        self.acknowledged = (code == Some(0) && is_binding).then_some(errand);
         self.check_acknowledged(port.sim);
     }
 

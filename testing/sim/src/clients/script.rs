@@ -39,6 +39,7 @@ struct Stage {
     is_in_a_hurry: Cell<bool>,
     action: Cell<Option<Action>>,
     replies: RefCell<Vec<Reply>>,
+    partitions: RefCell<Vec<PartitionId>>,
 }
 
 type Action = Box<dyn FnOnce(&mut Port)>;
@@ -113,8 +114,14 @@ impl Client for Script {
         self.resume(port);
     }
 
-    fn is_done(&self, _sim: &Sim) -> Result<(), String> {
-        self.future.as_ref().map_or(Ok(()), |_| Err(format!("a {} cannot finish", self.name)))
+    /// A topic whose creation had not counted yet may be lost, and a script knows nothing of its namesake.
+    fn is_done(&self, sim: &Sim) -> Result<(), String> {
+        let are_there =
+            self.stage.partitions.borrow().iter().all(|&id| sim.cluster().partition(id).is_some());
+        self.future
+            .as_ref()
+            .filter(|_| are_there)
+            .map_or(Ok(()), |_| Err(format!("a {} cannot finish", self.name)))
     }
 }
 
@@ -155,7 +162,10 @@ impl Actor {
             });
             match lasting.await {
                 none if none.is_empty() => self.rest(millis(200)).await,
-                lasting => return lasting,
+                lasting => {
+                    self.stage.partitions.replace(lasting.iter().map(|it| it.0).collect());
+                    return lasting;
+                }
             }
         }
     }

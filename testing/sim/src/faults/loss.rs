@@ -251,6 +251,7 @@ impl Losses {
             sim.start(node);
         }
         resume_without_empty_disks(sim);
+        remove_disks_that_older_ones_have_replaced(sim);
         vouch_for_the_unharmed_holder(sim);
     }
 
@@ -307,6 +308,25 @@ fn resume_without_empty_disks(sim: &mut Sim) {
     {
         sim.coverage().count("disk: resumed without an emptied one");
         let operations = vec![Operation::Resume(asked)];
+        sim.ask(broker, Request::Operate { operations, dry_run: false });
+    }
+}
+
+/// Likewise for a disk over which an image of its predecessor was restored. That one is not empty, so the
+/// status takes the other for one that is not mounted.
+fn remove_disks_that_older_ones_have_replaced(sim: &mut Sim) {
+    let is_gone = |it: &Replica| {
+        sim.is_ready(it.node)
+            && sim.cluster().disk_state(it) == Some(DiskState::Absent)
+            && sim.bay_of(it.node, it.disk).is_none()
+    };
+    let mut partitions = sim.cluster().partitions().map(|(_, it)| it);
+    let waiting = partitions.find(|it| sim.checks.may_need_an_operator(it, is_gone));
+    let gone = waiting.and_then(|it| it.holders().copied().find(is_gone));
+    drop(partitions);
+    if let Some(Replica { node: broker, disk, .. }) = gone {
+        sim.coverage().count("disk: declared gone, since an older one is in its place");
+        let operations = vec![Operation::RemoveDisk(Place { broker, disk })];
         sim.ask(broker, Request::Operate { operations, dry_run: false });
     }
 }

@@ -64,7 +64,10 @@ impl Sim {
             }
             Effect::Exit(result) => {
                 let was_removed = self.checks.was_removed(node);
-                assert!(result.is_ok() || was_removed, "a broker gave up: {result:?}");
+                assert!(
+                    result.is_ok() || was_removed || self.has_a_disk_of_another_cluster(node),
+                    "a broker gave up: {result:?}"
+                );
                 self.coverage().count("node: stopped cleanly");
                 self.broker(node).exited = true;
                 self.finish_stopping(node);

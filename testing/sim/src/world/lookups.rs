@@ -13,8 +13,9 @@ impl Sim {
         self.cluster().partition(id).expect("a known partition")
     }
 
+    /// `None` too if lost decisions have taken the partition with them.
     pub fn leader(&self, id: PartitionId) -> Option<NodeId> {
-        self.partition(id).leading_replica().map(|leader| leader.node)
+        self.cluster().partition(id)?.leading_replica().map(|leader| leader.node)
     }
 
     pub fn replica_on(&self, id: PartitionId, node: NodeId) -> Option<Replica> {

@@ -1,12 +1,51 @@
 //! `hawser controller recover`, and what the status says of it.
 
-use hawser_model::NodeId;
+use hawser_model::{MetadataLogId, NodeId};
 use hawser_protocol::peer::admin::{MetadataWait, Recovery, Request};
 
-use super::Sim;
+use super::{Bay, Death, Sim};
 use crate::agenda::{millis, seconds};
 
 impl Sim {
+    /// Takes effect as each node next starts.
+    pub fn list_in_every_file(&mut self, controllers: Vec<NodeId>) {
+        self.setup.relisted = Some(controllers);
+    }
+
+    fn log_followed_by(&self, broker: NodeId) -> Option<MetadataLogId> {
+        self.nodes[&broker].process.as_ref()?.broker.as_ref()?.machine.cluster().metadata_log_id()
+    }
+
+    fn log_on(&self, bay: Bay) -> Option<MetadataLogId> {
+        self.checks.metadata_log_of(self.disk_in(bay)?)
+    }
+
+    /// A process follows one cluster for good, so only a new one can offer such a disk's metadata.
+    pub(super) fn has_a_disk_of_another_cluster(&self, broker: NodeId) -> bool {
+        let mut logs = self.bays(broker).filter_map(|bay| self.log_on(bay));
+        self.log_followed_by(broker).is_some_and(|own| logs.any(|it| it != own))
+    }
+
+    /// The brokers whose process, or a disk of which, has joined a cluster that was founded by mistake.
+    pub fn brokers_of_a_second_cluster(&self) -> Vec<NodeId> {
+        let has_joined = |&broker: &NodeId| {
+            let logs = self.bays(broker).map(|bay| self.log_on(bay));
+            let mut logs = logs.chain([self.log_followed_by(broker)]);
+            logs.any(|it| self.checks.is_of_a_second_cluster(it))
+        };
+        self.setup.brokers().filter(has_joined).collect()
+    }
+
+    /// Stops such a broker, and empties those of its disks that the second cluster has written.
+    pub fn take_out_of_a_second_cluster(&mut self, broker: NodeId) {
+        self.kill(broker, Death::Crash);
+        for bay in self.bays(broker) {
+            if self.checks.is_of_a_second_cluster(self.log_on(bay)) {
+                self.wipe(bay);
+            }
+        }
+    }
+
     /// Why the controllers decide nothing, or refuse a broker, if a command ends that.
     pub fn metadata_wait(&self) -> Option<MetadataWait> {
         let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());

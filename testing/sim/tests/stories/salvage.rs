@@ -359,7 +359,7 @@ fn a_salvage_does_not_make_the_cluster_believe_a_leap_of_every_clock() {
 }
 
 /// The founder's configuration still lists only itself.
-fn grown_from_one_controller() -> (Sim, PartitionId, Vec<NodeId>) {
+pub fn grown_from_one_controller() -> (Sim, PartitionId, Vec<NodeId>) {
     let setup = Setup { controllers: 1, spare_controllers: 2, ..Setup::default() };
     let mut sim = Sim::with(setup.clone());
     let scans = sim.create_partition([A, B, C]);

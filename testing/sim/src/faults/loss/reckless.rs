@@ -60,8 +60,10 @@ impl Losses {
         }
         let lost = &mut self.controllers;
         let listed = listed_controllers(sim);
-        lost.unrecovered.retain(|&node| listed.contains(&node) && !sim.has_recovered(node));
+        // A controller runs on for a while after its disk has died.
         let is_dead = |&node: &NodeId| self.dead == Some(Bay::Store(node));
+        lost.unrecovered
+            .retain(|it| listed.contains(it) && (is_dead(it) || !sim.has_recovered(*it)));
         if lost.is_disaster && lost.unrecovered.iter().all(is_dead) {
             lost.is_disaster = false;
             lost.named.clear();
@@ -87,7 +89,9 @@ impl Losses {
     pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
         self.review_controllers(sim);
         let is_one_refused = self.controllers.has_met_a_disaster && sim.metadata_wait().is_some();
-        let are_back = self.are_controllers_back(sim) && !is_one_refused;
+        let are_back = self.are_controllers_back(sim)
+            && !is_one_refused
+            && sim.brokers_of_a_second_cluster().is_empty();
         let lost = &mut self.controllers;
         // A broker that starts must find a running controller in its file.
         let is_file_stale = lost.has_met_a_disaster
@@ -115,6 +119,10 @@ impl Losses {
             return;
         }
         recover_if_told_to(sim, self.dead);
+        for broker in sim.brokers_of_a_second_cluster() {
+            sim.coverage().count("operator: emptied a broker of a second cluster");
+            sim.take_out_of_a_second_cluster(broker);
+        }
         lost.named.extend(sim.awaited_controllers());
         let mut listed = listed_controllers(sim);
         listed.extend(&(&lost.named - &listed.iter().copied().collect()));
@@ -124,7 +132,7 @@ impl Losses {
         {
             info!("the operator lists {listed:?} in every file, and stops the other controllers");
             sim.coverage().count("operator: brought the list of controllers up to date");
-            sim.setup.relisted = Some(listed);
+            sim.list_in_every_file(listed);
             for node in sim.nodes() {
                 if sim.runs_a_controller(node) || !sim.is_ready(node) {
                     sim.kill(node, Death::Crash);
@@ -135,26 +143,22 @@ impl Losses {
 }
 
 /// Runs `hawser controller recover` if the status names it, which it may only for a broker whose disk
-/// is gone, or for changes of which nobody has a copy.
+/// is gone, for changes of which nobody has a copy, or to give up a second cluster.
 fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait() else { return };
-    let first_cluster = sim.cluster().metadata_log_id();
-    let of_a_second =
-        wait.histories.iter().filter(|it| Some(it.1.metadata_log_id) != first_cluster);
-    for &(broker, _) in of_a_second.clone() {
-        sim.coverage().count("operator: emptied a broker of a second cluster");
-        sim.kill(broker, Death::Crash);
-        sim.bays(broker).filter(|bay| matches!(bay, Bay::Data(..))).for_each(|bay| sim.wipe(bay));
-    }
-    let Some(Recovery { without, undone, from }) =
-        wait.recovery.filter(|_| of_a_second.count() == 0)
-    else {
-        return;
-    };
     let is_gone = |&node: &NodeId| dead.is_some_and(|bay| bay.node() == node);
-    if without.iter().all(is_gone) && (undone.is_none() || !sim.has_a_copy_of_the_metadata()) {
-        sim.coverage().count_if(from.is_none(), "operator: accepted a loss of metadata");
-        sim.coverage().count_if(from.is_some(), "operator: gave up a second cluster");
+    let first_log = sim.cluster().metadata_log_id();
+    let of_the_first = wait.histories.iter().filter(|it| Some(it.1.metadata_log_id) == first_log);
+    if let Some(&(broker, _)) = of_the_first.max_by_key(|it| it.1.position) {
+        if sim.checks.has_had_a_second_cluster() {
+            sim.coverage().count("operator: gave up a second cluster");
+            sim.recover_controllers_without(Some(broker), is_gone);
+        }
+    } else if let Some(Recovery { without, undone, from: None }) = wait.recovery
+        && without.iter().all(is_gone)
+        && (undone.is_none() || !sim.has_a_copy_of_the_metadata())
+    {
+        sim.coverage().count("operator: accepted a loss of metadata");
         sim.recover_controllers_without(None, is_gone);
     }
 }
