@@ -101,6 +101,7 @@ impl ClusterTime {
             );
             self.own_suspension = self.own_suspension.covering(suspension);
         }
+        self.own_suspension = self.own_suspension.ended_by(told.carried_to(now));
         self.latest = Some(told);
     }
 

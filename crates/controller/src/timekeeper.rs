@@ -137,7 +137,7 @@ impl Timekeeper {
 
     pub fn allow_for(&mut self, suspension: Interruption) {
         let known = &mut self.current.adjustments.suspension;
-        *known = known.covering(suspension);
+        *known = known.covering(suspension).ended_by(self.current.time);
     }
 
     /// The time for which the cluster did not run, if the wall clocks are right.

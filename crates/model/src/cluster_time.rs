@@ -101,6 +101,11 @@ impl Interruption {
         stamp.max((stamp + self.length).min(self.stamps_before))
     }
 
+    /// No stamp so far was made later than `now`, even if the cluster time has been set back since.
+    pub fn ended_by(self, now: Timestamp) -> Self {
+        Self { stamps_before: self.stamps_before.min(now + MOST_STAMP_LEAD), ..self }
+    }
+
     /// A suspension that makes no stamp older than either of these does.
     pub fn covering(self, other: Self) -> Self {
         let stamps_before = self.stamps_before.max(other.stamps_before);

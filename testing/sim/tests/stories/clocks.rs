@@ -10,6 +10,7 @@ use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::overdue;
 
 use crate::groups::{commit_offset, coordinate, fetch_offset};
+use crate::salvage::{CONTROLLERS, carries_on, lose};
 use crate::stage::*;
 use crate::transactions::Truck;
 
@@ -505,6 +506,23 @@ fn producers_and_transactional_ids_do_so_too() {
         assert_eq!(overdue::has_producers_in(&mut sim, scans), are_left);
         assert_eq!(overdue::has_transactional_ids(&mut sim), are_left);
     }
+}
+
+/// The simulator found this as seed 1000001100005203.
+#[test]
+fn records_expire_although_the_cluster_time_has_leapt_ahead_and_then_gone_back() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+    for error in [DAY_MS, 0] {
+        skew_all(&mut sim, error);
+        lose(&mut sim, &CONTROLLERS);
+        start_all(&mut sim);
+        assert!(carries_on(&mut sim));
+        sim.run_for(seconds(10));
+    }
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+
+    expires_after(&mut sim, scans, seconds(9), seconds(4));
 }
 
 fn salvage_a_day_behind(sim: &mut Sim) {
