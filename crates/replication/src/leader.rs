@@ -180,6 +180,10 @@ impl Leader {
         self.deposed || self.stuck
     }
 
+    pub(crate) fn epoch_start(&self) -> Offset {
+        self.epoch_start
+    }
+
     /// Whether the high watermark has reached this epoch's start. Until then it may be lower than
     /// one that an earlier leader has shown to a client.
     pub fn knows_high_watermark(&self, log: &Log) -> bool {

@@ -48,11 +48,7 @@ impl LocalReplica {
     fn take_role(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         let epoch = partition.epoch;
         let is_holder = partition.holders().any(|holder| holder.id == self.id);
-        if !is_holder || partition.leader.is_some_and(|leader| leader != self.id) {
-            self.bound_from_leading = None;
-        } else if self.leader().is_some_and(|it| it.knows_high_watermark(&self.log)) {
-            self.bound_from_leading = self.commit_bound();
-        }
+        self.bound_from_leading = self.latest_bound_from_leading().filter(|_| is_holder);
         self.role = match (partition.leading_replica(), &mut self.role) {
             (_, Role::Leader(leader)) if leader.epoch() == epoch => {
                 // Restored controllers learn of the release only from a disk.
@@ -80,10 +76,22 @@ impl LocalReplica {
     }
 
     /// For a partition without a leader: the last batch that was committed when this replica last led
-    /// it, unless it has since followed another or been released. No other leader commits without a
-    /// holder following.
+    /// it, unless it has since adopted another's epoch or been released. No other leader commits before
+    /// every holder has adopted its epoch.
     pub fn bound_from_leading(&self) -> Option<LogPosition> {
         self.bound_from_leading
+    }
+
+    fn latest_bound_from_leading(&self) -> Option<LogPosition> {
+        let (log, earlier) = (&self.log, self.bound_from_leading);
+        match &self.role {
+            Role::Leader(leader) => {
+                let inherited = earlier.map_or(leader.epoch_start(), |it| it.end);
+                log.batch_ending_at(inherited.max(log.committed()))
+            }
+            Role::Follower(follower) if log.position().epoch >= follower.epoch => None,
+            _ => earlier.filter(|&it| log.batch_ending_at(it.end) == Some(it)),
+        }
     }
 
     /// Whether the disk has the batch that one of the partition's commit bounds names. Two logs that

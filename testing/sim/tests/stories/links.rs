@@ -75,6 +75,27 @@ fn a_cut_off_leader_gives_way_to_followers_that_have_crashed_and_lack_nothing() 
     mend_and_audit(sim);
 }
 
+/// The simulator found this as seed 1000000880006562.
+#[test]
+fn a_cut_off_leader_gives_way_again_if_its_successor_crashes_at_once() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("kept"));
+    [B, C].into_iter().for_each(|node| cut(&mut sim, A, node));
+    let unsent = truck.pack("only on A");
+    sim.send(A, &unsent);
+    let unheard = sim.lose(is_feed);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.run_for(millis(50));
+    [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_until(|sim| sim.leader(scans) == Some(A));
+    sim.clear(unheard);
+    start_all(&mut sim);
+
+    assert_eq!(sim.write(&unsent), 1);
+    assert_eq!(sim.consume(scans), ["kept", "only on A"]);
+    mend_and_audit(sim);
+}
+
 #[test]
 fn a_cut_off_leader_does_not_give_way_to_followers_whose_disks_went_back() {
     let (mut sim, scans, mut truck) = three_replicas();
