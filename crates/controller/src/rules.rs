@@ -16,6 +16,7 @@ mod forcing;
 mod links;
 mod moves;
 mod proposal;
+mod salvage;
 
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
@@ -26,6 +27,7 @@ pub use forcing::{elect_winner, note_forced, skip_offsets};
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
+pub use salvage::doubt_holders;
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.

@@ -26,7 +26,9 @@ pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKin
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
 pub use cluster::{Cluster, Topic};
 pub use controller::{Controller, ControllerState};
-pub use evidence::{CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog};
+pub use evidence::{
+    CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog, Vouchers,
+};
 pub use mirror::{
     Concealed, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source, SourceLogin,
     SourceTls, SourceTopicId,

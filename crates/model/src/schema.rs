@@ -124,7 +124,9 @@ schema! {
         3 severed: Vec<SeveredLog> [optional], 5 forced: Vec<ForcedElection> [optional],
         6 set_aside: Vec<SetAside> [optional], 7 may_list_former_holders: bool [optional],
         8 stand_in: Option<ReplicaId> [optional],
+        9 vouchers: Option<Box<Vouchers>> [optional],
     }
+    struct Vouchers { 0 replicas: Vec<ReplicaId>, 1 needed: u32 }
     struct ForcedElection {
         0 epoch: LeaderEpoch, 1 last_batch: LogPosition, 2 committed: Offset, 3 resumed_at: Offset,
     }

@@ -42,6 +42,9 @@ pub struct Bounds {
     /// The controllers may be backed up once, and be restored after every node has stopped.
     #[arg(long)]
     pub restored_controllers: bool,
+    /// They may instead salvage that backup, while the brokers run on. That takes an epoch.
+    #[arg(long)]
+    pub salvage: bool,
 }
 
 /// A rule to leave out, to show that the check notices.
@@ -65,6 +68,9 @@ pub enum Weakness {
     StandInWithoutProof,
     BelieveACleanStopAfterARestart,
     KeepCommitBoundsAfterARestart,
+    KeepABoundAfterFollowing,
+    LetOneHolderVouchForAll,
+    LetAReopenedHolderVouch,
 }
 
 #[derive(Clone, Copy, clap::Parser)]

@@ -15,6 +15,7 @@
 //! - After every node has stopped, the controllers may be restored from a backup. A broker whose disk has
 //!   recorded later metadata then stays absent, since the controllers would notice it. Two things are
 //!   assumed: that a clean stop records the metadata, and so does a leader that has a new holder admitted.
+//! - Or they salvage that backup while the brokers run on, unless a holder has been admitted since.
 //! - An operator may end a wait for any brokers at any moment, and says truly whether anything was restored.
 //!
 //! Time, gaps and producer state are left to the simulator.
@@ -49,9 +50,12 @@ impl Model for Check {
             Action::Controller(action) => next.act_as_controller(self, action),
             Action::BackUp => next.back_up(),
             Action::Restore => next.restore(self),
+            Action::Salvage => next.salvage(self),
         }
-        next.note_writes_since(state);
-        let is_harmful = action == Action::Restore
+        if !self.bounds.salvage {
+            next.note_writes_since(state);
+        }
+        let is_harmful = matches!(action, Action::Restore | Action::Salvage)
             || matches!(action, Action::Controller(it) if it.harms_a_disk());
         let held = if is_harmful { next.records_held() } else { state.records_held() };
         let is_promised = next.judge(held);

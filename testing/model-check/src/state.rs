@@ -65,6 +65,8 @@ pub struct Backup {
     /// `None` once it has been restored.
     metadata: Option<Metadata>,
     disks: [Since; BROKERS],
+    /// Kept only if the controllers will salvage.
+    has_reopened: [bool; BROKERS],
 }
 
 /// What has happened to a disk since the backup.
@@ -94,6 +96,8 @@ pub enum Action {
     BackUp,
     /// Every node stops, and the controllers start again from the backup.
     Restore,
+    /// The controllers lose all that they have decided since the backup, and know it. The brokers run on.
+    Salvage,
 }
 
 pub fn brokers() -> impl Iterator<Item = Broker> + Clone {
@@ -116,7 +120,7 @@ impl State {
                 old_disks,
                 lost_disks,
                 failed_disks,
-                backups: bounds.restored_controllers.into(),
+                backups: (bounds.restored_controllers || bounds.salvage).into(),
             },
             backup: None,
         }

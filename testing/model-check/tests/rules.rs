@@ -16,6 +16,7 @@ const NO_BAD_DISKS: Bounds = Bounds {
     broken_links: false,
     min_isr: 2,
     restored_controllers: false,
+    salvage: false,
 };
 const ONE_OLD_DISK: Bounds = Bounds { old_disks: 1, ..NO_BAD_DISKS };
 
@@ -91,6 +92,15 @@ fn a_holder_that_is_cut_off_gives_way_to_no_old_disk() {
     };
     holds(bounds);
     breaks(bounds, Some(StandInWithoutProof));
+}
+
+#[test]
+fn holders_that_ran_through_a_salvage_vouch_only_for_what_they_must_have() {
+    let bounds =
+        Bounds { salvage: true, operator: false, restarts: 0, early_images: true, ..ONE_OLD_DISK };
+    holds(bounds);
+    breaks(bounds, Some(LetOneHolderVouchForAll));
+    breaks(bounds, Some(LetAReopenedHolderVouch));
 }
 
 #[test]

@@ -3,19 +3,17 @@
 //! # Invariant
 //!
 //! A salvage continues one history, and takes nothing of a partition from any other. It reuses no id
-//! or epoch, and keeps no leader: a lost failover may have released a holder, so every holder that
-//! commits could do without becomes doubtful, and their logs are compared. That allows for any disk
-//! which has seen only failovers more.
+//! or epoch, and keeps no leader: a lost failover may have released a holder, so every holder becomes
+//! doubtful, and their logs are compared. That allows for any disk which has seen only failovers more.
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{
-    Broker, Cluster, Partition, Position, Record, Replica, ReplicaState, Witness, count_brokers,
-};
-use hawser_model::{LeaderEpoch, NodeId, PartitionEpoch, PartitionId, ReplicaId};
+use hawser_model::metadata::{Broker, Cluster, Partition, Position, Record, Replica, Witness};
+use hawser_model::{LeaderEpoch, NodeId, PartitionEpoch, PartitionId};
 
 use super::MetadataImage;
 use crate::notes::Note;
+use crate::rules;
 use crate::witnesses::{Roster, Testimony, Witnesses};
 
 /// Counters skip this many values, and one more for each entry that is known to be lost. The log's
@@ -128,10 +126,15 @@ impl Versions {
         let is_whole = !self.have_diverged()
             && self.undone().is_empty()
             && witnesses.silent(&Roster::of(chosen), chosen.metadata_log_id()).is_empty();
+        let has_kept_running = |it: &Replica| {
+            let disk = chosen.broker(it.node).and_then(|broker| broker.disks.get(&it.disk));
+            let said = witnesses.of(it.node).zip(disk);
+            said.is_some_and(|(said, disk)| said.disk_sessions.contains(&disk.disk_session))
+        };
         let doubt = |(id, old)| {
-            let known =
-                if is_whole { holders_beyond_doubt(chosen, old, witnesses) } else { Vec::new() };
-            Record::Partition(id, self.doubted(id, old, leap, &known))
+            let mut new = self.without_a_leader(id, old, leap);
+            rules::doubt_holders(&mut new, is_whole.then_some(has_kept_running));
+            Record::Partition(id, new)
         };
         let running = witnesses.all().filter_map(|(broker, said)| self.registration(broker, said));
         let brokers = running.map(Box::new).map(Record::Broker);
@@ -153,59 +156,16 @@ impl Versions {
     }
 
     /// The partition without a leader, in epochs beyond those of every version.
-    fn doubted(
-        &self,
-        id: PartitionId,
-        old: &Partition,
-        leap: u32,
-        known: &[(ReplicaId, ReplicaState)],
-    ) -> Partition {
+    fn without_a_leader(&self, id: PartitionId, old: &Partition, leap: u32) -> Partition {
         let mut new = Partition { leader: None, ..old.clone() };
         for other in self.copies.iter().chain([&self.own.cluster]).filter_map(|it| it.partition(id))
         {
             (new.version, new.epoch) = (new.version.max(other.version), new.epoch.max(other.epoch));
         }
-        // A lost decision may have released the holders that gave these.
-        new.evidence.commit_bounds.clear();
-        new.evidence.may_list_former_holders = true;
         new.version = PartitionEpoch::new(new.version.get() + leap);
         new.epoch = LeaderEpoch::new(new.epoch.get() + leap);
-        for holder in new.replicas.iter_mut().filter(|replica| replica.state.is_holder()) {
-            let known = known.iter().find(|it| it.0 == holder.id);
-            holder.state = known.map_or(ReplicaState::Doubtful, |it| it.1);
-        }
         new
     }
-}
-
-/// Where every commit needs every replica, those that kept running stay eligible. Elsewhere the holders
-/// whose disks are gone are released, if the comparison can do without them: too few holders have
-/// stopped running to have acknowledged a record by themselves.
-fn holders_beyond_doubt(
-    cluster: &Cluster,
-    partition: &Partition,
-    witnesses: &Witnesses,
-) -> Vec<(ReplicaId, ReplicaState)> {
-    let has_kept_running = |it: &Replica| {
-        let disk = cluster.broker(it.node).and_then(|broker| broker.disks.get(&it.disk));
-        let said = witnesses.of(it.node).filter(|_| it.state != ReplicaState::Doubtful);
-        said.zip(disk).is_some_and(|(said, disk)| said.disk_sessions.contains(&disk.disk_session))
-    };
-    let has_opened = |it: &Replica| {
-        let disks = witnesses.of(it.node).and_then(|said| said.disks.as_ref());
-        disks.is_some_and(|(opened, _)| opened.contains(&it.disk))
-    };
-    if partition.moving.is_none() && partition.replicas.len() <= partition.min_isr.into() {
-        let running = partition.holders().filter(|it| has_kept_running(it));
-        return running.map(|it| (it.id, ReplicaState::Eligible)).collect();
-    }
-    let stopped = partition.holders().filter(|it| !has_kept_running(it));
-    let are_few = count_brokers(stopped.clone()) < partition.min_isr.into()
-        && partition.holders().any(has_kept_running);
-    stopped
-        .filter(|it| are_few && !has_opened(it))
-        .map(|it| (it.id, ReplicaState::Behind))
-        .collect()
 }
 
 hawser_format::schema! {

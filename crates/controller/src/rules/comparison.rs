@@ -3,13 +3,15 @@
 //! # Invariant
 //!
 //! Neither silence nor an empty disk proves anything, so a comparison waits for every holder that
-//! no operator has given up. It ends in a winner or in a wait, and no timer changes which.
+//! no operator has given up, unless running ones [vouch](super::salvage) for it. It ends in a winner or
+//! in a wait, and no timer changes which.
 
 use std::cmp::Reverse;
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 
+use super::salvage::are_vouchers_enough;
 use super::{Environment, Health, Report};
 
 /// The outcome of comparing doubtful holders.
@@ -52,6 +54,7 @@ pub fn compare(
 ) -> Comparison {
     let (mut reported, mut awaited, mut known_committed) =
         (Vec::new(), Vec::new(), partition.known_committed);
+    let needs_no_absent_holder = are_vouchers_enough(partition, environment);
     for &replica in &partition.replicas {
         // A report counts only if it was made in an epoch that has no leader to add to it.
         let report = environment.report(&replica).filter(|_| partition.leader.is_none());
@@ -61,7 +64,7 @@ pub fn compare(
             // A replica that is not a holder is only a witness, and is waited for only if it is
             // running.
             (_, Health::Gone, _) | (false, Health::Away, _) => {}
-            (true, Health::Away, _) if is_given_up(&replica) => {}
+            (true, Health::Away, _) if needs_no_absent_holder || is_given_up(&replica) => {}
             (true, Health::Away, _) | (_, _, None) => awaited.push(replica),
             (_, _, Some(report)) => reported.push((replica, report)),
         }
@@ -86,7 +89,7 @@ pub fn compare(
     if !awaited.is_empty() {
         return Comparison::Awaiting(awaited);
     }
-    let Some(&(best, Report { position, .. })) = reported.first() else {
+    let Some(&(best, Report { position, complete, .. })) = reported.first() else {
         return Comparison::Loss(Loss::NoHolder);
     };
     let is_whole = |(it, report): &(Replica, Report)| {
@@ -101,7 +104,9 @@ pub fn compare(
     if position < known_committed {
         Comparison::Loss(Loss::Short { best, end: position.end, committed: known_committed })
     } else if !best.state.is_holder() {
-        Comparison::Loss(Loss::NoHolder)
+        // A lost decision may have admitted it again.
+        let may_hold = complete && may_have_committed_unheard(partition, environment);
+        Comparison::Loss(if may_hold { Loss::ForgottenIsr(best.id) } else { Loss::NoHolder })
     } else if reported.iter().any(is_mending) {
         Comparison::Mending
     } else if !reported.iter().any(is_whole) {

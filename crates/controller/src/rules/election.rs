@@ -95,6 +95,7 @@ fn forget_spent_evidence(partition: &mut Partition) {
         .take_if(|&mut id| *leader != Some(id) && !state(id).is_some_and(has_not_joined));
     evidence.damaged_ends.retain(|&id| state(id) == Some(ReplicaState::Doubtful));
     evidence.severed.retain(|it| state(it.replica_id) == Some(ReplicaState::Doubtful));
+    evidence.vouchers.take_if(|_| replicas.iter().all(|it| it.state != ReplicaState::Doubtful));
     evidence.forced.retain(|it| it.resumed_at >= start.offset);
     let set_aside = std::mem::take(&mut evidence.set_aside).into_iter();
     evidence.set_aside = set_aside.filter(|it| evidence.keeps(it, start.offset)).collect();
@@ -128,7 +129,11 @@ pub fn reopen(partition: &mut Partition, replica_id: ReplicaId, reopening: Reope
     if partition.leader == Some(replica_id) {
         set_leader(partition, None);
     }
+    let is_holder = partition.holders().any(|it| it.id == replica_id);
     let evidence = &mut partition.evidence;
+    if let Some(vouchers) = evidence.vouchers.as_mut().filter(|_| is_holder) {
+        vouchers.replicas.retain(|&it| it != replica_id);
+    }
     evidence.commit_bounds.retain(|bound| bound.holder != replica_id);
     if reopening == Reopening::DamagedEnd && !evidence.damaged_ends.contains(&replica_id) {
         evidence.damaged_ends.push(replica_id);

@@ -9,6 +9,7 @@
 use hawser_model::metadata::{ForcedElection, OffsetSkip, Partition, ReplicaState};
 use hawser_model::{LogPosition, Offset, ReplicaId};
 
+use super::salvage::are_vouchers_enough;
 use super::{Environment, Health, set_leader};
 
 /// Elects the winner of a [comparison](super::compare).
@@ -19,10 +20,11 @@ pub fn elect_winner(partition: &mut Partition, winner: ReplicaId, environment: &
     if !report.complete && partition.holders().all(|it| it.id != winner) {
         partition.evidence.stand_in = Some(winner);
     }
+    let is_proven = report.reaches_commit_bound || are_vouchers_enough(partition, environment);
     set_leader(partition, Some(winner));
     let elected = partition.replicas.iter_mut().filter(|it| it.id == winner);
     elected.for_each(|it| it.state = ReplicaState::InSync);
-    if is_any_absent && !report.reaches_commit_bound {
+    if is_any_absent && !is_proven {
         let last_batch = report.last_batch.unwrap_or(report.position);
         note_forced(partition, last_batch, report.committed.end);
     }

@@ -28,6 +28,17 @@ pub struct Evidence {
     /// A replica that was elected for the end of its log, before it had fetched the rest. It leads only
     /// until the others have that end.
     pub stand_in: Option<ReplicaId>,
+    /// From a salvage that every broker reported to, until no holder is doubtful any more.
+    pub vouchers: Option<Box<Vouchers>>,
+}
+
+/// The replicas whose reports can stand in for those of absent holders, after a salvage.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Vouchers {
+    /// The holders that have kept running since they were last trusted, and the replicas that were no holders.
+    pub replicas: Vec<ReplicaId>,
+    /// So many of them leave too few others to have acknowledged a record by themselves.
+    pub needed: u32,
 }
 
 impl Evidence {

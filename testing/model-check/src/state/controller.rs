@@ -2,7 +2,7 @@
 
 use hawser_controller::rules::{self, Comparison, Environment, Health, Reopening, Report};
 use hawser_model::metadata::{
-    CommitBound, Evidence, Move, MoveReason, OffsetSkip, Partition, Replica, ReplicaState,
+    CommitBound, Evidence, Move, MoveReason, OffsetSkip, Partition, Replica, ReplicaState, Vouchers,
 };
 use hawser_model::{DiskId, LeaderEpoch, LogPosition, NodeId, ReplicaId};
 use hawser_protocol::peer::control::{self, FinalCommit};
@@ -25,6 +25,8 @@ pub struct Metadata {
     /// The end of the latest skip, or 0.
     pub skipped_to: SmallOffset,
     pub commit_bounds: [Option<Position>; BROKERS],
+    /// Which replicas are listed, and how many are needed.
+    vouchers: Option<([bool; BROKERS], u8)>,
     target: Option<[Broker; 2]>,
     min_isr: u8,
 }
@@ -181,6 +183,7 @@ impl State {
             }
             ControllerAction::Restart(broker, how) => {
                 let reopening = self.restart(check, broker, how);
+                self.note_reopening(check, broker);
                 let resumes = check.has(Weakness::ResumeAnEpochAfterRestart);
                 if !(resumes && self.metadata.leader == Some(broker)) {
                     rules::reopen(&mut partition, replica_id(broker), reopening);
@@ -203,6 +206,7 @@ impl State {
             ControllerAction::Reopen(broker) => {
                 self.replica_mut(broker).condition = Condition::Open;
                 outlook.away[usize::from(broker)] = false;
+                self.note_reopening(check, broker);
                 self.forget_memory_of(broker);
                 rules::reopen(&mut partition, replica_id(broker), Reopening::Unclean);
             }
@@ -384,12 +388,13 @@ impl Metadata {
             known_committed,
             skipped_to,
             commit_bounds,
+            vouchers: None,
             target,
             min_isr,
         }
     }
 
-    fn of(partition: &Partition) -> Self {
+    pub fn of(partition: &Partition) -> Self {
         let broker = |id: ReplicaId| id.get() as Broker;
         let state = |slot| Some(partition.replica(replica_id(slot as Broker))?.state);
         let bound = |slot| {
@@ -399,6 +404,10 @@ impl Metadata {
         Self {
             skipped_to: partition.skips.last().map(|it| SmallOffset::of(it.to)).unwrap_or_default(),
             commit_bounds: std::array::from_fn(bound),
+            vouchers: partition.evidence.vouchers.as_ref().map(|it| {
+                let is_listed = |slot| it.replicas.contains(&replica_id(slot as Broker));
+                (std::array::from_fn(is_listed), it.needed as u8)
+            }),
             epoch: partition.epoch.get() as u8,
             leader: partition.leader.map(broker),
             replica_states: std::array::from_fn(state),
@@ -422,6 +431,10 @@ impl Metadata {
             Some(CommitBound { holder: replica_id(broker), last: last?.unpack() })
         };
         let commit_bounds = brokers().zip(self.commit_bounds).filter_map(bound).collect();
+        let vouchers = self.vouchers.map(|(listed, needed)| {
+            let replicas = brokers().filter(|&it| listed[usize::from(it)]).map(replica_id);
+            Box::new(Vouchers { replicas: replicas.collect(), needed: needed.into() })
+        });
         let (epoch, from) = Default::default();
         let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack() };
         Partition {
@@ -434,7 +447,7 @@ impl Metadata {
             known_committed: self.known_committed.unpack(),
             start: Default::default(),
             written_off: None,
-            evidence: Evidence { commit_bounds, ..Evidence::default() },
+            evidence: Evidence { commit_bounds, vouchers, ..Evidence::default() },
             skips: Vec::from_iter((self.skipped_to != SmallOffset::default()).then_some(skip)),
             moving: self.target.map(moving).map(Box::new),
         }

@@ -5,7 +5,7 @@ use hawser_model::metadata::ReplicaState;
 use hawser_replication::commit;
 
 use super::log::{Log, Position, Record};
-use super::{Action, Broker, State, brokers};
+use super::{Action, Broker, ModelReplica, State, brokers};
 use crate::check::{BROKERS, Bounds, Check, Weakness};
 
 /// What a leader holds in memory. It outlives its epoch for as long as the leader is not told.
@@ -132,13 +132,10 @@ impl State {
         replica.epoch = metadata.epoch;
         let ended = replica.reign.take_if(|reign| reign.epoch != metadata.epoch);
         let state = metadata.replica_states[usize::from(broker)];
-        if metadata.leader.is_some_and(|leader| leader != broker)
-            || !state.is_some_and(ReplicaState::is_holder)
-        {
-            replica.bound_from_leading = None;
-        } else if let Some(reign) = ended.filter(|it| it.committed >= it.epoch_start) {
-            replica.bound_from_leading = check.bounds.broken_links.then(|| reign.commit_bound());
+        if let Some(reign) = ended {
+            replica.note_end_of(check, reign);
         }
+        replica.bound_from_leading.take_if(|_| !state.is_some_and(ReplicaState::is_holder));
     }
 
     fn learn(&mut self, check: &Check, broker: Broker) {
@@ -174,6 +171,9 @@ impl State {
     fn follow(&mut self, check: &Check, broker: Broker, leader: Broker) {
         let mut reign = self.replica_mut(leader).reign.expect("only a leader is followed");
         let replica = self.replica_mut(broker);
+        if let Some(ended) = replica.reign {
+            replica.note_end_of(check, ended);
+        }
         let (common, log) = (replica.disk.log.common_length(&reign.log), &mut replica.disk.log);
         let may_adopt = replica.disk.adopted != reign.epoch && common >= reign.epoch_start;
         let is_hasty = check.has(Weakness::FollowWithoutAdopting);
@@ -182,8 +182,10 @@ impl State {
         } else if let Some(&next) = reign.log.records().get(usize::from(common)) {
             log.push(next);
         }
-        (replica.epoch, replica.reign, replica.bound_from_leading) = (reign.epoch, None, None);
+        (replica.epoch, replica.reign) = (reign.epoch, None);
         let has_adopted = log.length >= reign.epoch_start;
+        let is_outdated = has_adopted && !check.has(Weakness::KeepABoundAfterFollowing);
+        replica.bound_from_leading.take_if(|it| is_outdated || !log.has_record_ending_at(*it));
         if has_adopted && !is_hasty {
             replica.disk.adopted = reign.epoch;
         }
@@ -191,6 +193,15 @@ impl State {
         replica.committed = replica.committed.max(log.up_to(reign.committed).last());
         reign.is_outdated[usize::from(broker)] = false;
         self.replica_mut(leader).reign = Some(reign);
+    }
+}
+
+impl ModelReplica {
+    fn note_end_of(&mut self, check: &Check, reign: Reign) {
+        let last_of = |length| reign.log.up_to(length).last();
+        let inherited = self.bound_from_leading.unwrap_or(last_of(reign.epoch_start));
+        let bound = std::cmp::max_by_key(inherited, last_of(reign.committed), |it| it.end);
+        self.bound_from_leading = check.bounds.broken_links.then_some(bound);
     }
 }
 

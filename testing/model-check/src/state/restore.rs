@@ -1,10 +1,11 @@
 //! A backup of the controllers, and what the brokers' disks could tell of the metadata since.
 
-use hawser_model::metadata::ReplicaState;
+use hawser_controller::rules;
+use hawser_model::metadata::{Replica, ReplicaState};
 
-use super::controller::ControllerAction;
-use super::{Action, Backup, Condition, Since, State, brokers};
-use crate::check::{Bounds, Check, Weakness};
+use super::controller::{ControllerAction, Metadata};
+use super::{Action, Backup, Broker, Condition, Since, State, brokers};
+use crate::check::{BROKERS, Bounds, Check, Weakness};
 
 impl State {
     pub fn restore_actions(&self, bounds: Bounds, actions: &mut Vec<Action>) {
@@ -12,8 +13,13 @@ impl State {
             actions.push(Action::BackUp);
         }
         let Some(backup) = self.backup else { return };
-        if backup.metadata.is_some() {
-            return actions.push(Action::Restore);
+        if let Some(saved) = backup.metadata {
+            let mut states = saved.replica_states.into_iter().zip(self.metadata.replica_states);
+            return match bounds.salvage {
+                true if states.any(|(then, now)| !is_holder(then) && is_holder(now)) => {}
+                true => actions.push(Action::Salvage),
+                false => actions.push(Action::Restore),
+            };
         }
         let mut offer = |action| actions.push(Action::Controller(action));
         for ((broker, replica), since) in brokers().zip(&self.replicas).zip(backup.disks) {
@@ -31,7 +37,35 @@ impl State {
         let since =
             |state| if state == Some(ReplicaState::InSync) { Since::Ran } else { Since::Nothing };
         let disks = self.metadata.replica_states.map(since);
-        self.backup = Some(Backup { metadata: Some(self.metadata), disks });
+        let has_reopened = Default::default();
+        self.backup = Some(Backup { metadata: Some(self.metadata), disks, has_reopened });
+    }
+
+    pub fn note_reopening(&mut self, check: &Check, broker: Broker) {
+        if let Some(backup) = self.backup.as_mut().filter(|it| it.metadata.is_some()) {
+            backup.has_reopened[usize::from(broker)] = check.bounds.salvage;
+        }
+    }
+
+    pub fn salvage(&mut self, check: &Check) {
+        let backup = self.backup.as_mut().expect("there is one");
+        let has_reopened = std::mem::take(&mut backup.has_reopened);
+        let saved = backup.metadata.take().expect("it is salvaged once");
+        self.promises.witnessed = saved.known_committed.end;
+        let mut partition = saved.partition();
+        (partition.leader, partition.epoch) = (None, self.metadata.partition().epoch.next());
+        if check.has(Weakness::LetOneHolderVouchForAll) {
+            partition.min_isr = BROKERS as u8;
+        }
+        let has_kept_running = |it: &Replica| {
+            let slot = it.id.get() as usize;
+            self.replicas[slot].is_open()
+                && (!has_reopened[slot] || check.has(Weakness::LetAReopenedHolderVouch))
+        };
+        rules::doubt_holders(&mut partition, Some(has_kept_running));
+        partition.min_isr = check.bounds.min_isr;
+        self.metadata = Metadata::of(&partition);
+        self.reigns().for_each(|reign| reign.is_current = false);
     }
 
     pub fn restore(&mut self, check: &Check) {
@@ -53,7 +87,7 @@ impl State {
     /// Only an adoption is sure to record later metadata on a follower's disk. A leader that learns of
     /// a release records it, before it commits without that holder.
     pub fn note_writes_since(&mut self, before: &Self) {
-        let Some(Backup { metadata: Some(saved), disks }) = &mut self.backup else { return };
+        let Some(Backup { metadata: Some(saved), disks, .. }) = &mut self.backup else { return };
         let states = saved
             .replica_states
             .map(is_holder)

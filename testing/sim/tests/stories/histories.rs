@@ -223,23 +223,57 @@ fn a_salvage_releases_no_holder_that_every_commit_needed() {
     sim.audit();
 }
 
-/// See `journal/bugs/leader-is-lost-just-after-a-salvage.md`.
+/// The simulator found this as seed 1000000990008289, and took the two clusters' logs for a fork of one.
 #[test]
-#[should_panic(expected = "two holders kept running, and neither leads")]
-fn holders_that_kept_running_need_no_operator_if_their_leader_is_lost_just_after_a_salvage() {
-    let (mut sim, scans, mut truck) = three_replicas();
-    sim.write(&truck.pack("before"));
-    lose(&mut sim, &CONTROLLERS);
-    let unheard = sim.lose(proposes_a_joiner);
+fn a_cluster_that_a_removed_founder_begins_with_an_emptied_broker_leaves_the_first_alone() {
+    let (mut sim, scans, voters) = grown_from_one_controller();
+    let founder = voters[0];
+    sim.write(&Parcel::plain(scans, "before"));
+    sim.operate(Operation::RemoveController(founder)).unwrap();
+    sim.run_for(seconds(2));
+    lose(&mut sim, &[founder]);
+    sim.kill(C, PowerLoss);
+    sim.bays(C).for_each(|bay| sim.wipe(bay));
+    sim.run_for(seconds(2));
+    sim.checks.expect_lost_decisions();
     start_all(&mut sim);
-    assert!(carries_on(&mut sim));
-    sim.run_until(|sim| sim.leader(scans).is_some());
-    let leader = sim.leader(scans).unwrap();
+    sim.run_until(|sim| sim.is_ready(C));
+    assert_eq!(sim.brokers_of_a_second_cluster(), [C]);
 
-    sim.kill(leader, PowerLoss);
-    sim.clear(unheard);
-    sim.run_for(seconds(30));
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+    sim.kill(C, Crash);
+    sim.start(C);
+    sim.run_until(|sim| sim.is_ready(C));
+    assert_eq!(sim.write(&Parcel::plain(scans, "beside")), 1);
 
-    assert!(sim.leader(scans).is_some(), "two holders kept running, and neither leads");
-    assert_eq!(sim.write(&truck.pack("after")), 1);
+    sim.kill(founder, Crash);
+    sim.list_in_every_file(voters[1..].into());
+    sim.take_out_of_a_second_cluster(C);
+    sim.start(C);
+    sim.run_until(|sim| sim.state(scans, C) == Some(InSync));
+    assert_eq!(sim.consume(scans), ["before", "beside"]);
+}
+
+/// The simulator found this as seed 1000000990005679.
+#[test]
+fn a_broker_of_a_second_cluster_starts_anew_to_offer_a_disk_of_the_first() {
+    let mut sim = Sim::with_brokers(2);
+    let billing = sim.create_partition([A]);
+    sim.write(&Parcel::plain(billing, "scan"));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    lose(&mut sim, &CONTROLLERS);
+    sim.bays(A).for_each(|bay| sim.break_disk(bay, Fault::Eio));
+    sim.bays(B).for_each(|bay| sim.wipe(bay));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.is_ready(A) && sim.is_ready(B));
+
+    let bays = Vec::from_iter(sim.bays(A));
+    mount(&mut sim, bays);
+    sim.run_until(|sim| !sim.is_running(A));
+    sim.start(A);
+    sim.run_for(seconds(10));
+    assert!(sim.recover_controllers(None));
+
+    sim.run_until(|sim| sim.is_ready(A));
+    assert_eq!(sim.consume(billing), ["scan"]);
 }

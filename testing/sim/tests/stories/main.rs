@@ -53,6 +53,7 @@ mod torn_transactions;
 mod transactions;
 mod truncation;
 mod unclean;
+mod vouchers;
 mod witnesses;
 mod write_offs;
 

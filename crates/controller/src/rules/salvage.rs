@@ -1,0 +1,52 @@
+//! What can still be known of a partition's holders, when the controllers have lost decisions.
+//!
+//! # Invariant
+//!
+//! A lost decision may have released any holder, so all become doubtful, and none is released. But each
+//! acknowledged record was on min ISR of the replicas. So if fewer than that are absent or have been
+//! reopened, one of the rest has it, and a comparison of those need not wait for anybody.
+
+use hawser_model::metadata::{Partition, Replica, ReplicaState, Vouchers};
+
+use super::{Environment, Health};
+
+/// Makes the holders doubtful. The caller has taken away the leader, in a new epoch.
+///
+/// `has_kept_running` says whether a replica's disk is still in the session that the metadata shows. It is
+/// `None` if the lost decisions may have changed which replicas there are, or min ISR.
+pub fn doubt_holders(
+    partition: &mut Partition,
+    has_kept_running: Option<impl Fn(&Replica) -> bool>,
+) {
+    let Partition { replicas, evidence, min_isr, .. } = partition;
+    // A lost decision may have released the holders that gave these.
+    evidence.commit_bounds.clear();
+    evidence.may_list_former_holders = true;
+    // What an earlier salvage left in doubt still is.
+    let earlier = evidence.vouchers.take();
+    let was_listed = |it: &Replica| earlier.as_ref().map(|old| old.replicas.contains(&it.id));
+    evidence.vouchers = has_kept_running.map(|has_kept_running| {
+        let vouches = |it: &&Replica| match it.state {
+            ReplicaState::InSync | ReplicaState::Eligible => has_kept_running(it),
+            ReplicaState::Doubtful => has_kept_running(it) && was_listed(it) == Some(true),
+            ReplicaState::Behind => was_listed(it) != Some(false),
+        };
+        let needed = (replicas.len() as u32 + 1).saturating_sub((*min_isr).into());
+        Box::new(Vouchers {
+            replicas: replicas.iter().filter(vouches).map(|it| it.id).collect(),
+            needed: earlier.as_ref().map_or(needed, |it| it.needed.max(needed)),
+        })
+    });
+    for holder in replicas.iter_mut().filter(|it| it.state.is_holder()) {
+        holder.state = ReplicaState::Doubtful;
+    }
+}
+
+/// Whether the replicas that have reported are sure to have every committed record between them.
+pub fn are_vouchers_enough(partition: &Partition, environment: &impl Environment) -> bool {
+    let Some(vouchers) = &partition.evidence.vouchers else { return false };
+    let listed = vouchers.replicas.iter().filter_map(|&id| partition.replica(id));
+    let mut heard = listed
+        .filter(|it| environment.health(it) > Health::Away && environment.report(it).is_some());
+    heard.clone().count() >= vouchers.needed as usize && heard.any(|it| it.state.is_holder())
+}
