@@ -115,7 +115,10 @@ impl Checks {
             Message::ToController(FromBroker::Ask { id, request, .. }) => {
                 self.order_sent(*id, request)
             }
-            Message::ToController(FromBroker::Recover(_)) => self.recovery_ordered(),
+            Message::ToController(FromBroker::Recover(consent)) => {
+                self.metadata.may_undo_topics |= consent.undone.is_some();
+                self.recovery_ordered();
+            }
             Message::Pull(pull) => {
                 pull.updates
                     .iter()

@@ -41,6 +41,8 @@ pub struct Metadata {
     /// That may happen again with any change, since those controllers have yet to catch up.
     may_lose_decisions: bool,
     has_met_a_disaster: bool,
+    /// An operator has given up structural changes, so a topic that the next state lacks was not deleted.
+    pub(super) may_undo_topics: bool,
     /// The longest leap of the cluster time that a broker has reported since then.
     longest_leap: Duration,
     /// The terms of this log in which controllers went on from an older state, unaware of that.
@@ -329,7 +331,9 @@ impl Checks {
         }
         self.count_right_clocks();
         self.note_policies();
-        for topic in before.topics().filter(|topic| next.topic(topic.id).is_none()) {
+        let are_undone =
+            take(&mut self.metadata.may_undo_topics) && !next.descends_from(before.position);
+        for topic in before.topics().filter(|it| !are_undone && next.topic(it.id).is_none()) {
             self.coverage.count("metadata: topic deleted");
             self.metadata.deleted_names.push(topic.name.clone());
         }

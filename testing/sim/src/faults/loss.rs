@@ -250,7 +250,7 @@ impl Losses {
             sim.bays(node).for_each(|bay| self.mend(sim, bay));
             sim.start(node);
         }
-        resume_without_empty_disks(sim);
+        resume_without_empty_disks(sim, self.dead);
         remove_disks_that_older_ones_have_replaced(sim);
         vouch_for_the_unharmed_holder(sim);
     }
@@ -297,11 +297,15 @@ fn remove_if_awaited(sim: &mut Sim, bay: Bay) {
 }
 
 /// Likewise it waits for a disk that was emptied. The budget leaves it an unharmed holder, which is awaited.
-fn resume_without_empty_disks(sim: &mut Sim) {
+fn resume_without_empty_disks(sim: &mut Sim, dead: Option<Bay>) {
     let asked = Resume { empty_disks: true, ..Resume::default() };
     let mut causes = sim.status().into_iter().flat_map(|it| it.offline_causes);
     let bays = Vec::from_iter(sim.nodes().flat_map(|node| sim.bays(node)));
-    let is_emptied = |it: &Replica| bays.iter().all(|&bay| sim.disk_in(bay) != Some(it.disk));
+    let is_emptied = |it: &Replica| {
+        let is_replaced = sim.cluster().disk_state(it) == Some(DiskState::Replaced);
+        let never_opens = |bay| is_replaced && dead == Some(bay);
+        bays.iter().all(|&bay| sim.disk_in(bay) != Some(it.disk) || never_opens(bay))
+    };
     if causes.any(|it| it.resume.is_some_and(|it| it.empty_disks))
         && sim.cluster().partitions().any(|(_, it)| sim.checks.may_need_an_operator(it, is_emptied))
         && let Some(broker) = sim.setup.brokers().find(|&it| sim.is_ready(it))

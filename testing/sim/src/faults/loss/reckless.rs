@@ -91,7 +91,8 @@ impl Losses {
         let is_one_refused = self.controllers.has_met_a_disaster && sim.metadata_wait().is_some();
         let are_back = self.are_controllers_back(sim)
             && !is_one_refused
-            && sim.brokers_of_a_second_cluster().is_empty();
+            && sim.brokers_of_a_second_cluster().is_empty()
+            && (sim.has_an_active_controller() || !sim.checks.has_had_a_second_cluster());
         let lost = &mut self.controllers;
         // A broker that starts must find a running controller in its file.
         let is_file_stale = lost.has_met_a_disaster
