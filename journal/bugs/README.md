@@ -228,6 +228,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
 - [A second cluster told the operator to start a broker that was running](second-cluster-awaits-a-running-broker.md)
+- [A partition waited for a command if a holder was lost just as the controllers recovered lost decisions](leader-is-lost-just-after-a-salvage.md)
+- [A cut-off leader led alone for good, if its successor crashed at once](cut-off-leader-forgets-its-commit-bound.md)
+- [Nothing expired after the cluster time had leapt ahead and then gone back](suspension-outlives-a-set-back-time.md)
+- [The simulator took a second cluster for a fork of the metadata](simulator-takes-a-second-cluster-for-a-fork.md)
 - [A salvage released holders that every commit had needed](salvage-releases-needed-holders.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
@@ -463,7 +467,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
-- [A partition waits for a command if a holder is lost just as the controllers recover lost decisions](leader-is-lost-just-after-a-salvage.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
