@@ -306,6 +306,12 @@ impl State {
         rules::grant(partition, &proposal, &join, outlook);
     }
 
+    fn note_reopening(&mut self, check: &Check, broker: Broker) {
+        if let Some(backup) = self.backup.as_mut().filter(|it| it.metadata.is_some()) {
+            backup.has_reopened[usize::from(broker)] = check.bounds.salvage;
+        }
+    }
+
     /// It learns the latest epoch before it does anything else.
     pub fn forget_memory_of(&mut self, broker: Broker) {
         (self.replica_mut(broker).epoch, self.replica_mut(broker).reign) =

@@ -4,7 +4,7 @@ use hawser_controller::rules;
 use hawser_model::metadata::{Replica, ReplicaState};
 
 use super::controller::{ControllerAction, Metadata};
-use super::{Action, Backup, Broker, Condition, Since, State, brokers};
+use super::{Action, Backup, Condition, Since, State, brokers};
 use crate::check::{BROKERS, Bounds, Check, Weakness};
 
 impl State {
@@ -39,12 +39,6 @@ impl State {
         let disks = self.metadata.replica_states.map(since);
         let has_reopened = Default::default();
         self.backup = Some(Backup { metadata: Some(self.metadata), disks, has_reopened });
-    }
-
-    pub fn note_reopening(&mut self, check: &Check, broker: Broker) {
-        if let Some(backup) = self.backup.as_mut().filter(|it| it.metadata.is_some()) {
-            backup.has_reopened[usize::from(broker)] = check.bounds.salvage;
-        }
     }
 
     pub fn salvage(&mut self, check: &Check) {
