@@ -32,6 +32,8 @@ pub struct Hosted {
     pub compacting: Compacting,
     pub retention: Option<Retention>,
     pub leader_gaps: LeaderGaps,
+    /// What its disk was last told by [`Command::SetCached`](hawser_storage::Command::SetCached).
+    pub is_cached: bool,
     pub neighbourhood: Option<Neighbourhood>,
     /// The log's bounds and committed weight when the replica was last settled. A change wakes the
     /// waiting fetches, and is charged to the tail budget.
@@ -90,6 +92,7 @@ impl Hosted {
             compacting: Compacting::default(),
             retention: None,
             leader_gaps: LeaderGaps::default(),
+            is_cached: true,
             neighbourhood: None,
             settled_bounds: replica.log.bounds(),
             settled_weight: weight,

@@ -82,6 +82,9 @@ pub enum Command {
     /// Says beside which others a replica's batches are put in a group commit. It is not remembered
     /// across a restart.
     SetNeighbourhood { replica_id: ReplicaId, neighbourhood: Neighbourhood },
+    /// Says whether a replica's large batches should stay in the page cache once they are written. They
+    /// do until this is given, which is not remembered across a restart.
+    SetCached { replica_id: ReplicaId, is_cached: bool },
     /// Sets a replica's retention settings, which are not remembered across a restart. Until this
     /// is given, none of the replica's records expire.
     Retain {
@@ -118,6 +121,7 @@ impl Command {
             Self::SetTime(_)
             | Self::SetLeaderGaps { .. }
             | Self::SetNeighbourhood { .. }
+            | Self::SetCached { .. }
             | Self::Retain { .. } => None,
         }
     }

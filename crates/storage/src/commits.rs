@@ -33,7 +33,7 @@ use crate::command::Completion;
 use crate::files::Files;
 use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
-use crate::journal::{OpenFile, Size};
+use crate::journal::{OpenFile, Size, Uncached};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::pacer::Pacer;
 use crate::record::{Entry, Record};
@@ -66,6 +66,7 @@ pub struct Commits {
     /// The replicas whose uncommitted batches are to be [written again](rewrite).
     pub stranded: Vec<ReplicaId>,
     pub brake: Brake,
+    pub uncached: Uncached,
     pub order: Order,
     buffer: BytesMut,
     /// The cluster's feature level. No request is written until the disk has reached it.
@@ -88,6 +89,7 @@ pub struct Job {
     layout: Layout,
     buffer: BytesMut,
     kind: Kind,
+    uncached: Uncached,
     order: Order,
     grant: Grant,
 }
@@ -126,6 +128,7 @@ impl Commits {
             must_free_space: false,
             stranded: Vec::new(),
             brake: Brake::default(),
+            uncached: Uncached::new(&catalog.options),
             order: Order::default(),
             buffer: BytesMut::new(),
             level: catalog.contents.level,
@@ -223,6 +226,7 @@ impl Commits {
             layout: Layout::default(),
             buffer,
             kind,
+            uncached: self.uncached.clone(),
             order: self.order.alternate(),
             grant: allocator.grant(class),
         })
@@ -372,10 +376,12 @@ impl Commits {
 
 impl Job {
     pub fn run(&mut self, files: &Files) -> io::Result<()> {
-        let Self { open, head, layout, buffer, kind, order, grant } = self;
+        let Self { open, head, layout, buffer, kind, uncached, order, grant } = self;
         let folder = &files.folder;
         let mut write = |open: &mut OpenFile, records: &[Record]| {
-            folder.reserve.spend(*grant, 0, || open.commit(folder, *head, records, buffer))
+            folder
+                .reserve
+                .spend(*grant, 0, || open.commit(folder, *head, records, uncached, buffer))
         };
         match kind {
             Kind::Raise(level) => {

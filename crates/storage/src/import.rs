@@ -22,7 +22,7 @@ use crate::command::SavedMetadata;
 use crate::folder::{Folder, Label};
 use crate::frame::Key;
 use crate::fs::{BLOCK, FileSystem};
-use crate::journal::{OpenFile, Size};
+use crate::journal::{OpenFile, Size, Uncached};
 pub use crate::name::{CHECKPOINT_FILES, FileId, JournalId};
 use crate::opening::Owner;
 use crate::options::Options;
@@ -155,7 +155,8 @@ impl Import {
             metadata_file::replace(&folder, &SavedMetadata { witness, pieces })?;
         }
         let mut journal = OpenFile::create(&folder, first, size, &[])?;
-        let layout = journal.commit(&folder, head, &tails, &mut BytesMut::new())?;
+        let layout =
+            journal.commit(&folder, head, &tails, &Uncached::default(), &mut BytesMut::new())?;
         catalog.apply(tails, &layout).map_err(io::Error::other)?;
         assert!(catalog.contents.is_consistent(), "the imported logs are inconsistent");
         let mut files = CheckpointFiles::default();

@@ -22,6 +22,7 @@ mod outline;
 pub mod replay;
 mod size;
 pub mod table;
+mod uncached;
 
 use std::collections::VecDeque;
 use std::io;
@@ -34,6 +35,8 @@ use self::group_commit::Layout;
 pub use self::index::{Index, Run};
 pub use self::indexes::{Indexes, Rescan};
 pub use self::size::Size;
+pub use self::uncached::Uncached;
+use self::uncached::write_apart;
 use crate::folder::Folder;
 use crate::frame::{self, Salt};
 use crate::fs::{Access, BLOCK, File, if_found, unless_full};
@@ -178,6 +181,7 @@ impl OpenFile {
         folder: &Folder,
         at: JournalPosition,
         records: &[Record],
+        uncached: &Uncached,
         buffer: &mut BytesMut,
     ) -> io::Result<Layout> {
         assert!(at.byte >= BLOCK && at.byte.is_multiple_of(BLOCK), "the head is at {at:?}");
@@ -213,7 +217,9 @@ impl OpenFile {
             &mut written.outline,
             size.outline,
         ));
-        journal.write_pieces_at(at.byte, &pieces).and_then(|()| journal.sync())?;
+        let unread = uncached.blocks(records, &layout.frames);
+        write_apart(&*journal, at.byte, &mut pieces, &unread).and_then(|()| journal.sync())?;
+        unread.into_iter().for_each(|blocks| journal.release(blocks));
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
         }

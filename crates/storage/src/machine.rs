@@ -123,6 +123,9 @@ impl Machine {
             Command::SetNeighbourhood { replica_id, neighbourhood } => {
                 self.commits.order.set(replica_id, neighbourhood)
             }
+            Command::SetCached { replica_id, is_cached } => {
+                self.commits.uncached.set(replica_id, is_cached)
+            }
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });
                 self.maintenance.retainer.note_new_policy(replica_id);
@@ -168,6 +171,7 @@ impl Machine {
         }
         if let Change::Delete { replica_id } = change {
             self.catalog.policies.remove(replica_id);
+            self.commits.uncached.set(*replica_id, true);
             self.commits.order.forget(*replica_id);
             self.maintenance.retainer.forget(*replica_id);
         }

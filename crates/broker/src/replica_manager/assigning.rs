@@ -210,6 +210,10 @@ impl ReplicaManager {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
             self.disks.command(hosted.slot, Command::Retain { replica_id, retention, compaction });
         }
+        let is_cached = partition.leader.is_none_or(|it| it == replica_id) || compaction.is_some();
+        if std::mem::replace(&mut hosted.is_cached, is_cached) != is_cached {
+            self.disks.command(hosted.slot, Command::SetCached { replica_id, is_cached });
+        }
 
         if hosted.replica.leader().is_none_or(|leader| leader.epoch() != partition.epoch) {
             hosted.leading_since = view.now();

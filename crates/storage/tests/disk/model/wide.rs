@@ -36,6 +36,7 @@ impl World {
         let retention =
             Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes };
         work_queues.disk.submit(Command::Retain { replica_id, retention, compaction: None });
+        work_queues.disk.submit(Command::SetCached { replica_id, is_cached: segment_bytes == 300 });
     }
 
     /// No record has a key, so a pass must rewrite the log and change nothing.
