@@ -99,6 +99,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [A strained disk writes once, and sorts later](deferring.md)
 - [The journal is the home of the data](log-structured.md)
 - [Large runs are written once](large-runs.md)
+- [A group commit keeps two fsyncs, on blocks that exist](two-fsyncs.md)
 - [Nothing starts without its space](space-grants.md)
 - [What the machines allow, and where an event's time goes](ceiling.md)
 
