@@ -218,14 +218,8 @@ impl OpenFile {
             size.outline,
         ));
         let unread = uncached.blocks(records, &layout.frames);
-        write_apart(
-            &*journal,
-            &|| folder.fs.open(&names[0].to_string(), Access::Direct),
-            at.byte,
-            &mut pieces,
-            &unread,
-        )
-        .and_then(|()| journal.sync())?;
+        write_apart(&*journal, at.byte, &mut pieces, &unread).and_then(|()| journal.sync())?;
+        unread.into_iter().for_each(|blocks| journal.release(blocks));
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
         }

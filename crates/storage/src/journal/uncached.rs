@@ -56,7 +56,6 @@ impl Uncached {
 /// units of up to 2 MiB, and releases only whole ones.
 pub(super) fn write_apart(
     file: &dyn File,
-    direct: &dyn Fn() -> io::Result<Arc<dyn File>>,
     mut position: u64,
     mut pieces: &mut [&[u8]],
     ranges: &[Range<u64>],
@@ -68,22 +67,7 @@ pub(super) fn write_apart(
             part.push(*pieces.split_off_first_mut().expect("it has just been looked at"));
         }
         part.extend(pieces[0].split_off(..rest_bytes));
-        let at = std::mem::replace(&mut position, cut);
-        if ranges.iter().any(|it| it.start == at) {
-            thread_local!(static B: std::cell::RefCell<crate::fs::AlignedBuffer> = Default::default());
-            B.with_borrow_mut(|b| {
-                b.get(8 << 20);
-                let buf = b.get((cut - at) as usize);
-                let mut n = 0;
-                for p in &part {
-                    buf[n..n + p.len()].copy_from_slice(p);
-                    n += p.len();
-                }
-                direct()?.write_at(at, buf)
-            })?;
-        } else {
-            file.write_pieces_at(at, &part)?;
-        }
+        file.write_pieces_at(std::mem::replace(&mut position, cut), &part)?;
     }
     file.write_pieces_at(position, pieces)
 }
