@@ -52,6 +52,10 @@ impl Wait {
 }
 
 impl CommitWaits {
+    pub fn shrink(&mut self) {
+        self.waits.shrink_to_fit();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waits.is_empty()
     }

@@ -277,11 +277,15 @@ impl Replicas {
         self.hosted.get_mut(&replica_id).map(|hosted| hosted.bytes = bytes).is_some()
     }
 
-    /// A replica, and how many bytes it has committed since the last call.
+    /// A replica, and how many bytes it has committed since the last call. If none, its queues shrink.
     pub fn take_traffic(&mut self, replica_id: ReplicaId) -> Option<(&Hosted, u64)> {
         let hosted = self.hosted.get_mut(&replica_id)?;
         let weight = hosted.replica.log.committed_weight();
         let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
+        if traffic == 0 {
+            hosted.replica.log.shrink();
+            hosted.waits.shrink();
+        }
         Some((hosted, traffic))
     }
 }

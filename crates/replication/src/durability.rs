@@ -33,6 +33,10 @@ enum Barrier {
 }
 
 impl Durability {
+    pub fn shrink(&mut self) {
+        self.writing.shrink_to_fit();
+    }
+
     pub fn new(on_disk: Extent) -> Self {
         Self { on_disk, writing: VecDeque::new(), barrier: Barrier::None }
     }

@@ -105,7 +105,7 @@ impl Leader {
             replica_id,
             confirmed: partition.clone(),
             epoch_start: log.end(),
-            peers: Vec::new(),
+            peers: Vec::with_capacity(partition.replicas.len() - 1),
             proposal: None,
             deposed: false,
             stuck: false,

@@ -278,6 +278,13 @@ impl Log {
         self.rebuild.is_some()
     }
 
+    /// Frees the room that writes have left in its queues.
+    pub fn shrink(&mut self) {
+        self.changes.shrink_to_fit();
+        self.uncommitted.shrink();
+        self.durability.shrink();
+    }
+
     pub fn is_complete(&self) -> bool {
         self.gaps().is_empty() && !self.producer_state_is_lost()
     }

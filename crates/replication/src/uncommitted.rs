@@ -65,6 +65,10 @@ impl Uncommitted {
             .or_else(|| producer_state.producers.get(id))
     }
 
+    pub fn shrink(&mut self) {
+        self.writers.shrink_to_fit();
+    }
+
     pub fn writers(&self) -> impl Iterator<Item = ProducerId> {
         self.writers.keys().copied()
     }

@@ -26,7 +26,6 @@ use crate::frame::MOST_HEADER_BYTES;
 use crate::fs::BLOCK;
 use crate::journal::Size;
 use crate::reserve::Grant;
-use crate::segment::Segment;
 
 /// What the reserve of an idle disk holds for live writes, unless its journal files are smaller.
 const LEAST_LIVE_BYTES: u64 = 4 << 20;
@@ -89,7 +88,7 @@ impl Allocator {
             new_files += u64::from(segments.len() > 0);
             if catalog.policy(replica_id).compaction.is_some() {
                 self.compaction_bytes =
-                    segments.map(Segment::size).fold(self.compaction_bytes, Ord::max);
+                    segments.map(|it| it.size()).fold(self.compaction_bytes, Ord::max);
             }
         }
         let sorted_bytes = largest_file + (new_files * BLOCK).min(largest_file);

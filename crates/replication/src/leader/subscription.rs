@@ -43,7 +43,7 @@ pub struct Subscription {
     unsynced: VecDeque<(Offset, usize)>,
     unsynced_bytes: usize,
     /// The transfer of producer state for a jump whose last piece has not been sent yet.
-    transfer: Option<Transfer>,
+    transfer: Option<Box<Transfer>>,
     /// How many pages the archive had at the follower's last jump. It has been sent them all.
     pages_sent: u32,
 }
@@ -242,11 +242,11 @@ impl Subscription {
     fn jump(&mut self, log: &mut Log) -> Option<(Step, usize)> {
         let mut transfer = match self.transfer.take() {
             Some(transfer) if transfer.must_restart() => {
-                self.transfer = Some(log.begin_transfer(None).after(transfer));
+                self.transfer = Some(log.begin_transfer(None).after(*transfer).into());
                 return Some((Step::DiscardPieces, 0));
             }
             Some(transfer) => transfer,
-            None => log.begin_transfer(self.has_producer_state_until(log)),
+            None => log.begin_transfer(self.has_producer_state_until(log)).into(),
         };
         let page = transfer.next_page();
         if page.is_some() || transfer.awaited_page(log.producer_state()).is_some() {

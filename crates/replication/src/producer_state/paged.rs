@@ -23,6 +23,7 @@ impl<T> Paged<T> {
 
     pub fn push(&mut self, item: T) {
         if self.len.is_multiple_of(PAGE_ITEMS) {
+            self.pages.reserve_exact(1);
             self.pages.push(Vec::with_capacity(if self.len == 0 { 1 } else { PAGE_ITEMS }));
         }
         self.pages[self.len / PAGE_ITEMS].push(item);

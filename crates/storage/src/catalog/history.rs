@@ -21,7 +21,8 @@ use crate::segment::{Segment, Sorted};
 pub struct History {
     /// By first offset.
     extents: BTreeMap<Offset, Extent>,
-    segments: BTreeMap<FileId, Segment>,
+    /// Boxed, since most replicas have one or two, and a node of the map has room for eleven.
+    segments: BTreeMap<FileId, Box<Segment>>,
     /// The segments that have been released, until their files have been marked as garbage.
     pub released: Transient<Vec<FileId>>,
 }
@@ -34,7 +35,7 @@ struct Extent {
 
 hawser_format::schema! {
     struct History {
-        0 extents: BTreeMap<Offset, Extent>, 1 segments: BTreeMap<FileId, Segment>,
+        0 extents: BTreeMap<Offset, Extent>, 1 segments: BTreeMap<FileId, Box<Segment>>,
         2 released: Transient<Vec<FileId>>,
     }
     fixed Extent { end: Offset, segment: FileId }
@@ -42,10 +43,10 @@ hawser_format::schema! {
 
 impl History {
     pub fn bytes(&self) -> u64 {
-        self.segments.values().map(Segment::size).sum()
+        self.segments.values().map(|it| it.size()).sum()
     }
 
-    pub fn segments(&self) -> &BTreeMap<FileId, Segment> {
+    pub fn segments(&self) -> &BTreeMap<FileId, Box<Segment>> {
         &self.segments
     }
 
@@ -56,7 +57,7 @@ impl History {
             && self.extents.iter().all(|(&start, extent)| {
                 let is_within = |it: &Segment| it.start <= start && extent.end <= it.end;
                 (std::mem::replace(&mut reached, extent.end)..extent.end).contains(&start)
-                    && self.segments.get(&extent.segment).is_some_and(is_within)
+                    && self.segments.get(&extent.segment).is_some_and(|it| is_within(it))
             })
     }
 
@@ -66,7 +67,7 @@ impl History {
         segment.unsorted.is_none()
             && segment.is_consistent()
             && segment.range().contains(&from)
-            && self.segments.get(&segment.id).is_none_or(continues)
+            && self.segments.get(&segment.id).is_none_or(|it| continues(it))
     }
 
     /// See [`Segment::note_sorted`]. The segment may have been released meanwhile.
@@ -84,13 +85,13 @@ impl History {
         let first = straddling.map_or(range.start, |(&start, _)| start);
         let end = if range.is_empty() { first } else { range.end };
         let extents = self.extents.range(first..end);
-        extents.map(|(&start, extent)| (start..extent.end, &self.segments[&extent.segment]))
+        extents.map(|(&start, extent)| (start..extent.end, &*self.segments[&extent.segment]))
     }
 
     /// The segment that ends at this offset, provided that its extent does too.
     pub fn ending_at(&self, end: Offset) -> Option<&Segment> {
         let (_, extent) = self.extents.range(..end).next_back()?;
-        Some(&self.segments[&extent.segment]).filter(|found| extent.end == end && found.end == end)
+        Some(&*self.segments[&extent.segment]).filter(|found| extent.end == end && found.end == end)
     }
 
     /// Registers a new or grown segment, and assigns it the offsets from `from` to its end.
@@ -98,13 +99,13 @@ impl History {
         if self.extents.last_key_value().is_some_and(|(_, last)| last.end > from) {
             self.cut(from..segment.end, |_| true);
         }
-        self.segments.insert(segment.id, segment);
+        **self.segments.entry(segment.id).or_insert_with(|| segment.into()) = segment;
         self.assign(from..segment.end, segment.id);
     }
 
     /// Gives a range that has no extent back to its segment, which is registered if it was released.
     pub fn restore(&mut self, range: Range<Offset>, segment: Segment) {
-        self.segments.entry(segment.id).or_insert(segment);
+        self.segments.entry(segment.id).or_insert_with(|| segment.into());
         let mut next =
             self.extents.extract_if(range.end..=range.end, |_, it| it.segment == segment.id);
         let end = next.next().map_or(range.end, |(_, next)| next.end);

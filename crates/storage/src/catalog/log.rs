@@ -175,6 +175,7 @@ impl Log {
         }
         let committed = Offset::new(batch.header.end().get().saturating_sub(uncommitted));
         batch.follows_truncation = std::mem::take(&mut self.is_truncated);
+        self.uncommitted.reserve_exact(usize::from(self.uncommitted.capacity() == 0));
         self.uncommitted.push_back(batch);
         self.commit(committed, new);
         Ok(())

@@ -79,7 +79,12 @@ impl Holes {
         self.next_round_at = cx.now.instant + cx.catalog.options.journal_file_age;
         let mut needs = Vec::new();
         for (&replica_id, log) in cx.catalog.logs() {
-            let held = log.history.segments().values().map(|it| (it, it.sorted.end..it.end, false));
+            let held = log
+                .history
+                .segments()
+                .values()
+                .map(Box::as_ref)
+                .map(|it| (it, it.sorted.end..it.end, false));
             let lost = log.lost.iter().map(|it| (&it.segment, it.start..it.end, true));
             needs.extend(held.chain(lost).filter_map(|(segment, offsets, is_corrupt)| {
                 Some(Need { replica_id, place: segment.unsorted?, offsets, is_corrupt })

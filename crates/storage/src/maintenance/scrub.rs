@@ -201,7 +201,7 @@ impl Scrub {
                 return Target::State(replica_id, file);
             }
             let (from, position) = from.unwrap_or_default();
-            let mut segments = log.history.segments().range(from..).map(|(_, &segment)| segment);
+            let mut segments = log.history.segments().range(from..).map(|(_, segment)| **segment);
             let segment = segments.find(|it| it.id < next_file && it.sorted.bytes > 0);
             // Pages take their turns among the segments, in the order of their files' ids.
             let ids = from..segment.map_or(next_file, |it| it.id);

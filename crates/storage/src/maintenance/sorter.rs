@@ -246,7 +246,7 @@ impl Pass {
         loop {
             let &(replica_id, id) = self.to_copy.last()?;
             let log = cx.catalog.logs().get(&replica_id);
-            let segment = log.and_then(|log| log.history.segments().get(&id).copied());
+            let segment = log.and_then(|log| log.history.segments().get(&id).map(|it| **it));
             let is_due = |it: &Segment| it.unsorted.is_some_and(|it| it.first.file < self.before);
             let Some((log, segment)) = log.zip(segment.filter(is_due)) else {
                 self.to_copy.pop();

@@ -41,7 +41,7 @@ pub fn check_files(
     }
     let (mut corruption, mut suspects) = (Vec::new(), Vec::new());
     for (&replica_id, log) in catalog.logs() {
-        for (age, &segment) in log.history.segments().values().rev().enumerate() {
+        for (age, &segment) in log.history.segments().values().map(Box::as_ref).rev().enumerate() {
             let mut check = SegmentCheck::new(replica_id, segment, 0);
             if !check.is_done() && is_short(segment.name(replica_id), age, segment.sorted.bytes)? {
                 while !check.is_done() {
