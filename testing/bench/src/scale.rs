@@ -37,7 +37,7 @@ const BROKERS_PER_CORE: u16 = 5;
 /// Each part has one connection for each of its producers, and a process may have 20,000.
 const BROKERS_PER_PART: u16 = 40;
 /// Each part creates its topic in one request.
-const PARTITIONS_PER_PART: u32 = 30_000;
+const PARTITIONS_PER_PART: u32 = 6000;
 /// By each part.
 const MOVES_PER_SECOND: f64 = 5.0;
 const IDLE_SPELL: Duration = Duration::from_secs(5);
@@ -148,6 +148,7 @@ impl Scale {
         let partitions = spread_out(Load::fleet(brokers), self.spread).partitions;
         let count =
             brokers.div_ceil(BROKERS_PER_PART).max(partitions.div_ceil(PARTITIONS_PER_PART) as u16);
+        let count = count.min(brokers);
         let start = |place| {
             let share = brokers / count + u16::from(place < brokers % count);
             Runner::start(cluster.bootstrap(), share, self.spread)

@@ -22,6 +22,7 @@ use crate::table::{Table, number, publish};
 use crate::wire::{Connection, ensure_success};
 
 const PARTITIONS: usize = 2000;
+const ID_THREADS: usize = 500;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const EVENT: [u8; 100] = [7; 100];
 
@@ -72,7 +73,12 @@ impl Stampede {
         let holders = std::iter::repeat_n(brokers[..3].to_vec(), PARTITIONS);
         let topic = admin.create_topic_on("stampede", holders, &[])?;
         let leader = persist(|| admin.layout(&topic))?.brokers[&brokers[0]];
-        let ids = admin.producer_ids(self.producers)?.into_iter();
+        let shares: Result<Vec<_>> = thread::scope(|scope| {
+            let share = || admin.producer_ids(self.producers.div_ceil(ID_THREADS));
+            let threads = Vec::from_iter((0..ID_THREADS).map(|_| scope.spawn(share)));
+            threads.into_iter().map(|it| it.join().expect("a producer panicked")).collect()
+        });
+        let ids = shares?.concat().into_iter().take(self.producers);
         let ids = ids.map(|(id, _)| ProducerId::from_wire(id.0)).collect::<Option<_>>();
         let ids = ids.context("a producer id is negative")?;
         let fleet = Fleet { leader, topic, ids, at_once: self.at_once };
