@@ -12,7 +12,7 @@
 //! | `bulk` | the backfill links |
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
-//! | `helper` | the hashing of passwords, the lookup of host names, and other rare work that blocks |
+//! | `helper` | the hashing of passwords, the lookup of host names, snapshots of the metadata, and other rare work that blocks |
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
 //! | `mirror-*` | a mirror's requests to its source, if the cluster has one |

@@ -23,5 +23,21 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut source = Source::read(&path)?;
     source.apply(&arguments.set);
     let config = source.to_config(path.parent().context("the configuration is not a file")?)?;
-    if arguments.check { hawser_node::check(&config) } else { hawser_node::run(&config) }
+    if arguments.check {
+        return hawser_node::check(&config);
+    }
+    let thread = std::thread::Builder::new().name("memory".to_owned());
+    thread
+        .spawn(give_back_memory)
+        .context("cannot start a thread; raise the limit on processes")?;
+    hawser_node::run(&config)
+}
+
+/// The allocator returns freed memory to the system only while it is busy. So an idle node would keep all
+/// that it needed to start, which is several times what it uses.
+fn give_back_memory() {
+    loop {
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        mimalloc::collect(true);
+    }
 }
