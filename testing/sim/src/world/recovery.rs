@@ -36,7 +36,23 @@ impl Sim {
         self.setup.brokers().filter(has_joined).collect()
     }
 
-    /// Stops such a broker, and empties those of its disks that the second cluster has written.
+    /// The running controllers that have the log of such a cluster.
+    pub(crate) fn controllers_of_a_second_cluster(&self) -> Vec<NodeId> {
+        let log_of = |node: &NodeId| {
+            self.nodes[node]
+                .process
+                .as_ref()?
+                .controller
+                .as_ref()?
+                .machine
+                .cluster()
+                .metadata_log_id()
+        };
+        let first = self.cluster().metadata_log_id();
+        self.nodes().filter(|it| log_of(it).is_some_and(|it| Some(it) != first)).collect()
+    }
+
+    /// Stops a broker, and empties those of its disks that a second cluster has written.
     pub fn take_out_of_a_second_cluster(&mut self, broker: NodeId) {
         self.kill(broker, Death::Crash);
         for bay in self.bays(broker) {

@@ -88,6 +88,9 @@ impl Losses {
     /// See `docs/runbooks/disaster.md`.
     pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
         self.review_controllers(sim);
+        if self.controllers.has_met_a_disaster {
+            empty_a_joiner_that_has_another_log(sim);
+        }
         let is_one_refused = self.controllers.has_met_a_disaster && sim.metadata_wait().is_some();
         let are_back = self.are_controllers_back(sim)
             && !is_one_refused
@@ -161,6 +164,18 @@ fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     {
         sim.coverage().count("operator: accepted a loss of metadata");
         sim.recover_controllers_without(None, is_gone);
+    }
+}
+
+/// A controller is added with an empty disk. One that was removed may since have begun a log of its own.
+fn empty_a_joiner_that_has_another_log(sim: &mut Sim) {
+    for node in sim.controllers_of_a_second_cluster() {
+        let mut listed = sim.cluster().controllers().iter();
+        if listed.any(|it| it.id == node && it.state == ControllerState::Joining) {
+            sim.coverage().count("operator: emptied a joining controller");
+            sim.kill(node, Death::Crash);
+            sim.wipe(Bay::Store(node));
+        }
     }
 }
 
