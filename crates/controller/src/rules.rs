@@ -22,7 +22,7 @@ use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
 
 pub use comparison::{Comparison, Loss, compare, may_have_committed_unheard};
-pub use election::{Reopening, reopen, review, sever, take_final_commit};
+pub use election::{Reopening, reopen, rests_on_its_session, review, sever, take_final_commit};
 pub use forcing::{elect_winner, note_forced, skip_offsets};
 pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};

@@ -123,6 +123,14 @@ pub fn take_final_commit(partition: &mut Partition, report: FinalCommit) {
     }
 }
 
+/// Whether the evidence says something of a holder that any [`reopen`] takes back, whatever its state.
+pub fn rests_on_its_session(partition: &Partition, replica: &Replica) -> bool {
+    let evidence = &partition.evidence;
+    replica.state.is_holder()
+        && (evidence.commit_bounds.iter().any(|it| it.holder == replica.id)
+            || evidence.vouchers.as_ref().is_some_and(|it| it.replicas.contains(&replica.id)))
+}
+
 /// Updates a replica whose disk was reopened. It has lost its state in memory, so it neither leads
 /// nor stays in the ISR.
 pub fn reopen(partition: &mut Partition, replica_id: ReplicaId, reopening: Reopening) {

@@ -16,7 +16,7 @@ use hawser_model::metadata::{Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, Map, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 
-use crate::rules::{brokers_in_sync, target};
+use crate::rules::{brokers_in_sync, rests_on_its_session, target};
 
 /// The load of an empty replica, so that an idle cluster is balanced by replica count.
 const REPLICA_WEIGHT_BYTES: u64 = 256 << 20;
@@ -47,10 +47,10 @@ pub struct DiskTally {
     pub partitions: BTreeSet<PartitionId>,
     pub load: u64,
     pub bytes: u64,
-    /// How many of its replicas are in sync, are eligible, and have given a commit bound.
+    /// How many of its replicas are in sync, are eligible, and have given a commit bound or vouch for others.
     pub in_sync: usize,
     pub eligible: usize,
-    pub commit_bounds: usize,
+    pub in_evidence: usize,
 }
 
 #[derive(Clone, Default)]
@@ -157,11 +157,9 @@ impl Index {
         }
         for replica in partition.holders() {
             let disk = self.broker_mut(replica.node).disks.entry(replica.disk).or_default();
-            let bounds =
-                partition.evidence.commit_bounds.iter().filter(|it| it.holder == replica.id);
             direction.count(&mut disk.in_sync, (replica.state == ReplicaState::InSync).into());
             direction.count(&mut disk.eligible, (replica.state == ReplicaState::Eligible).into());
-            direction.count(&mut disk.commit_bounds, bounds.count());
+            direction.count(&mut disk.in_evidence, rests_on_its_session(partition, replica).into());
         }
         if brokers_in_sync(partition.replicas.iter()) < partition.replication_factor() {
             direction.list(&mut self.under_replicated, id);
@@ -242,7 +240,7 @@ impl Index {
             bytes: 0,
             in_sync: 0,
             eligible: 0,
-            commit_bounds: 0,
+            in_evidence: 0,
         };
         self.broker(place.broker).disks.get(&place.disk).unwrap_or(&NONE)
     }

@@ -110,7 +110,7 @@ impl PendingImage {
     pub fn count_lowered(&self, place: Place, verdict: Reopening) -> usize {
         let disk = self.index.disk(place);
         disk.in_sync
-            + disk.commit_bounds
+            + disk.in_evidence
             + if verdict == Reopening::Intact { 0 } else { disk.eligible }
     }
 
@@ -228,5 +228,5 @@ impl PendingImage {
 fn lowers(verdict: Reopening, partition: &Partition, replica: &Replica) -> bool {
     replica.state == ReplicaState::InSync
         || (replica.state == ReplicaState::Eligible && verdict != Reopening::Intact)
-        || partition.evidence.commit_bounds.iter().any(|it| it.holder == replica.id)
+        || rules::rests_on_its_session(partition, replica)
 }
