@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::metadata::{self, Cluster, DiskState, Witness};
-use hawser_model::{DiskId, Instant, Offset};
+use hawser_model::{DiskId, Instant, Offset, Timestamp};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
 use hawser_storage::{Command, FetchPart, Priority, ReadError, TimeQuery, WorkQueue};
@@ -50,6 +50,8 @@ pub struct Disks {
     /// The commands that go ahead of this step's writes.
     first_commands: Vec<(DiskSlot, Command)>,
     time_telling: Every,
+    /// The cluster time up to which ages were counted in the last step.
+    earliest: Timestamp,
     final_commits: FinalCommits,
     copies: Copies,
 }
@@ -314,6 +316,7 @@ impl Disks {
                 env.out.push(Effect::Disk { slot, command: Command::SetLevel(level) });
             }
         }
+        self.tell_of_a_time_set_back(env.view);
         let stored = self.copies.review(env, &mut self.disks);
         for (slot, command) in std::mem::take(&mut self.first_commands) {
             self.give(env.out, slot, command);
@@ -331,6 +334,16 @@ impl Disks {
         }
         for (slot, command) in std::mem::take(&mut self.commands) {
             self.give(env.out, slot, command);
+        }
+    }
+
+    /// By the time that a disk was last told, batches with the new stamps would look old at once.
+    fn tell_of_a_time_set_back(&mut self, view: &View) {
+        let now = view.clock.cluster_now();
+        if now.earliest < std::mem::replace(&mut self.earliest, now.earliest) {
+            self.commands.retain(|(_, command)| !matches!(command, Command::SetTime(_)));
+            let working = self.disks.iter().filter(|(_, disk)| disk.working().is_some());
+            self.first_commands.extend(working.map(|(&slot, _)| (slot, Command::SetTime(now))));
         }
     }
 

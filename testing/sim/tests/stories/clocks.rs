@@ -508,6 +508,26 @@ fn producers_and_transactional_ids_do_so_too() {
     }
 }
 
+/// The simulator found this as seed 1000001400000302.
+#[test]
+fn a_record_that_is_written_just_as_the_cluster_time_goes_back_is_kept() {
+    for phase in 0..10 {
+        let mut setup = Setup::default();
+        setup.storage.tick = millis(10);
+        let mut sim = Sim::with(setup);
+        let scans = sim.create_partition_with([A, B, C], &[("retention.ms", "10000")]);
+        sim.run_for(seconds(15) + millis(20) * phase);
+        salvage_a_day_behind(&mut sim);
+        let term = sim.cluster().position.term;
+        sim.run_until(|sim| sim.cluster().position.term > term);
+        sim.run_until(|sim| sim.partition(scans).meets_min_isr());
+        let batch = Builder::new().record(Timestamp::new(-1), None, Some(b"parcel-17")).finish();
+        sim.write(&Parcel::of(scans, batch));
+
+        expires_after(&mut sim, scans, seconds(9), seconds(8));
+    }
+}
+
 /// The simulator found this as seed 1000001100005203.
 #[test]
 fn records_expire_although_the_cluster_time_has_leapt_ahead_and_then_gone_back() {
