@@ -14,6 +14,8 @@ To leave running holders eligible is not safe: a lost release may still be on it
 
 If every holder is emptied, the replica that is left may have rejoined by a lost decision (seed 1000000990003744). So `hawser resume --in-sync` now takes the operator's word for that one too.
 
+The controller attaches a disk without looking at replicas that are doubtful already, unless the evidence rests on them. The list was first left out of that, so a holder that had crashed went on vouching.
+
 **The model check** has a salvage of a backup under running brokers. It has one salvage only, and no move beside it. Each run has `--salvage --early-images --restarts 0`, and holds:
 
 | further bounds | states |

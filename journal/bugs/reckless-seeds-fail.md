@@ -1,27 +1,38 @@
-# About one reckless seed of the simulator in a thousand fails
+# Reckless seeds of the simulator still fail now and then
 
 Open. Found by campaigns of new seeds, in which most controllers lose their disks beside other faults.
 
-    cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000000990000000
+    cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001500000000
 
-| commit | first seed | passed | failed |
+Each class of failure so far that could be replayed is fixed. But no campaign has come near 50,000 clean seeds, and the last one still found two new classes.
+
+| code | first seed | passed | failed |
 |---|---|---|---|
-| `94f6afa3` | 1000000770000000 | about 2,600 | 6: four faults that are fixed, [one that is open](leader-is-lost-just-after-a-salvage.md), and one of a check |
-| `3e0da1dd` | 1000000880000000 | about 7,750 | 12 |
-| `bd362fda` | 1000000990000000 | 11570 | 10 |
+| `3b39e540` | 1000001000000000 | 12,147 | 14 |
+| with most of the fixes below | 1000001100000000 | 7,864 | 8 |
+| with all but the last in each table | 1000001300000000, 1000001400000000 | 4,908 | 2 |
 
-Each was stopped early. No check of records, offsets or transactions failed, but a run ends at its first failure. A seed replays only on its commit. These are the last two campaigns' failures, by their last digits:
+Each was stopped early, and a run ends at its first failure. A seed replays only on the code that it was found with.
 
-| how it shows | on `3e0da1dd` | on `bd362fda` | what is known |
-|---|---|---|---|
-| The check finds a fork of the metadata | 6506 | 8289 | In 6506 the change had no records, and two controllers lost it 1 ms after it was published. 8289 was not traced |
-| A broker exits, since a disk has seen later metadata | 6045, 7472 | 5679 | In 7472 it had joined a second cluster before that disk opened |
-| A broker never serves again | 2767, 4881, 7168 | 2897, 4439, 4752, 9969 | In 4881 it is refused for another history, which the simulated operator does not end |
-| A partition stays offline | 3955, 3993 | 3744, 6968 | Each follows a salvage |
-| No write in a siege | 5650, 5746, 6562 | | In 6562 the leader's links are cut, and its followers are behind or doubtful |
-| A move does not end; retention is late | | 6256; 11105 | Not traced |
-| The simulator misses a partition | 0469 | | Its topic was created 15 ms before the only controller was emptied |
+| fault of the product | how it showed |
+|---|---|
+| [A cut-off leader forgot its commit bound](cut-off-leader-forgets-its-commit-bound.md) | No write, or no end of a transaction, in a siege |
+| [A salvage forgot who had kept running](leader-is-lost-just-after-a-salvage.md) | A partition stayed offline |
+| [A suspension outlived a time that was set back](suspension-outlives-a-set-back-time.md) | Retention was late |
+| [A disk was told late that the time had gone back](disk-is-told-late-of-a-set-back-time.md) | A record was compacted early |
 
-Seed 1000000770005330 failed on a build before `c0a81096`: a transactional producer did not finish in a siege of full disks. It was not traced either.
+| fault of the simulator | now |
+|---|---|
+| [It took a second cluster for a fork](simulator-takes-a-second-cluster-for-a-fork.md) | It goes by the log's id |
+| It failed a broker that exited on opening a disk of another cluster than its process had joined | Only that exit is allowed, since a new process must offer the disk's metadata |
+| Its operator did not give up a second cluster, or held it to what it had acknowledged | The operator follows the runbook |
+| It took a controller whose disk had just died for recovered, and so missed a disaster | A dead disk is never recovered |
+| Its operator overlooked a disk with an older one in its place, a replaced one that never opens, and an emptied holder that had only just joined | Each gets the command that the status names |
+| Clients held on to a topic that was lost before its creation had counted, or that an operator had given up | Such a client is done, and the topic is created again |
+| Retention was demanded on time although the cluster time had leapt after a salvage | The leap that brokers report is allowed, up to the length of the run |
+| Its operator added a removed founder that had begun a log of its own | It is emptied first |
 
-**Test.** None of these has a story yet.
+Not traced, since they do not replay on `3b39e540`: seeds 1000000990006256, in which a move did not end, 1000000770005330, in which a transactional producer did not finish in a siege of full disks,
+and 1000000880006506, in which the check found a fork: a change without records, which two controllers lost 1 ms after it was published.
+
+**Test.** None fails today.
