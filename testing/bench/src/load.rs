@@ -28,6 +28,8 @@ pub enum LoadName {
     Tidewater,
     /// Gives each broker the work of one of Tidewater's disks: 35 replicas, at --rate 4883.
     TidewaterDisk,
+    /// Three brokers' share of a dense cluster: 25,000 producers and 6,000 partitions, at --rate 300000.
+    Dense,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -65,6 +67,7 @@ impl LoadName {
             Self::TidewaterDisk => {
                 Load { disks: 1, partitions: 70, producers: 210, zipf_exponent: 0.0, ..fleet }
             }
+            Self::Dense => Load { disks: 12, partitions: 6000, producers: 25_000, ..Load::fleet(3) },
             Self::Depot => Load {
                 producers: 1000,
                 partitions_per_producer: fleet.partitions,

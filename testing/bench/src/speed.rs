@@ -49,6 +49,12 @@ pub struct Speed {
     /// Scales the tidewater load, which has 150 brokers at full size.
     #[arg(long, default_value_t = 15)]
     tidewater_brokers: u16,
+    /// How many brokers carry the load [default: the load's]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    brokers: Option<u16>,
+    /// How many producers there are. Each takes a file descriptor [default: the load's]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    producers: Option<u32>,
     #[command(flatten)]
     rig: RigOptions,
     #[command(flatten)]
@@ -78,6 +84,8 @@ impl Speed {
 
     fn load(&self) -> Load {
         let mut load = self.load.load(self.tidewater_brokers);
+        load.brokers = self.brokers.unwrap_or(load.brokers);
+        load.producers = self.producers.unwrap_or(load.producers);
         load.linger = self.linger_ms.map_or(load.linger, Duration::from_millis);
         let load = if self.eager_readers { load.with_eager_readers() } else { load };
         if self.retention() == traffic::LONG_RETENTION { load.with_stock_segments() } else { load }
