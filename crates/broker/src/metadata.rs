@@ -55,6 +55,7 @@ impl Affected {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::NewFingerprints
             | Record::NewcomersCounted
             | Record::TopicDefaults(_)
             | Record::Mirror(_)

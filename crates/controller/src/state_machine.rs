@@ -131,6 +131,9 @@ impl StateMachine {
             pending.record(Record::Genesis(metadata_log_id));
             pending.record(Record::FeatureLevel(FeatureLevel::NEWEST));
         }
+        if image.cluster.earlier_ranges().is_none() {
+            pending.record(Record::NewFingerprints);
+        }
         if image.follows_restart {
             disks::note_restart(&mut pending);
         }

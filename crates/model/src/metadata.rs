@@ -24,7 +24,7 @@ pub use access::{
 };
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
-pub use cluster::{Cluster, Topic};
+pub use cluster::{Cluster, Topic, UsedRanges};
 pub use controller::{Controller, ControllerState};
 pub use evidence::{
     CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog, Vouchers,

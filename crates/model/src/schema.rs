@@ -65,6 +65,7 @@ schema! {
         20 Mirror(mirror: Box<Mirror>),
         21 RemoveMirror(name: String),
         22 Origin(id: TopicId, origin: Box<Origin>),
+        23 NewFingerprints,
     }
 }
 

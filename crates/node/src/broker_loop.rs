@@ -69,6 +69,7 @@ impl BrokerLoop {
                 authenticator.learn(broker.cluster());
                 authenticator.vouch(broker.has_lease());
             }
+            self.answers.learn_key(broker.cluster());
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));

@@ -67,7 +67,9 @@ impl LoadName {
             Self::TidewaterDisk => {
                 Load { disks: 1, partitions: 70, producers: 210, zipf_exponent: 0.0, ..fleet }
             }
-            Self::Dense => Load { disks: 12, partitions: 6000, producers: 25_000, ..Load::fleet(3) },
+            Self::Dense => {
+                Load { disks: 12, partitions: 6000, producers: 25_000, ..Load::fleet(3) }
+            }
             Self::Depot => Load {
                 producers: 1000,
                 partitions_per_producer: fleet.partitions,

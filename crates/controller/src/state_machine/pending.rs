@@ -350,6 +350,7 @@ impl PendingImage {
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
+            | Record::NewFingerprints
             | Record::NewcomersCounted
             | Record::TopicDefaults(_)
             | Record::Controllers(_)

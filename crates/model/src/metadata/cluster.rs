@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use self::config_bytes::config_bytes_of;
 use self::history::History;
-use self::producer_ranges::UsedRanges;
+pub use self::producer_ranges::UsedRanges;
 use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
     Replica, ReusedNames, Throttles, Witness,
@@ -54,6 +54,7 @@ pub struct Cluster {
     history: History,
     used_ranges: UsedRanges,
     mirrors: BTreeMap<String, Mirror>,
+    earlier_ranges: Option<UsedRanges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +83,7 @@ impl Cluster {
             Record::Genesis(metadata_log_id) => self.metadata_log_id = Some(*metadata_log_id),
             Record::FeatureLevel(level) => self.feature_level = *level,
             Record::Secret(secret) => self.secret = Some(*secret),
+            Record::NewFingerprints => self.set_earlier_ranges(),
             Record::TopicDefaults(configs) => self.topic_defaults = Some(configs.clone()),
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {

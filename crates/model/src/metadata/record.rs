@@ -66,6 +66,8 @@ pub enum Record {
     /// Raises the cluster's feature level. This record is itself written at the new level.
     FeatureLevel(FeatureLevel),
     Secret(ClusterSecret),
+    /// Producer ids of the ranges that are given out from now on have the present kind of fingerprint.
+    NewFingerprints,
     /// The configs that a topic takes unless it has its own, under Kafka's names. Each topic that
     /// they change has a record of its own.
     TopicDefaults(BTreeMap<String, String>),

@@ -9,7 +9,8 @@ use std::time::Duration;
 use hawser_broker::admission::Account;
 use hawser_broker::{ConnectionId, RequestId};
 use hawser_model::Instant;
-use hawser_model::metadata::Quotas;
+use hawser_model::metadata::{Cluster, Quotas};
+use hawser_protocol::batch::FingerprintKey;
 use hawser_protocol::kafka::Response;
 
 use super::Clients;
@@ -61,6 +62,16 @@ impl Outbox {
     /// Sets the quotas. They take effect before any of this step's responses is sent.
     pub fn limit(&self, quotas: Quotas) {
         self.clients.limiter.set(quotas);
+    }
+
+    /// Gives the decoder the key of the fingerprints, once the cluster has one.
+    pub fn learn_key(&self, cluster: &Cluster) {
+        let key = &self.clients.decoder.key;
+        if key.get().is_none()
+            && let Some(new) = FingerprintKey::of(cluster)
+        {
+            key.get_or_init(|| new);
+        }
     }
 
     pub fn set_intakes(&self, topics: hawser_broker::Intakes) {

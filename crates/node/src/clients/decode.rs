@@ -9,12 +9,12 @@
 //! that expand enormously.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hawser_broker::Intakes;
 use hawser_broker::admission::{Account, Turns};
-use hawser_protocol::batch::Allowance;
+use hawser_protocol::batch::{Allowance, FingerprintKey};
 use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use parking_lot::{Mutex, RwLock};
@@ -48,6 +48,7 @@ pub struct Decoder {
     ordinary: Pool,
     enormous: Pool,
     pub intakes: RwLock<Arc<Intakes>>,
+    pub key: Arc<OnceLock<FingerprintKey>>,
     /// Apart, so that a topic with a slow codec holds up no write to an ordinary one.
     for_intakes: Pool,
 }
@@ -71,7 +72,13 @@ impl Decoder {
         let ordinary = Pool::new("decode", MAX_THREADS)?;
         let enormous = Pool::new("decompress", MAX_THREADS_FOR_ENORMOUS)?;
         let for_intakes = Pool::new("compress", MAX_THREADS)?;
-        Ok(Self { ordinary, enormous, intakes: RwLock::default(), for_intakes })
+        Ok(Self {
+            ordinary,
+            enormous,
+            intakes: RwLock::default(),
+            key: Arc::default(),
+            for_intakes,
+        })
     }
 
     /// Gives each batch its topic's codec, and compares its records with the topic's limits.
@@ -108,7 +115,8 @@ impl Decoder {
         };
         let mut tried_bytes = 0;
         if frame.len() <= most_frame_bytes {
-            let (request, bytes_left) = decode_within(frame.clone(), &screen, plain_bytes);
+            let (request, bytes_left) =
+                decode_within(frame.clone(), &screen, self.key.get(), plain_bytes);
             count_in_round(frame.len() + plain_bytes - bytes_left);
             if bytes_left > 0 {
                 return request;
@@ -129,8 +137,8 @@ impl Decoder {
     ) -> Result<Decoded, Malformed> {
         let size = frame.len();
         let attempt = |plain_bytes| {
-            let (frame, screen) = (frame.clone(), screen.clone());
-            move || decode_within(frame, &screen, plain_bytes)
+            let (frame, screen, key) = (frame.clone(), screen.clone(), Arc::clone(&self.key));
+            move || decode_within(frame, &screen, key.get(), plain_bytes)
         };
         let ordinary_bytes = ORDINARY_PLAIN_BYTES + Allowance::RATIO * size;
         for plain_bytes in [CHEAP_PLAIN_BYTES, ordinary_bytes] {
@@ -181,11 +189,12 @@ impl Drop for Waiting<'_> {
 fn decode_within(
     frame: Bytes,
     screen: &Screen,
+    key: Option<&FingerprintKey>,
     plain_bytes: usize,
 ) -> (Result<Decoded, Malformed>, usize) {
     let (size, allowance) = (frame.len(), Allowance::of(plain_bytes));
     let screen: &produce::Screen = &|id, topic| screen.check(id, topic);
-    let mut checks = Checks::new(allowance, screen);
+    let mut checks = Checks { key, ..Checks::new(allowance, screen) };
     let request = Request::decode_with(frame, &mut checks);
     let field_bytes = checks.field_bytes;
     (
@@ -289,7 +298,7 @@ mod tests {
     #[test]
     fn the_name_that_an_answer_keeps_does_not_keep_the_frame() {
         let frame = Bytes::copy_from_slice(&write(Compression::None, 100_000));
-        let (request, _) = decode_within(frame.clone(), &Screen::OPEN, 1);
+        let (request, _) = decode_within(frame.clone(), &Screen::OPEN, None, 1);
         let Request { header, body: RequestBody::Produce(write) } = request.unwrap().request else {
             panic!()
         };

@@ -103,7 +103,7 @@ impl Builder {
         let contents =
             record::contents(&fields, &self.records).expect("a batch has at least one record");
         let body = fields.encode_body(&self.compression.compress(&self.records));
-        let summary = summarize(&self.records[..], &fields, Origin::Log)
+        let summary = summarize(&self.records[..], &fields, Origin::Log, None)
             .expect("its records are well formed");
         Submitted {
             contents,

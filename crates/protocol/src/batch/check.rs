@@ -8,17 +8,28 @@
 use std::io::BufRead;
 
 use bytes::Bytes;
-use hawser_model::Timestamp;
+use hawser_model::metadata::Cluster;
+use hawser_model::{Offset, Timestamp};
 
-use super::fingerprint::{Digest, Fingerprints};
+use super::digest::{Digest, FingerprintKey};
+use super::fingerprint::Fingerprints;
 use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
-use super::{Allowance, Compression, Invalid, Keyless, PREFIX_BYTES, Submitted};
+use super::{Allowance, Compression, Invalid, Keyless, PREFIX_BYTES, Records, Submitted};
 
 impl Submitted {
     /// Checks what a Produce request carries for one partition. The body shares `bytes`.
     pub fn check(bytes: Bytes, allowance: &mut Allowance) -> Result<Self, Invalid> {
+        Self::check_with(bytes, allowance, None)
+    }
+
+    /// Like [`Self::check`], but with a key it leaves nothing for [`Self::key_fingerprints`] to do.
+    pub fn check_with(
+        bytes: Bytes,
+        allowance: &mut Allowance,
+        key: Option<&FingerprintKey>,
+    ) -> Result<Self, Invalid> {
         let (_, _, body_bytes) = layout::read_prefix(&bytes)?.ok_or(Invalid::NotOneBatch)?;
         let (fields, records) = Fields::verify(&bytes[PREFIX_BYTES..][..body_bytes])?;
         if bytes.len() != PREFIX_BYTES + body_bytes {
@@ -26,8 +37,8 @@ impl Submitted {
         }
         check_fields(&fields)?;
         let Summary { max_timestamp, keyless, fingerprints } = match fields.compression()? {
-            Compression::None => summarize(records, &fields, Origin::Producer)?,
-            codec => summarize_compressed(codec, records, &fields, allowance)?,
+            Compression::None => summarize(records, &fields, Origin::Producer, key)?,
+            codec => summarize_compressed(codec, records, &fields, allowance, key)?,
         };
 
         // Some clients leave the greatest timestamp unset, and lookups by time depend on it.
@@ -39,6 +50,22 @@ impl Submitted {
             corrected.encode_body(records)
         };
         Ok(Self { contents, keyless, objection: None, fingerprints, body })
+    }
+
+    /// Completes the fingerprints of a batch that was checked without the cluster's key. That may
+    /// take another pass over its records.
+    pub fn key_fingerprints(&mut self, cluster: &Cluster) {
+        if !self.fingerprints.lack_key() {
+            return;
+        }
+        let fields = Fields::of_checked(&self.body).0;
+        if let Some(key) = FingerprintKey::of(cluster).filter(|it| it.covers(&fields)) {
+            let records = Records::of(Offset::ZERO, &self.body).expect("the batch was checked");
+            let summary = summarize(records.plain(), &fields, Origin::Log, Some(&key));
+            self.fingerprints.replace(summary.expect("the batch was checked").fingerprints);
+        } else if let Some(secret) = cluster.secret() {
+            self.fingerprints.key_with(secret);
+        }
     }
 
     pub fn compression(&self) -> Compression {
@@ -64,8 +91,13 @@ pub struct Summary {
     pub fingerprints: Fingerprints,
 }
 
-pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result<Summary, Invalid> {
-    let mut source = Skim { stream: plain, origin, digest: Digest::of(fields) };
+pub fn summarize(
+    plain: impl BufRead,
+    fields: &Fields,
+    origin: Origin,
+    key: Option<&FingerprintKey>,
+) -> Result<Summary, Invalid> {
+    let mut source = Skim { stream: plain, origin, digest: Digest::of(fields, key) };
     let (mut max_timestamp, mut keyless) = (Timestamp::new(i64::MIN), Keyless::default());
     for expected in 0..fields.count.unsigned_abs() {
         let record = record::read(&mut source)?;
@@ -84,7 +116,8 @@ pub fn summarize(plain: impl BufRead, fields: &Fields, origin: Origin) -> Result
     if source.byte().is_some() {
         return Err(Invalid::Count);
     }
-    let fingerprints = source.digest.map(Digest::finish).unwrap_or_default();
+    let mut fingerprints = source.digest.map(Digest::finish).unwrap_or_default();
+    key.into_iter().for_each(|it| fingerprints.key_with(&it.secret));
     Ok(Summary { max_timestamp, keyless, fingerprints })
 }
 
@@ -93,10 +126,11 @@ fn summarize_compressed(
     records: &[u8],
     fields: &Fields,
     allowance: &mut Allowance,
+    key: Option<&FingerprintKey>,
 ) -> Result<Summary, Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
     let (result, bytes) = codec.stream(records, limit, Origin::Producer, |plain| {
-        summarize(plain, fields, Origin::Producer)
+        summarize(plain, fields, Origin::Producer, key)
     });
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
     result

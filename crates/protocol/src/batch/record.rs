@@ -9,7 +9,7 @@ use std::io::BufRead;
 use bytes::{Buf, BufMut, Bytes};
 use hawser_model::{Offset, Timestamp, TransactionSerial};
 
-use super::fingerprint::Digest;
+use super::digest::Digest;
 use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::{Allowance, Compression, Contents, Invalid, Kind, Outcome};
@@ -135,13 +135,13 @@ impl<'a> Source for &'a [u8] {
 }
 
 /// Skips keys and values, and feeds them to the digest. An error in the stream looks like its end.
-pub struct Skim<R> {
+pub struct Skim<'a, R> {
     pub stream: R,
-    pub digest: Option<Digest>,
+    pub digest: Option<Digest<'a>>,
     pub origin: Origin,
 }
 
-impl<R: BufRead> Skim<R> {
+impl<R: BufRead> Skim<'_, R> {
     fn skip(
         &mut self,
         mut length: usize,
@@ -164,7 +164,7 @@ impl<R: BufRead> Skim<R> {
     }
 }
 
-impl<R: BufRead> Source for Skim<R> {
+impl<R: BufRead> Source for Skim<'_, R> {
     type Field = ();
 
     fn byte(&mut self) -> Option<u8> {

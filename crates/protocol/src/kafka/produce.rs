@@ -9,7 +9,7 @@ pub use super::checks::{Checks, Denial, Screen};
 use super::codec::{Decode, Encode};
 use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
-use crate::batch::{Allowance, Compression, Invalid, Keyless, Submitted};
+use crate::batch::{Compression, Invalid, Keyless, Submitted};
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -129,8 +129,8 @@ fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Optio
             let index = reader.i32()?;
             let records = reader.nullable_bytes()?.unwrap_or_default();
             reader.skip_tags()?;
-            let batch = (screened.clone())
-                .and_then(|()| Ok(check_batch(records, version, &mut checks.allowance)?));
+            let batch =
+                (screened.clone()).and_then(|()| Ok(check_batch(records, version, checks)?));
             partitions.push(PartitionData { topic: topic.clone(), index, batch });
         }
         reader.skip_tags()?;
@@ -147,12 +147,8 @@ pub(super) fn read_topic(reader: &mut Reader, version: i16) -> Option<TopicRef> 
     })
 }
 
-fn check_batch(
-    records: Bytes,
-    version: i16,
-    allowance: &mut Allowance,
-) -> Result<Submitted, Invalid> {
-    let mut batch = Submitted::check(records, allowance)?;
+fn check_batch(records: Bytes, version: i16, checks: &mut Checks) -> Result<Submitted, Invalid> {
+    let mut batch = Submitted::check_with(records, &mut checks.allowance, checks.key)?;
     if version >= UNCHANGED_RETRIES_VERSION {
         batch.fingerprints.count_timestamps();
     }

@@ -31,7 +31,7 @@ pub fn seal(
     index: i32,
 ) -> Option<ProducerId> {
     let (plain, secret) = (batch.contents.producer?.id, cx.view.cluster.secret()?);
-    batch.fingerprints.key_with(secret);
+    batch.key_fingerprints(&cx.view.cluster);
     if batch.contents.kind != Kind::Plain || user.proof == Proof::Nothing {
         return None;
     }

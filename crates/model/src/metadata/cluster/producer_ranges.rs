@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use super::Cluster;
-use crate::ProducerRange;
+use crate::{ProducerId, ProducerRange};
 
 const ALL: Range<u32> = 0..ProducerRange::COUNT;
 
@@ -24,6 +24,11 @@ hawser_format::schema! {
 }
 
 impl UsedRanges {
+    /// Whether Hawser has issued this id, but from none of these ranges.
+    pub fn precede(&self, id: ProducerId) -> bool {
+        id.origin().is_some_and(|(range, _)| !self.runs.iter().any(|it| it.contains(&range.get())))
+    }
+
     fn add(&mut self, new: Range<u32>) {
         let touches = |run: &mut Range<u32>| run.start <= new.end && new.start <= run.end;
         let join = |a: Range<u32>, b: Range<u32>| a.start.min(b.start)..a.end.max(b.end);
@@ -45,6 +50,16 @@ impl Cluster {
     pub fn next_producer_range(&self) -> ProducerRange {
         let from = (self.position.term % u64::from(ALL.end)) as u32;
         ProducerRange::new(self.used_ranges().first_unused(from))
+    }
+
+    /// The ranges that were given out before `Record::NewFingerprints`, and so perhaps at an earlier
+    /// feature level. `None` until that record.
+    pub fn earlier_ranges(&self) -> Option<&UsedRanges> {
+        self.earlier_ranges.as_ref()
+    }
+
+    pub(super) fn set_earlier_ranges(&mut self) {
+        self.earlier_ranges = self.earlier_ranges.take().or(Some(self.used_ranges()));
     }
 
     pub(super) fn use_producer_range(&mut self, range: ProducerRange) {

@@ -29,6 +29,7 @@ struct ClusterSnapshot {
     secret: Option<ClusterSecret>,
     history: History,
     used_ranges: UsedRanges,
+    earlier_ranges: Option<UsedRanges>,
     topic_defaults: Option<BTreeMap<String, String>>,
     mirrors: Vec<Mirror>,
 }
@@ -48,6 +49,7 @@ hawser_format::schema! {
         24 used_ranges: UsedRanges [optional],
         25 newcomers: Vec<NodeId> [optional],
         30 mirrors: Vec<Mirror> [optional],
+        31 earlier_ranges: Option<UsedRanges> [optional],
     }
 }
 
@@ -73,6 +75,7 @@ impl From<&Cluster> for ClusterSnapshot {
             secret: cluster.secret,
             history: cluster.history.clone(),
             used_ranges: cluster.used_ranges.clone(),
+            earlier_ranges: cluster.earlier_ranges.clone(),
             topic_defaults: cluster.topic_defaults.clone(),
             mirrors: cluster.mirrors().cloned().collect(),
         }
@@ -102,6 +105,7 @@ impl From<ClusterSnapshot> for Cluster {
             secret: snapshot.secret,
             history: snapshot.history,
             used_ranges: snapshot.used_ranges,
+            earlier_ranges: snapshot.earlier_ranges,
             topic_defaults: snapshot.topic_defaults,
             mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
             config_bytes: 0,
