@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! A frame is granted at most as much again as has come of it, whatever length it claims. Frames that
+//! A frame is granted at most as much again as has come of it, whatever length it claims, unless it is
+//! of an ordinary size and its connection has already sent one of half that size. Frames that
 //! are under way are served before most of those that have no memory yet. When the budget is used up, a
 //! few frames may finish on an overdraft, so that partly read frames cannot deadlock. They are of
 //! different clients, so one that stalls does not stop the others. No client gets the whole budget.
@@ -21,7 +22,7 @@ use tokio::time::sleep;
 use super::shares::{BUDGET_PARTS, Share};
 
 /// Stock producers send no larger requests unless they are told to. Larger ones are *huge*.
-const ORDINARY_BYTES: usize = 1100 << 10;
+pub const ORDINARY_BYTES: usize = 1100 << 10;
 /// How many ordinary frames may be on an overdraft at once, and how many huge ones.
 const OVERDRAFTS: [usize; 2] = [64, 4];
 /// The budget is crowded while frames that are incomplete hold more than this part of it.

@@ -26,7 +26,7 @@ use crate::metrics::Metrics;
 use crate::{clock, threads};
 
 /// Frames larger than this are decoded in the thread pool.
-const CHEAP_FRAME_BYTES: usize = 256 << 10;
+const CHEAP_FRAME_BYTES: usize = super::budget::ORDINARY_BYTES;
 /// So are frames that decompress to more than this.
 const CHEAP_PLAIN_BYTES: usize = 128 << 10;
 /// Once a thread has decoded this much in one round, both of those limits are [`TINY_BYTES`].

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Memory follows the bytes that have arrived, never the length that was claimed, and a connection
+//! Memory follows the bytes that have arrived, never a length that was only claimed, and a connection
 //! with nothing unread holds none. Each frame gets an allocation of its own, so a batch that is
 //! kept for long does not keep a read buffer alive.
 
@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::progress::{LEAST_STRIDE_BYTES, Progress};
 use super::Clients;
-use super::budget::Advance;
+use super::budget::{Advance, ORDINARY_BYTES};
 use super::gate::Pass;
 use super::shares::Share;
 use crate::socket;
@@ -62,6 +62,8 @@ pub struct Frames<'a, R> {
     unread: BytesMut,
     account: Account,
     has_sent_large_write: bool,
+    /// The size of the largest frame that has arrived whole.
+    largest_bytes: usize,
     clients: &'a Clients,
     share: &'a Share,
 }
@@ -99,6 +101,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             unread: BytesMut::new(),
             account: share.account(),
             has_sent_large_write: false,
+            largest_bytes: 0,
             clients,
             share,
         }
@@ -313,9 +316,17 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         if LENGTH_BYTES + size <= self.unread.len() {
             return Ok(Frame::uncharged(self.cut(size)));
         }
-        let mut bytes = std::mem::take(&mut self.unread)[LENGTH_BYTES..].to_vec();
         let mut memory = self.clients.budget.begin(self.share, size);
         let mut progress = Progress::new(Instant::now());
+        let mut bytes = Vec::new();
+        // A buffer that grows is copied, so a steady producer's frame gets its whole size at once.
+        if size <= ORDINARY_BYTES.min(2 * self.largest_bytes) {
+            let asked_at = Instant::now();
+            memory.extend(LENGTH_BYTES + size - self.unread.len()).await;
+            progress.waited_for_memory(asked_at.elapsed());
+            bytes.reserve_exact(size);
+        }
+        bytes.extend_from_slice(&std::mem::take(&mut self.unread)[LENGTH_BYTES..]);
         while bytes.len() < size {
             // A buffer that is full grows only once another chunk has come, which waits in `unread`.
             let (missing, waiting) = (size - bytes.len(), self.unread.len());
@@ -340,6 +351,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             received_bytes.fetch_add(read, Ordering::Relaxed);
             progress.received(read, memory.bytes(), Instant::now());
         }
+        self.largest_bytes = self.largest_bytes.max(size);
         Ok(Frame { bytes: bytes.into(), _advance: memory.complete(), claim: None })
     }
 
