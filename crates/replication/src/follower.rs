@@ -95,7 +95,7 @@ impl Follower {
                 }
             }
             (Step::Append { batches, committed, start }, State::Accepted { .. }) => {
-                batches.into_iter().for_each(|batch| log.append(batch));
+                log.append_all(batches);
                 log.commit(committed);
                 log.trim(start);
             }

@@ -321,6 +321,19 @@ impl Log {
         }
     }
 
+    /// Like [`Self::append`] for each, but the list itself goes on to the disk.
+    pub(crate) fn append_all(&mut self, mut new: Vec<Batch>) {
+        for batch in &new {
+            self.epochs.apply(&batch.header);
+            self.tail.push(batch.clone());
+        }
+        match self.changes.last_mut() {
+            _ if new.is_empty() => {}
+            Some(Change::Append { batches, .. }) => batches.append(&mut new),
+            _ => self.queue_append(new),
+        }
+    }
+
     fn queue_append(&mut self, batches: Vec<Batch>) {
         self.noted = self.committed;
         self.changes.push(Change::Append {

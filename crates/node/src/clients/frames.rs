@@ -60,6 +60,8 @@ pub enum End {
 pub struct Frames<'a, R> {
     socket: R,
     unread: BytesMut,
+    /// Whether the memory of `unread` may begin with earlier frames.
+    has_cut: bool,
     account: Account,
     has_sent_large_write: bool,
     /// The size of the largest frame that has arrived whole.
@@ -99,6 +101,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         Self {
             socket,
             unread: BytesMut::new(),
+            has_cut: false,
             account: share.account(),
             has_sent_large_write: false,
             largest_bytes: 0,
@@ -185,9 +188,15 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     }
 
     fn cut(&mut self, size: usize) -> Bytes {
+        // A frame that came by itself, as most do, is in a buffer of its own size already.
+        let is_alone = !self.has_cut && self.unread.capacity() == LENGTH_BYTES + size;
         self.unread.advance(LENGTH_BYTES);
+        if is_alone {
+            return std::mem::take(&mut self.unread).freeze();
+        }
         let frame = Bytes::copy_from_slice(&self.unread[..size]);
         self.unread.advance(size);
+        self.has_cut = !self.unread.is_empty();
         if self.unread.is_empty() {
             self.unread = BytesMut::new();
         }

@@ -119,7 +119,7 @@ fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Optio
     let transactional_id = reader.nullable_string()?;
     let acks = reader.i16()?;
     let timeout = super::timeout(reader.i32()?);
-    let mut partitions = Vec::new();
+    let mut partitions = Vec::with_capacity(1);
     let most = MAX_PARTITIONS.min(MAX_EMPTY_ENTRIES + reader.bytes.len() / LEAST_BATCH_BYTES);
     for _ in 0..reader.count().filter(|&topics| topics <= most)? {
         let topic = read_topic(reader, version)?;
