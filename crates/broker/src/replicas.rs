@@ -43,6 +43,9 @@ pub struct Hosted {
     pub is_scanning: bool,
     /// The page of its archive that is being read, and the leader epoch in which that began.
     pub page_read: Option<(LeaderEpoch, u32)>,
+    /// Whether it is in the agenda's lists of the same names.
+    pub is_watched: bool,
+    pub is_unnoted: bool,
     disk_session: Nonce,
     reported_weight: u64,
     /// What the memory of its producers was when it was last settled, in bytes.
@@ -98,6 +101,8 @@ impl Hosted {
             settled_weight: weight,
             is_scanning: false,
             page_read: None,
+            is_watched: false,
+            is_unnoted: false,
             disk_session,
             reported_weight: weight,
             producer_bytes: 0,
@@ -185,6 +190,7 @@ impl Replicas {
     pub fn add(&mut self, hosted: impl Into<Box<Hosted>>) {
         let mut hosted = hosted.into();
         self.remove(hosted.replica.id);
+        (hosted.is_watched, hosted.is_unnoted) = (false, false);
         hosted.producer_bytes = hosted.replica.log.producer_state().memory_bytes();
         self.producer_bytes += hosted.producer_bytes;
         self.hosted.insert(hosted.replica.id, hosted);

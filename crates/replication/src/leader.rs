@@ -30,6 +30,9 @@ pub struct Leader {
     replica_id: ReplicaId,
     /// The partition as the controller last confirmed it.
     confirmed: Partition,
+    /// What follows from its replicas' states. Every append and every commit asks for these.
+    meets_min_isr: bool,
+    ceiling: Option<Offset>,
     /// The log end offset at election, after any offsets that the election skipped. Earlier leaders
     /// may have committed anything up to here.
     epoch_start: Offset,
@@ -104,6 +107,8 @@ impl Leader {
         let mut leader = Self {
             replica_id,
             confirmed: partition.clone(),
+            meets_min_isr: false,
+            ceiling: None,
             epoch_start: log.end(),
             peers: Vec::with_capacity(partition.replicas.len() - 1),
             proposal: None,
@@ -147,6 +152,8 @@ impl Leader {
             }
         }
         self.confirmed.clone_from(partition);
+        self.meets_min_isr = partition.meets_min_isr();
+        self.ceiling = commit::ceiling(partition, self.epoch_start);
     }
 
     /// Whether commits wait for a holder that is none in this later metadata.
@@ -168,7 +175,7 @@ impl Leader {
     }
 
     pub fn meets_min_isr(&self) -> bool {
-        self.confirmed.meets_min_isr()
+        self.meets_min_isr
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -253,7 +260,7 @@ impl Leader {
     fn commit_limit_among(&self, log: &Log, is_awaited: fn(&Peer) -> bool) -> Option<Offset> {
         let awaited = self.peers.iter().filter(|peer| is_awaited(peer)).map(Peer::durable);
         let durable = awaited.chain([self.own_durable(log)]);
-        commit::limit(commit::ceiling(&self.confirmed, self.epoch_start), durable)
+        commit::limit(self.ceiling, durable)
     }
 
     /// Updates the compaction targets that followers are sent: how far every replica has been

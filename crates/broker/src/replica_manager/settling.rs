@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, ReplicaId, Set};
+use hawser_model::{ClusterNow, ReplicaId};
 
 use super::{ReplicaManager, paging, producer_memory, scanning};
 use crate::clock::Every;
@@ -30,9 +30,9 @@ const SAVED_BYTES_PER_TICK: usize = 512 << 10;
 #[derive(Default)]
 pub struct Agenda {
     /// The replicas to touch at the next tick, since the passing of time alone may change them.
-    watched: Set<ReplicaId>,
+    watched: Vec<ReplicaId>,
     /// The replicas whose latest high watermark has not been written to disk yet.
-    unnoted: Set<ReplicaId>,
+    unnoted: Vec<ReplicaId>,
     note_commits: Every,
     saving: TickBudget<SAVED_BYTES_PER_TICK>,
 }
@@ -47,10 +47,13 @@ impl Agenda {
             self.saving.spend(producer_memory::relieve(view, replicas));
         }
         replicas.tick();
-        std::mem::take(&mut self.watched).into_iter().for_each(|it| replicas.touch(it));
+        for replica_id in std::mem::take(&mut self.watched) {
+            replicas.edit(replica_id).into_iter().for_each(|it| it.is_watched = false);
+        }
         if self.note_commits.is_due(NOTE_COMMITS_EVERY, view.now()) {
             for replica_id in std::mem::take(&mut self.unnoted) {
                 if let Some(hosted) = replicas.edit(replica_id) {
+                    hosted.is_unnoted = false;
                     hosted.replica.log.note_commit();
                 }
             }
@@ -62,13 +65,17 @@ impl ReplicaManager {
     pub fn settle_replicas(&mut self, env: &mut Env) {
         // Settling one replica concerns no other, so the table is out of reach meanwhile.
         let mut replicas = std::mem::take(&mut self.replicas);
-        replicas.settle_touched(|hosted| self.settle(env, hosted));
+        let now = env.view.clock.cluster_now();
+        replicas.settle_touched(|hosted| self.settle(env, hosted, now));
         self.replicas = replicas;
     }
 
-    fn settle(&mut self, env: &mut Env, hosted: &mut Hosted) {
-        let (replica_id, now) =
-            (hosted.replica.id, env.view.cluster_now_in(hosted.replica.partition));
+    fn settle(&mut self, env: &mut Env, hosted: &mut Hosted, now: ClusterNow) {
+        // Only these two judge ages, and need the partition's leader gaps.
+        let judges_ages =
+            hosted.compacting.settings.is_some() || hosted.replica.log.is_sweep_due(now);
+        let now = if judges_ages { env.view.cluster_now_in(hosted.replica.partition) } else { now };
+        let replica_id = hosted.replica.id;
         let mut needs_watching = !hosted.waits.is_empty();
         let is_disk_full = self.disks.get(hosted.slot).is_full();
         if let Some(order) =
@@ -80,7 +87,9 @@ impl ReplicaManager {
         needs_watching |= self.settle_log(hosted, now);
         paging::read_if_due(env, &mut self.disks, hosted);
         if needs_watching {
-            self.agenda.watched.insert(replica_id);
+            if !std::mem::replace(&mut hosted.is_watched, true) {
+                self.agenda.watched.push(replica_id);
+            }
             hosted.waits.settle(env.out, &hosted.replica, now.instant, |waited| {
                 self.backfills.observe_write(waited);
                 self.commit_latency.observe(waited);
@@ -141,8 +150,8 @@ impl ReplicaManager {
             let weight = log.committed_weight();
             let added = weight - std::mem::replace(&mut hosted.settled_weight, weight);
             self.tails.charge(replica.id, log.committed(), added, now.instant);
-            if log.has_unnoted_commit() {
-                self.agenda.unnoted.insert(replica.id);
+            if log.has_unnoted_commit() && !std::mem::replace(&mut hosted.is_unnoted, true) {
+                self.agenda.unnoted.push(replica.id);
             }
         }
         if !log.gaps().is_empty() && self.backfills.want(replica.id, hosted.slot) {

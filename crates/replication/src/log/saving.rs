@@ -58,13 +58,19 @@ impl Log {
     pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
         let Limits { producer_expiry: expiry, page_producers, .. } = self.limits;
         self.producer_state.producers.date(now);
-        if self.producer_state_is_lost() || !self.producer_state.is_sweep_due(expiry, now) {
+        if !self.is_sweep_due(now) {
             return 0;
         }
         let cost = self.producer_state.search_cost();
         let (page, committed) = (page_producers, self.committed);
         let pages = self.archiving(|it| it.sweep(expiry, page, now, committed));
         cost + self.save_with_pages(pages)
+    }
+
+    /// Whether [`Self::expire_producers`] would go through the producers.
+    pub fn is_sweep_due(&self, now: ClusterNow) -> bool {
+        !self.producer_state_is_lost()
+            && self.producer_state.is_sweep_due(self.limits.producer_expiry, now)
     }
 
     /// How many producers could be archived.

@@ -12,7 +12,9 @@ const PAGE_ITEMS: usize = 256;
 
 #[derive(Debug)]
 pub struct Paged<T> {
-    pages: Vec<Vec<T>>,
+    /// Apart, since most vectors have no other page, and each pointer followed is a cache miss.
+    first: Vec<T>,
+    later: Vec<Vec<T>>,
     len: usize,
 }
 
@@ -22,22 +24,27 @@ impl<T> Paged<T> {
     }
 
     pub fn push(&mut self, item: T) {
-        if self.len.is_multiple_of(PAGE_ITEMS) {
-            self.pages.reserve_exact(1);
-            self.pages.push(Vec::with_capacity(if self.len == 0 { 1 } else { PAGE_ITEMS }));
+        if self.len == 0 {
+            self.first.reserve_exact(1);
+        } else if self.len.is_multiple_of(PAGE_ITEMS) {
+            self.later.push(Vec::with_capacity(PAGE_ITEMS));
         }
-        self.pages[self.len / PAGE_ITEMS].push(item);
+        self.later.last_mut().unwrap_or(&mut self.first).push(item);
         self.len += 1;
     }
 
+    pub fn first_page(&self) -> &[T] {
+        &self.first
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.pages.iter().flatten()
+        self.first.iter().chain(self.later.iter().flatten())
     }
 }
 
 impl<T> Default for Paged<T> {
     fn default() -> Self {
-        Self { pages: Vec::new(), len: 0 }
+        Self { first: Vec::new(), later: Vec::new(), len: 0 }
     }
 }
 
@@ -45,12 +52,14 @@ impl<T> Index<usize> for Paged<T> {
     type Output = T;
 
     fn index(&self, place: usize) -> &T {
-        &self.pages[place / PAGE_ITEMS][place % PAGE_ITEMS]
+        let page = (place / PAGE_ITEMS).checked_sub(1).map_or(&self.first, |it| &self.later[it]);
+        &page[place % PAGE_ITEMS]
     }
 }
 
 impl<T> IndexMut<usize> for Paged<T> {
     fn index_mut(&mut self, place: usize) -> &mut T {
-        &mut self.pages[place / PAGE_ITEMS][place % PAGE_ITEMS]
+        let later = (place / PAGE_ITEMS).checked_sub(1);
+        &mut later.map_or(&mut self.first, |it| &mut self.later[it])[place % PAGE_ITEMS]
     }
 }

@@ -24,6 +24,9 @@ use super::paged::Paged;
 /// The index that marks the end of a chain.
 const NOWHERE: u32 = u32::MAX;
 
+/// So few entries are quicker to go through than to hash an id, and to fetch a bucket and its links.
+const MOST_SCANNED: usize = 8;
+
 #[derive(Debug, Default)]
 pub struct ProducerTable {
     /// Stored apart from `links`, because the allocator would round a page of both up by a
@@ -191,7 +194,10 @@ impl ProducerTable {
     }
 
     fn place_of(&self, id: ProducerId) -> Option<usize> {
-        let mut place = if self.count() == 0 { NOWHERE } else { self.buckets[self.bucket_of(id)] };
+        if self.count() <= MOST_SCANNED {
+            return self.entries.first_page().iter().position(|it| it.id == id);
+        }
+        let mut place = self.buckets[self.bucket_of(id)];
         while place != NOWHERE {
             if self.entries[place as usize].id == id {
                 return Some(place as usize);
