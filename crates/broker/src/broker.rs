@@ -33,7 +33,8 @@ use crate::metrics::BrokerMetrics;
 use crate::mirrors::Mirrors;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
-use crate::requests::{Context, Requests};
+use crate::replicas::PREFETCHED;
+use crate::requests::{Context, Requests, prefetch_for, written_by};
 use crate::view::Standing;
 use crate::waiter::{Outcome, Waiter};
 
@@ -52,6 +53,8 @@ pub struct Broker {
     holds_clients: bool,
     links: Links,
     mirrors: Mirrors,
+    /// Produce requests that are handled together, so as to prefetch for them. Empty between steps.
+    run: Vec<Event>,
 }
 
 impl Broker {
@@ -67,6 +70,7 @@ impl Broker {
             holds_clients: false,
             links: Links::default(),
             mirrors: Mirrors::default(),
+            run: Vec::new(),
             shared: Shared::new(config, now),
         }
     }
@@ -81,10 +85,17 @@ impl Broker {
     ) -> Instant {
         self.shared.view.clock.advance(now);
         self.review_rights();
+        let mut run = take(&mut self.run);
         for event in events {
-            self.handle(event);
-            self.resume_waiters();
+            // Any other event is handled before the next is taken, since the caller may be timing it.
+            let ends_run = written_by(&event).is_empty() || run.len() + 1 == PREFETCHED;
+            run.push(event);
+            if ends_run {
+                self.handle_run(&mut run);
+            }
         }
+        self.handle_run(&mut run);
+        self.run = run;
         while let Some(waiter) = self.shared.out.pop_due(self.shared.view.now()) {
             self.resume(waiter, Outcome::Due);
             self.resume_waiters();
@@ -109,6 +120,16 @@ impl Broker {
             .view
             .clock
             .next_wake(self.shared.out.next_timer().into_iter().chain(slice).min())
+    }
+
+    fn handle_run(&mut self, run: &mut Vec<Event>) {
+        if run.len() > 1 {
+            prefetch_for(&self.shared.view, self.replicas.replicas(), run);
+        }
+        for event in run.drain(..) {
+            self.handle(event);
+            self.resume_waiters();
+        }
     }
 
     fn review_rights(&mut self) {

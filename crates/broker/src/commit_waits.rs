@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::{Instant, LeaderEpoch, Offset};
-use hawser_replication::{LocalReplica, Log, Role};
+use hawser_replication::{LocalReplica, Log, Role, prefetch};
 
 use crate::outbox::Outbox;
 use crate::waiter::{InDoubt, Outcome, Waiter};
@@ -58,6 +58,10 @@ impl CommitWaits {
 
     pub fn is_empty(&self) -> bool {
         self.waits.is_empty()
+    }
+
+    pub fn prefetch(&self) {
+        self.waits.front().into_iter().for_each(prefetch);
     }
 
     pub fn has_overdue_batch(&self, log: &Log) -> bool {

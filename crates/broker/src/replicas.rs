@@ -6,6 +6,8 @@
 //! replica (marks it as dirty), and from [`Replicas::settle_touched`], which is where it is settled.
 //! The few changes that have no consequences to settle each have a method of their own.
 
+mod ahead;
+
 use hawser_model::metadata::Partition;
 use hawser_model::{
     Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
@@ -16,6 +18,7 @@ use hawser_protocol::peer::pull::{Follow, Step};
 use hawser_replication::{Leader, LocalReplica, Log};
 use hawser_storage::Neighbourhood;
 
+pub use self::ahead::{Ahead, PREFETCHED};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
@@ -247,7 +250,12 @@ impl Replicas {
 
     /// Calls `settle` on each touched replica, in the order in which they were touched.
     pub fn settle_touched(&mut self, mut settle: impl FnMut(&mut Hosted)) {
-        for replica_id in self.touched.drain(..) {
+        // A few replicas are still in the cache from their edits.
+        let mut touched = std::mem::take(&mut self.touched);
+        for (place, &replica_id) in touched.iter().enumerate() {
+            if touched.len() > 4 * PREFETCHED && place.is_multiple_of(PREFETCHED) {
+                self.prefetch(touched[place..].iter().copied());
+            }
             if let Some(hosted) = self.hosted.get_mut(&replica_id) {
                 hosted.is_touched = false;
                 settle(hosted);
@@ -256,6 +264,8 @@ impl Replicas {
                 self.producer_bytes += bytes;
             }
         }
+        touched.clear();
+        self.touched = touched;
     }
 
     pub fn feeder(&mut self, replica_id: ReplicaId) -> Option<Feeder<'_>> {

@@ -37,6 +37,7 @@ use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs};
+pub use self::produce::{prefetch_for, written_by};
 use crate::event::{ConnectionId, Effect, Greeting, RequestId};
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_storage::Ticket;
 
+use crate::prefetch::prefetch_end;
+
 /// A log's end offset and adopted leader epoch at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -43,6 +45,10 @@ impl Durability {
 
     pub fn on_disk(&self) -> Extent {
         self.on_disk
+    }
+
+    pub fn prefetch(&self) {
+        prefetch_end(self.writing.as_slices().0);
     }
 
     /// Makes the log's next write a barrier.

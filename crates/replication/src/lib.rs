@@ -15,6 +15,7 @@ mod exchange;
 mod follower;
 mod leader;
 mod log;
+mod prefetch;
 mod producer_state;
 mod replica;
 mod tail;
@@ -26,6 +27,7 @@ pub use exchange::Exchange;
 pub use follower::Follower;
 pub use leader::{Leader, Peer, Pending};
 pub use log::{Limits, Log, RetrySearch, is_given_up};
+pub use prefetch::prefetch;
 pub use producer_state::{
     Finding, PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict,
 };

@@ -36,6 +36,7 @@ use self::torn::TornSearch;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
+use crate::prefetch::prefetch_end;
 use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
@@ -176,6 +177,16 @@ impl Log {
         log.withhold_unlisted();
         log.refold_uncommitted();
         Ok(log)
+    }
+
+    /// Begins to fetch what an append and a commit use.
+    pub(crate) fn prefetch(&self) {
+        self.tail.prefetch();
+        self.durability.prefetch();
+        self.producer_state.producers.prefetch();
+        prefetch_end(&self.producer_state.epochs.0);
+        prefetch_end(&self.epochs.0);
+        prefetch_end(&self.changes);
     }
 
     fn refold_uncommitted(&mut self) {

@@ -32,6 +32,12 @@ impl LocalReplica {
         Self { id: replica_id, partition, log, role: Role::Idle, bound_from_leading: None }
     }
 
+    /// Begins to fetch what the replica points to. Its leader's peers are one pointer further.
+    pub fn prefetch(&self) {
+        self.log.prefetch();
+        self.leader().into_iter().for_each(crate::prefetch);
+    }
+
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
     pub fn assign(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         self.take_role(partition, has_free_space, now);

@@ -10,6 +10,8 @@ use std::ops::Range;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
+use crate::prefetch::prefetch;
+
 #[derive(Debug)]
 pub struct Tail {
     batches: VecDeque<Batch>,
@@ -27,6 +29,10 @@ impl Tail {
 
     pub fn end(&self) -> Offset {
         self.end
+    }
+
+    pub fn prefetch(&self) {
+        self.newest_first().take(2).for_each(prefetch);
     }
 
     pub fn push(&mut self, batch: Batch) {

@@ -12,6 +12,7 @@ use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::input::DiskEvent;
 use crate::metadata::Affected;
+use crate::replicas::Ahead;
 use crate::replicas::Hosted;
 use crate::waiter::Waiter;
 
@@ -45,13 +46,14 @@ impl ReplicaManager {
         let (path, now) = (disk.path(), env.view.now());
         match completion {
             Completion::Durable { ticket, .. } => {
-                let mut is_live = false;
-                let waited = disk.take_durable(ticket, now, |replica_id| {
-                    is_live = true;
+                let mut written = Vec::new();
+                let waited = disk.take_durable(ticket, now, |replica_id| written.push(replica_id));
+                let (is_live, mut written) = (!written.is_empty(), Ahead::of(written));
+                while let Some(replica_id) = written.next(&self.replicas, |it| Some(*it)) {
                     if let Some(hosted) = self.replicas.edit(replica_id) {
                         hosted.replica.log.fsynced(ticket);
                     }
-                });
+                }
                 // A write that only deletes is no measure of what clients wait.
                 if is_live {
                     self.backfills.observe_write(waited);

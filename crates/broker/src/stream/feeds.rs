@@ -18,7 +18,7 @@ use hawser_replication::{Exchange, Peer, Pending};
 
 use crate::env::Env;
 use crate::lease::version_to_tell;
-use crate::replicas::Replicas;
+use crate::replicas::{Ahead, PREFETCHED, Replicas};
 use crate::tick_budget::TickBudget;
 use crate::view::View;
 
@@ -141,7 +141,8 @@ impl Feeds {
             return false;
         }
         stream.renew_credit(credit);
-        for (replica_id, update) in updates {
+        let mut updates = Ahead::of(updates);
+        while let Some((replica_id, update)) = updates.next(replicas, |it| stream.leader_of(it.0)) {
             stream.take_update(&env.view.cluster, replicas, replica_id, update);
         }
         true
@@ -185,6 +186,10 @@ impl Stream {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
         }
+    }
+
+    fn leader_of(&self, follower: ReplicaId) -> Option<ReplicaId> {
+        Some(self.subscribers.get(&follower)?.leader)
     }
 
     fn offer(&mut self, peer: &Peer, pending: Pending) {
@@ -280,9 +285,14 @@ impl Stream {
         jumping: &mut Jumping,
     ) -> Option<Feed> {
         let (mut items, mut bytes) = (Vec::new(), 0);
+        // A long queue is of replicas that have left the cache since they were settled.
+        let is_long = self.electable_due.len() > PREFETCHED;
         while bytes < FEED_BYTES
             && let Some(replica_id) = self.next_due(jumping.has_remaining())
         {
+            if is_long && items.len().is_multiple_of(PREFETCHED) {
+                replicas.prefetch(self.electable_due.iter().filter_map(|&it| self.leader_of(it)));
+            }
             if let Some((item, size)) = self.item_for(replica_id, replicas, jumping) {
                 items.push(item);
                 bytes += size;

@@ -18,7 +18,7 @@ use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, 
 use hawser_replication::Exchange;
 
 use crate::env::Env;
-use crate::replicas::{Hosted, Replicas};
+use crate::replicas::{Ahead, Hosted, Replicas};
 
 const CREDIT_BYTES: u32 = 16 << 20;
 
@@ -112,7 +112,10 @@ impl Pulls {
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();
         }
-        for Item { replica_id, attempt, mut step } in items {
+        let mut items = Ahead::of(items);
+        while let Some(Item { replica_id, attempt, mut step }) =
+            items.next(replicas, |it| Some(it.replica_id))
+        {
             if stream.following.get(&replica_id) != Some(&attempt) {
                 continue;
             }

@@ -20,6 +20,7 @@ use hawser_protocol::batch::{BatchHeader, Fingerprint};
 use super::Producer;
 use super::expired::Expired;
 use super::paged::Paged;
+use crate::prefetch::{prefetch, prefetch_end};
 
 /// The index that marks the end of a chain.
 const NOWHERE: u32 = u32::MAX;
@@ -96,6 +97,13 @@ impl ProducerTable {
 
     pub fn get(&self, id: ProducerId) -> Option<&Producer> {
         Some(&self.entries[self.place_of(id)?])
+    }
+
+    pub fn prefetch(&self) {
+        if self.count() <= MOST_SCANNED {
+            prefetch(self.entries.first_page());
+            prefetch_end(self.links.first_page());
+        }
     }
 
     pub fn at(&self, place: usize) -> &Producer {
