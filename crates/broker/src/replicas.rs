@@ -8,6 +8,9 @@
 
 mod ahead;
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use hawser_model::metadata::Partition;
 use hawser_model::{
     Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
@@ -24,6 +27,9 @@ use crate::compaction::Compacting;
 use crate::event::DiskSlot;
 
 const TOUCHES_PER_TICK: usize = 4000;
+
+/// How long followers keep their committed batches in memory after a consumer has fetched from one.
+const FOLLOWER_READS_LAST: Duration = Duration::from_secs(30);
 
 pub struct Hosted {
     pub replica: LocalReplica,
@@ -85,6 +91,7 @@ pub struct Replicas {
     to_touch: Vec<ReplicaId>,
     /// The sum of every replica's `producer_bytes`.
     producer_bytes: usize,
+    followers_read_until: Cell<Instant>,
 }
 
 impl Hosted {
@@ -179,6 +186,15 @@ impl Replicas {
         let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
         let hosted = self.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
         hosted.leading().ok_or(ErrorCode::NotLeaderOrFollower)
+    }
+
+    pub fn note_read_of_follower(&self, now: Instant) {
+        self.followers_read_until.set(now + FOLLOWER_READS_LAST);
+    }
+
+    /// Whether a consumer has lately fetched from any follower on this broker.
+    pub fn are_followers_read(&self, now: Instant) -> bool {
+        now < self.followers_read_until.get()
     }
 
     pub fn count(&self) -> usize {

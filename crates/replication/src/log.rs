@@ -316,6 +316,10 @@ impl Log {
         self.is_in_memory(range.start).then(|| self.tail.within(range))
     }
 
+    pub fn has_committed_in_memory(&self) -> bool {
+        self.tail.start() < self.committed
+    }
+
     pub(crate) fn is_in_memory(&self, offset: Offset) -> bool {
         offset >= self.tail.start()
     }

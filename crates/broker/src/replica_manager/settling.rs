@@ -66,7 +66,14 @@ impl ReplicaManager {
         // Settling one replica concerns no other, so the table is out of reach meanwhile.
         let mut replicas = std::mem::take(&mut self.replicas);
         let now = env.view.clock.cluster_now();
-        replicas.settle_touched(|hosted| self.settle(env, hosted, now));
+        let are_followers_read = replicas.are_followers_read(now.instant);
+        replicas.settle_touched(|hosted| {
+            // Such batches would only leave the cache, and crowd out those that consumers will ask for.
+            if !are_followers_read && let Some((_, log)) = hosted.replica.as_follower() {
+                log.forget_before(log.stored_end());
+            }
+            self.settle(env, hosted, now)
+        });
         self.replicas = replicas;
     }
 
@@ -149,7 +156,9 @@ impl ReplicaManager {
             self.changed_partitions.push(replica.partition);
             let weight = log.committed_weight();
             let added = weight - std::mem::replace(&mut hosted.settled_weight, weight);
-            self.tails.charge(replica.id, log.committed(), added, now.instant);
+            if log.has_committed_in_memory() {
+                self.tails.charge(replica.id, log.committed(), added, now.instant);
+            }
             if log.has_unnoted_commit() && !std::mem::replace(&mut hosted.is_unnoted, true) {
                 self.agenda.unnoted.push(replica.id);
             }

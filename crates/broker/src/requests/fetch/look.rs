@@ -79,6 +79,7 @@ fn look_at(
         Ok(leading) => leading,
         Err(code) => {
             let (replica_id, log) = readable_follower(cx, named, reader).ok_or(code)?;
+            cx.replicas().note_read_of_follower(cx.view.now());
             let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
             return has_it.then(|| from(offset, named, replica_id, log, reader)).ok_or(code);
         }
