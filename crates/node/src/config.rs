@@ -229,7 +229,7 @@ impl Default for ProcessSettings {
         Self {
             log_level: tracing::Level::INFO,
             log_json: false,
-            network_threads: 4,
+            network_threads: 32,
             batching_interval: Duration::from_millis(1),
             fsync_interval: Duration::from_millis(2),
             stop_timeout: Duration::from_secs(15),

@@ -38,8 +38,9 @@ impl BrokerThreads {
         // A write passes through a network thread more often than through the state machine, so
         // those threads batch for half as long.
         let rest = crowd.rest_of(settings.batching_interval / 2);
+        let other_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
         Ok(Self {
-            broker: IoThreads::new(home, settings.network_threads as usize, rest),
+            broker: IoThreads::new(home, other_cores.min(settings.network_threads as usize), rest),
             bulk: threads::spawn_event_loop("bulk")?,
             crowd,
         })
