@@ -55,6 +55,8 @@ pub struct Hosted {
     /// Whether it is in the agenda's lists of the same names.
     pub is_watched: bool,
     pub is_unnoted: bool,
+    /// Whether time alone could change it, as of when it was last settled.
+    pub needs_watching: bool,
     disk_session: Nonce,
     reported_weight: u64,
     /// What the memory of its producers was when it was last settled, in bytes.
@@ -113,6 +115,7 @@ impl Hosted {
             page_read: None,
             is_watched: false,
             is_unnoted: false,
+            needs_watching: false,
             disk_session,
             reported_weight: weight,
             producer_bytes: 0,
@@ -238,6 +241,15 @@ impl Replicas {
 
     pub fn touch(&mut self, replica_id: ReplicaId) {
         self.edit(replica_id);
+    }
+
+    /// Touches a watched replica, unless what it was watched for is over, as a commit usually is.
+    pub fn end_watch(&mut self, replica_id: ReplicaId) {
+        let Some(hosted) = self.hosted.get_mut(&replica_id) else { return };
+        hosted.is_watched = false;
+        if hosted.needs_watching {
+            hosted.touch(&mut self.touched);
+        }
     }
 
     /// For a caller that runs after this step's settling, or has very many replicas to touch. The latest

@@ -47,9 +47,7 @@ impl Agenda {
             self.saving.spend(producer_memory::relieve(view, replicas));
         }
         replicas.tick();
-        for replica_id in std::mem::take(&mut self.watched) {
-            replicas.edit(replica_id).into_iter().for_each(|it| it.is_watched = false);
-        }
+        std::mem::take(&mut self.watched).into_iter().for_each(|it| replicas.end_watch(it));
         if self.note_commits.is_due(NOTE_COMMITS_EVERY, view.now()) {
             for replica_id in std::mem::take(&mut self.unnoted) {
                 if let Some(hosted) = replicas.edit(replica_id) {
@@ -83,24 +81,24 @@ impl ReplicaManager {
             hosted.compacting.settings.is_some() || hosted.replica.log.is_sweep_due(now);
         let now = if judges_ages { env.view.cluster_now_in(hosted.replica.partition) } else { now };
         let replica_id = hosted.replica.id;
-        let mut needs_watching = !hosted.waits.is_empty();
         let is_disk_full = self.disks.get(hosted.slot).is_full();
         if let Some(order) =
             hosted.compacting.settle(&mut hosted.replica, is_disk_full, env.out, now)
         {
             self.disks.command(hosted.slot, order);
         }
-        needs_watching |= self.settle_role(env, hosted);
+        let mut needs_watching = self.settle_role(env, hosted);
         needs_watching |= self.settle_log(hosted, now);
         paging::read_if_due(env, &mut self.disks, hosted);
-        if needs_watching {
-            if !std::mem::replace(&mut hosted.is_watched, true) {
-                self.agenda.watched.push(replica_id);
-            }
+        if needs_watching || !hosted.waits.is_empty() {
             hosted.waits.settle(env.out, &hosted.replica, now.instant, |waited| {
                 self.backfills.observe_write(waited);
                 self.commit_latency.observe(waited);
             });
+        }
+        hosted.needs_watching = needs_watching || !hosted.waits.is_empty();
+        if hosted.needs_watching && !std::mem::replace(&mut hosted.is_watched, true) {
+            self.agenda.watched.push(replica_id);
         }
     }
 
