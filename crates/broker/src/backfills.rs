@@ -23,6 +23,7 @@ use std::time::Duration;
 use hawser_model::{Instant, NodeId, Offset, ReplicaId};
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::{BackfillReport, StaleSource};
+use hawser_protocol::peer::{Channel, Message};
 use hawser_replication::LocalReplica;
 
 use crate::disks::Disks;
@@ -71,9 +72,17 @@ impl Backfills {
         self.jobs.get(&replica_id).is_some_and(|job| job.lacks_source)
     }
 
-    /// Records how long a live write waited for its fsync or its commit, which sets the pace.
-    pub fn observe_write(&mut self, wait: Duration) {
-        self.rates.pacer.observe(wait);
+    pub fn note_live_write(&mut self, now: Instant) {
+        self.rates.pacer.note_live_write(now);
+    }
+
+    /// Learns from another broker's message which links carry backfill, and how long their queues are.
+    pub fn watch_link(&mut self, from: NodeId, message: &Message, now: Instant) {
+        if matches!(message, Message::Pong) {
+            self.rates.pacer.take_pong(from, now);
+        } else if message.channel() == Channel::Bulk {
+            self.rates.pacer.note_copy_with(from, now);
+        }
     }
 
     pub fn report(
@@ -131,7 +140,7 @@ impl Backfills {
     ) {
         let Some(job) = self.jobs.get_mut(&replica_id) else { return };
         self.may_proceed = true;
-        if job.finish_fill(replicas, disks, &mut self.rates, stored, now) {
+        if job.finish_fill(replicas, disks, stored, now) {
             self.enqueue(replica_id);
         }
     }
@@ -150,7 +159,9 @@ impl Backfills {
     pub fn tick(&mut self, env: &mut Env) {
         let view = env.view;
         self.server.tick(env);
-        self.rates.pacer.tick(view.now());
+        for node in self.rates.pacer.tick(view.now()) {
+            env.out.send(node, Message::Ping);
+        }
         self.may_proceed = true;
         for (&replica_id, job) in &mut self.jobs {
             if job.tick(view) {

@@ -190,7 +190,10 @@ impl Broker {
             Event::MirrorCall { id, call } => {
                 self.mirrors.serve(env, (&mut self.replicas, &mut self.coordinators), id, call)
             }
-            Event::Message { from, message } => self.receive(from, message),
+            Event::Message { from, message } => {
+                self.replicas.watch_link(from, &message, env.view.now());
+                self.receive(from, message)
+            }
             Event::PeerDown(node) => env.controller.lose(node),
             Event::ControllerDisk(path) => env.controller.controller_disk = Some(path),
             Event::Disk { slot, event } => {

@@ -387,6 +387,11 @@ impl ReplicaManager {
         self.confirmations.fall_back_on_controller(env);
     }
 
+    /// See [`Backfills::watch_link`].
+    pub fn watch_link(&mut self, from: NodeId, message: &Message, now: Instant) {
+        self.backfills.watch_link(from, message, now);
+    }
+
     pub fn settle_backfills(&mut self, env: &mut Env) {
         self.backfills.settle(env, &mut self.replicas, &mut self.disks);
     }

@@ -9,6 +9,8 @@
 
 pub mod folders;
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -16,6 +18,7 @@ use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk, Settings};
 use hawser_model::{DiskId, Nonce, Now};
 use hawser_storage::fs::RetryingFileSystem;
+use hawser_storage::pacer::Device;
 use hawser_storage::{
     Command, Completion, Disk, OpenError, Options, Owner, WorkQueue, check_owner,
 };
@@ -39,6 +42,8 @@ pub struct Disks {
     folders: Arc<Folders>,
     events: Mailbox<Event>,
     metrics: Arc<Metrics>,
+    /// By the number of their file system. Disks that are folders of one share its schedule.
+    devices: Mutex<BTreeMap<u64, Device>>,
     /// Every disk session so far, indexed by [`DiskSlot`].
     sessions: Mutex<Vec<DiskSession>>,
 }
@@ -91,6 +96,7 @@ impl Disks {
             folders,
             events,
             metrics,
+            devices: Mutex::default(),
             sessions: Mutex::default(),
         })
     }
@@ -190,11 +196,21 @@ impl Disks {
                 Err(error) if folder.was_interrupted() => shortage::wait_to_reopen(&error),
                 recovered => {
                     let (disk, found) = recovered?;
-                    return Ok(OpenedDisk { disk: Arc::new(disk), found, folder });
+                    return Ok(OpenedDisk {
+                        disk: Arc::new(disk.on_device(self.device_under(path))),
+                        found,
+                        folder,
+                    });
                 }
             }
             report();
         }
+    }
+
+    /// A disk in memory has no path that can be looked up, and is a device by itself.
+    fn device_under(&self, path: &Path) -> Device {
+        let shared = |number| self.devices.lock().entry(number).or_default().clone();
+        path.metadata().map(|it| shared(it.dev())).unwrap_or_default()
     }
 
     fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path, opened: OpenedDisk) {

@@ -63,7 +63,7 @@ pub enum Command {
     ReadPage { id: ReadId, replica_id: ReplicaId, number: u32 },
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing
     /// is ignored. It waits until the writes given before it are durable.
-    Fill { replica_id: ReplicaId, chunk: Chunk },
+    Fill { replica_id: ReplicaId, chunk: Chunk, priority: Priority },
     /// Like a fill, but the chunk takes the place of whatever the log has in its range, which must be
     /// committed. The marks are recorded in the same step.
     Replace { replica_id: ReplicaId, chunk: Chunk, marks: CompactionMarks },
@@ -252,11 +252,14 @@ pub enum MetadataOutcome {
     Corrupt,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Who gets what live writes leave of a device, the first before the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// Backfill for a partition that is short of replicas. It reads segments past the page cache.
+    Repair,
     /// A client is waiting.
     Client,
-    /// Backfill, which yields to clients and reads segments past the page cache.
+    /// Any other backfill. It reads as a repair does.
     Bulk,
 }
 

@@ -351,7 +351,9 @@ impl Commits {
                 self.has_changes = false;
             }
             Kind::Commit(group) => {
-                pacer.note_commit(began_at, took, job.layout.end - job.head.byte);
+                let batches =
+                    group.records.iter().filter(|it| matches!(it.entry, Entry::Appended(..)));
+                pacer.note_commit(began_at, took, job.layout.end - job.head.byte, batches.count());
                 self.brake.note_commit(began_at, job.layout.end - job.head.byte, &catalog.options);
                 self.has_changes |= !group.records.is_empty();
                 self.applied = group.serial;

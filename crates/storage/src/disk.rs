@@ -22,6 +22,7 @@ use crate::fs::{BadSectorFileSystem, Claim, FileSystem, is_full};
 use crate::machine::{Machine, Outcome};
 use crate::opening::{OpenError, Owner};
 use crate::options::Options;
+use crate::pacer::{Device, Pacer};
 use crate::recovered::Recovered;
 use crate::recovery::{self, Opened};
 use crate::work_queue::WorkQueue;
@@ -70,6 +71,12 @@ impl Disk {
         Ok((disk, recovered))
     }
 
+    /// Puts the disk on the schedule of a device that it may share with others.
+    pub fn on_device(mut self, device: Device) -> Self {
+        self.machine.get_mut().expect("no thread has used it yet").pacer = Pacer::on(device);
+        self
+    }
+
     /// Queues a command. Never waits for I/O, even if the disk hangs.
     pub fn submit(&self, command: Command) {
         let queue = command.work_queue();
@@ -113,7 +120,8 @@ impl Disk {
         match queue {
             WorkQueue::Journal => Some(self.machine.lock().ok()?.next_commit_at()),
             WorkQueue::Maintenance => Some(self.machine.lock().ok()?.next_maintenance_at()),
-            WorkQueue::Reads | WorkQueue::Metadata => None,
+            WorkQueue::Reads => self.machine.lock().ok()?.reads_held_until,
+            WorkQueue::Metadata => None,
         }
     }
 
@@ -155,16 +163,19 @@ impl Disk {
         };
         drop(machine);
 
-        let began_at = self.files.folder.fs.stopwatch();
+        let fs = &self.files.folder.fs;
+        let uncached_bytes = || if queue == WorkQueue::Journal { 0 } else { fs.uncached_bytes() };
+        let (read_before, began_at) = (uncached_bytes(), fs.stopwatch());
         let had_space = match job.run(&self.files) {
             Err(error) if is_full(&error) => false,
             result => result.map(|()| true)?,
         };
-        let took = self.files.folder.fs.stopwatch() - began_at;
+        let (took, read_bytes) = (fs.stopwatch() - began_at, uncached_bytes() - read_before);
 
         let mut machine = self.machine(out)?;
         let available_bytes = self.files.folder.reserve.available_bytes();
-        machine.finish(job, Outcome { began: now, took, had_space, available_bytes }, out);
+        let outcome = Outcome { began: now, took, read_bytes, had_space, available_bytes };
+        machine.finish(job, outcome, out);
         let roused = machine.roused_by(queue);
         drop(machine);
         roused.into_iter().for_each(|queue| self.ring(queue));

@@ -59,6 +59,12 @@ pub trait FileSystem: Send + Sync {
         Duration::ZERO
     }
 
+    /// A count of the bytes that the calling thread has had read from a device, and not from the page
+    /// cache. By default it stands still.
+    fn uncached_bytes(&self) -> u64 {
+        0
+    }
+
     /// A whole file.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open(name, Access::Buffered)?;

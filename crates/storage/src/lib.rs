@@ -6,8 +6,8 @@
 //! `docs/storage.md` describes the files and the behaviour. This page is a map of the code.
 //!
 //! `disk` is the interface, and `recovery` opens it. The state `machine` makes every decision, in
-//! three parts: `commits`, `reads` and `maintenance`, which the `pacer` keeps within what the device
-//! can do, and the `allocator` within its space. Each part hands out jobs of I/O and takes them
+//! three parts: `commits`, `reads` and `maintenance`, among which the [`pacer`] shares the device's
+//! time, and the `allocator` its space. Each part hands out jobs of I/O and takes them
 //! back. The formats are in `frame`, `record`, `journal`, `segment_file`, `state_file`,
 //! `metadata_file` and `checkpoint`. An `inspection` recovers a disk without changing it, and
 //! `salvage` finds the batches of one that cannot be recovered.
@@ -60,7 +60,7 @@ mod metadata_file;
 mod name;
 mod opening;
 mod options;
-mod pacer;
+pub mod pacer;
 mod policy;
 mod reads;
 mod record;

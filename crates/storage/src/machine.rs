@@ -19,10 +19,12 @@ use crate::commits::{self, Commits, Request};
 use crate::files::Files;
 use crate::maintenance::{self, Context, Maintenance};
 use crate::metadata_file;
-use crate::pacer::{Cost, Pacer};
+use crate::pacer::{Device, Direction, Pacer};
 use crate::policy::Policy;
 use crate::reads::{self, PageRead, Read, Reads, Search, Wanted};
 use crate::work_queue::WorkQueue;
+
+const LEAST_READ_PIECE_BYTES: u64 = 1 << 20;
 
 pub struct Machine {
     pub catalog: Catalog,
@@ -30,7 +32,9 @@ pub struct Machine {
     commits: Commits,
     reads: Reads,
     maintenance: Maintenance,
-    pacer: Pacer,
+    pub pacer: Pacer,
+    /// When a read that the pacer has held back may go on.
+    pub reads_held_until: Option<Instant>,
 }
 
 pub enum Job {
@@ -44,6 +48,8 @@ pub enum Job {
 pub struct Outcome {
     pub began: Now,
     pub took: Duration,
+    /// What it read from the device, and not from the page cache.
+    pub read_bytes: u64,
     /// False if it ran out of free space.
     pub had_space: bool,
     /// The reserve and the free space that it has left.
@@ -51,7 +57,7 @@ pub struct Outcome {
 }
 
 impl Machine {
-    pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance, now: Instant) -> Self {
+    pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance) -> Self {
         let allocator = Allocator::new(&catalog, commits.open_file_bytes());
         Self {
             catalog,
@@ -59,7 +65,8 @@ impl Machine {
             commits,
             reads: Reads::default(),
             maintenance,
-            pacer: Pacer::new(now),
+            pacer: Pacer::on(Device::default()),
+            reads_held_until: None,
         }
     }
 
@@ -86,11 +93,11 @@ impl Machine {
             Command::FindTime { id, replica_id, range, query } => {
                 self.reads.searches.add(Search::new(id, replica_id, range, query), out);
             }
-            Command::Fill { replica_id, chunk } => {
-                self.maintenance.fills.add(replica_id, chunk, None, after)
+            Command::Fill { replica_id, chunk, priority } => {
+                self.maintenance.fills.add(replica_id, chunk, None, priority, after)
             }
             Command::Replace { replica_id, chunk, marks } => {
-                self.maintenance.fills.add(replica_id, chunk, Some(marks), after)
+                self.maintenance.fills.add(replica_id, chunk, Some(marks), Priority::Repair, after)
             }
             Command::Mend { replica_id, batch } => {
                 let (log, range) =
@@ -102,6 +109,7 @@ impl Machine {
                         replica_id,
                         Chunk { range, batches: vec![batch] },
                         None,
+                        Priority::Repair,
                         after,
                     );
                 } else {
@@ -198,15 +206,30 @@ impl Machine {
                 job.map(Job::Maintenance)
             }
             WorkQueue::Metadata => self.catalog.metadata_file.next_job(out).map(Job::Metadata),
-            WorkQueue::Reads => {
-                let job = self.reads.next_job(&self.catalog, &mut |_, _| true, u64::MAX, out);
-                job.map(|job| Job::Read(Box::new(job)))
-            }
+            WorkQueue::Reads => self.next_read(now.instant, out).map(|it| Job::Read(Box::new(it))),
         }
     }
 
+    fn next_read(&mut self, now: Instant, out: &mut Vec<Completion>) -> Option<reads::Job> {
+        let Self { catalog, reads, pacer, reads_held_until: held_until, .. } = self;
+        *held_until = None;
+        let mut may_go = |replica_id, priority| {
+            let turn = pacer.turn_to_read(replica_id, priority, now);
+            if turn > now {
+                *held_until = Some(held_until.map_or(turn, |it| it.min(turn)));
+            }
+            turn <= now
+        };
+        let piece_bytes = pacer.piece_bytes(Direction::Out, LEAST_READ_PIECE_BYTES, now);
+        let job = reads.next_job(catalog, &mut may_go, piece_bytes, out)?;
+        if let Some((replica_id, _)) = job.reader() {
+            pacer.begin_read(replica_id, now);
+        }
+        Some(job)
+    }
+
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
-        let Outcome { began, took, had_space, available_bytes } = outcome;
+        let Outcome { began, took, read_bytes, had_space, available_bytes } = outcome;
         self.allocator.note_job(available_bytes, had_space);
         match job {
             Job::Journal(job) if had_space => self.commits.finish(
@@ -219,14 +242,13 @@ impl Machine {
             Job::Journal(job) => self.commits.put_off(job),
             Job::Metadata(job) => self.catalog.metadata_file.finish(job, had_space, out),
             Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {
-                maintenance.finish(job, had_space, pacer, cx)
+                maintenance.finish(job, had_space, read_bytes, pacer, cx)
             }),
             Job::Read(job) => {
-                let is_bulk = job.reader().is_some_and(|(_, it)| it == Priority::Bulk);
-                let bytes = self.reads.finish(*job, took, &mut self.catalog, out);
-                if is_bulk {
-                    self.pacer.charge(Cost::of_read(bytes), began.instant);
+                if let Some((replica_id, priority)) = job.reader() {
+                    self.pacer.charge_read(replica_id, priority, read_bytes, began.instant);
                 }
+                self.reads.finish(*job, took, &mut self.catalog, out);
             }
         }
     }
@@ -260,7 +282,8 @@ impl Machine {
         act: impl FnOnce(&mut Maintenance, &mut Pacer, &mut Context) -> T,
     ) -> T {
         let Self { catalog, allocator, commits, maintenance, pacer, .. } = self;
-        let piece_bytes = pacer.piece_bytes(catalog.options.piece_bytes());
+        let piece_bytes =
+            pacer.piece_bytes(Direction::In, catalog.options.piece_bytes(), now.instant);
         act(maintenance, pacer, &mut Context { catalog, commits, allocator, now, piece_bytes, out })
     }
 }

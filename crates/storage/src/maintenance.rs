@@ -85,6 +85,7 @@ pub struct Maintenance {
 pub struct Job {
     work: Work,
     grant: Grant,
+    urgency: Urgency,
     uses_share: bool,
     cost: Cost,
 }
@@ -168,7 +169,7 @@ impl Maintenance {
         let tick = || {
             let work =
                 Work::Tick { space: Space { total_bytes: 0, free_bytes: 0 }, has_index: false };
-            self.job_for(work, false, cx)
+            self.job_for(work, Urgency::Needed, false, cx)
         };
         job.or_else(|| is_tick_due.then(tick))
     }
@@ -188,12 +189,13 @@ impl Maintenance {
             let uses_share = urgency == Urgency::Needed && self.pacing(task, cx) == Pacing::Paced;
             self.turns.note_turn(task);
             if let Some(work) = self.plan(task, cx) {
-                return Some(self.job_for(work, uses_share, cx));
+                pacer.begin(cx.now.instant);
+                return Some(self.job_for(work, urgency, uses_share, cx));
             }
         }
     }
 
-    fn job_for(&self, work: Work, uses_share: bool, cx: &Context) -> Job {
+    fn job_for(&self, work: Work, urgency: Urgency, uses_share: bool, cx: &Context) -> Job {
         let class = match &work {
             Work::Checkpoint(checkpointer::Job::Catalog { .. }) => Class::Freeing,
             Work::Sort(_) if self.sorter.is_wasteful || cx.allocator.is_full() => Class::Freeing,
@@ -201,7 +203,7 @@ impl Maintenance {
             Work::Compact(job) => job.class(),
             _ => Class::Background,
         };
-        Job { work, grant: cx.allocator.grant(class), uses_share, cost: Cost::default() }
+        Job { work, grant: cx.allocator.grant(class), urgency, uses_share, cost: Cost::default() }
     }
 
     fn pacing(&self, task: Task, cx: &Context) -> Pacing {
@@ -225,7 +227,9 @@ impl Maintenance {
             Task::Checkpoint => self.checkpointer.has_work(cx),
             Task::Remove => !cx.catalog.garbage.is_empty(),
             Task::Punch => self.checkpointer.holes.has_work(),
-            Task::Fill => self.fills.has_work(cx),
+            Task::Fill => {
+                return self.fills.has_work(cx).then(|| Urgency::Copying(self.fills.priority()));
+            }
             Task::Compact => self.compactor.has_work(cx),
             Task::Scrub => self.scrub.has_work(cx.now.instant),
             Task::Reread => self.rereader.has_work(),
@@ -268,11 +272,19 @@ impl Maintenance {
         }
     }
 
-    /// `had_space` is false if the job ran out of free space.
-    pub fn finish(&mut self, job: Job, had_space: bool, pacer: &mut Pacer, cx: &mut Context) {
-        pacer.charge(job.cost, cx.now.instant);
+    /// `had_space` is false if the job ran out of free space. `read_bytes` came from the device.
+    pub fn finish(
+        &mut self,
+        job: Job,
+        had_space: bool,
+        read_bytes: u64,
+        pacer: &mut Pacer,
+        cx: &mut Context,
+    ) {
+        let cost = Cost { read_bytes, ..job.cost };
+        pacer.charge(job.urgency.class(), cost, cx.now.instant);
         if job.uses_share {
-            self.turns.last_share().charge(job.cost, cx.now.instant);
+            self.turns.last_share().charge(cost, cx.now.instant);
         }
         let mut rest = |task| self.resting.extend((!had_space).then_some(task));
         match job.work {
@@ -325,7 +337,7 @@ impl Maintenance {
         let sizes = changed.into_iter().filter_map(size).collect();
         self.free_space.report_usage(sizes, space, self.sorter.backlog_bytes, cx.out);
         self.rereader.tick(self.has_lost, cx);
-        self.scrub.tick(!pacer.has_stalled_within(tick, cx.now.instant), cx);
+        self.scrub.tick(!pacer.is_strained(cx.now.instant), cx);
     }
 
     fn survey(&mut self, cx: &mut Context) {

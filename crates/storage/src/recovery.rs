@@ -135,7 +135,7 @@ pub fn open(
         Bookmark::load(folder)?,
         now.instant,
     );
-    let machine = Machine::new(catalog, commits, maintenance, now.instant);
+    let machine = Machine::new(catalog, commits, maintenance);
     Ok(Opened { files, machine, recovered })
 }
 

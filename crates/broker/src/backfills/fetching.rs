@@ -9,7 +9,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::{BackfillReport, StaleSource};
 use hawser_replication::{Backfill, Log};
-use hawser_storage::Command;
+use hawser_storage::{Command, Priority};
 
 use super::pacer::Direction;
 use super::rates::Rates;
@@ -32,6 +32,7 @@ pub struct Job {
     replica_id: ReplicaId,
     pub slot: DiskSlot,
     plan: Backfill,
+    priority: Priority,
     /// The progress of the next chunk.
     stage: Stage,
     /// When the previous chunk was handed to the disk, if it is not yet stored.
@@ -77,6 +78,7 @@ impl Job {
             replica_id,
             slot,
             plan,
+            priority: Priority::Bulk,
             stage,
             storing: None,
             refused_at: None,
@@ -132,7 +134,7 @@ impl Job {
         let (view, now) = (env.view, env.view.now());
         let replica = &replicas.get(self.replica_id).expect("a job ends with its replica").replica;
         let (id, log) = (replica.partition, &replica.log);
-        rates.note_urgency_of(view, id);
+        self.priority = rates.priority_of(view, id);
         if log.gaps().is_empty() {
             return Turn::Finished;
         }
@@ -167,7 +169,11 @@ impl Job {
             && let Some(chunk) = self.write_off_gap(view, replicas, range.start)
         {
             self.stage = Stage::AwaitingStore(None);
-            self.store(disks, Command::Fill { replica_id: self.replica_id, chunk }, now);
+            self.store(
+                disks,
+                Command::Fill { replica_id: self.replica_id, chunk, priority: self.priority },
+                now,
+            );
             return Turn::ChunkUnderWay;
         }
         if source.is_none() {
@@ -260,13 +266,10 @@ impl Job {
         &mut self,
         replicas: &mut Replicas,
         disks: &mut Disks,
-        rates: &mut Rates,
         stored: Option<Range<Offset>>,
         now: Instant,
     ) -> bool {
-        if let Some(since) = self.storing.take() {
-            rates.pacer.stored_after(now - since);
-        }
+        self.storing = None;
         let log = self.log(replicas);
         let Some(range) = stored else {
             log.fill_refused();
@@ -295,7 +298,11 @@ impl Job {
             }
             Some(chunk) if log.admit(&chunk, &provenance) => {
                 self.plan.received(request.source, &chunk);
-                self.store(disks, Command::Fill { replica_id, chunk }, now);
+                self.store(
+                    disks,
+                    Command::Fill { replica_id, chunk, priority: self.priority },
+                    now,
+                );
             }
             Some(chunk) => {
                 let before = log.purged_beyond(&provenance);

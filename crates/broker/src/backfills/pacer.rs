@@ -1,51 +1,31 @@
-//! Sets the rate of backfill from the latency of live writes, much like TCP's congestion control.
+//! Keeps backfill from filling a narrow network link, by the rule that schedules each disk's device.
+//!
+//! A broker pings those that it copies with, over the connection that live writes use. A late answer
+//! shows a queue on the link, and never a slow disk, so one disk does not hold back the others.
 //!
 //! # Invariant
 //!
 //! The rate never falls below a minimum, and live traffic does not count toward it. So every
-//! backfill finishes, however busy its partition is.
-//!
-//! The rate starts low and doubles until the latency of live writes rises above its baseline. From
-//! then on it grows slowly, and is cut while latency is too high, gently at first. When latency
-//! recovers, the rate doubles again up to a little less than it was, because most spikes in latency
-//! are not caused by backfill. Chunks shrink with the rate, since on a slow link one large chunk
-//! would stall the live writes behind it.
+//! backfill finishes, however busy its partition is. Chunks shrink with the rate, since on a slow
+//! link one large chunk would stall the live writes behind it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::Instant;
+use hawser_model::{Instant, NodeId};
+use hawser_storage::pacer::{self, Class, Governor, Quickest, Tolerance};
 
-const MIN_BYTES_PER_S: f64 = 2e6;
-/// The minimum rate while some partition is under-replicated, and not merely being moved.
-const URGENT_MIN_BYTES_PER_S: f64 = 16e6;
-const FIRST_BYTES_PER_S: f64 = 32e6;
-const WARM_UP: f64 = 2.0;
-const SPEED_UP: f64 = 1.06;
-/// The deepest cut in one interval, as a factor of the rate. After a cut, the rate also returns
-/// quickly only to this fraction of what it was.
-const SLOW_DOWN: f64 = 0.7;
-/// The rate is kept within this multiple of the measured throughput, so that a cut takes effect.
-const HEADROOM: f64 = 3.0;
-
-/// How often the rate is adjusted.
-const INTERVAL: Duration = Duration::from_millis(100);
-/// After this long with no backfill, the rate returns to its initial value.
-const FORGET_AFTER: Duration = Duration::from_secs(2);
-/// A chunk holds what the rate allows in this time, or in the time that the disk takes to store a
-/// chunk if that is longer.
-const CHUNK_TIME: Duration = Duration::from_millis(20);
-
-/// The fraction by which backfill may raise the latency of live writes above the baseline, in
-/// addition to the baseline's usual deviation.
-const TOLERANCE: f64 = 0.15;
-const TOLERATED_DEVIATIONS: f64 = 2.0;
-const SLACK_S: f64 = 0.002;
-/// Above this rate, more speed is worth little, so the tolerated extra latency shrinks.
-const AMPLE_BYTES_PER_S: f64 = 250e6;
-/// The weight of one interval in the moving average of the baseline. The baseline is sampled while
-/// there is no backfill, and also at the minimum rate, where high latency must have another cause.
-const BASELINE_WEIGHT: f64 = 0.05;
-const BASELINE_WEIGHT_AT_MIN_RATE: f64 = 0.02;
+const FIRST_BYTES_PER_S: f64 = 8e6;
+/// A chunk holds what the rate allows in this time. A smaller one than the least would cost little
+/// but round trips and fsyncs.
+const CHUNK_TIME: Duration = Duration::from_millis(10);
+const LEAST_CHUNK_BYTES: u64 = 128 << 10;
+/// A link's queue can stand for long, and must pass neither for its usual delay nor for noise.
+const QUICKEST_MEMORY: Duration = Duration::from_secs(15);
+const TOLERANCE: Tolerance =
+    Tolerance { harmless: Duration::from_millis(2), most_noise: Duration::from_millis(25) };
+/// How long after the last sign of it a copy, or a repair, counts as going on.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Direction {
@@ -54,159 +34,132 @@ pub enum Direction {
 }
 
 pub struct Pacer {
-    bytes_per_s: f64,
-    /// The rate doubles up to this value, and grows slowly beyond it.
-    safe_bytes_per_s: f64,
-    is_delaying_writes: bool,
-    /// For each direction, the time by which the rate allows all that has been copied so far.
-    paid_until: [Instant; 2],
-    copied_per_s: f64,
-    store_time: Duration,
+    governor: Governor,
+    peers: BTreeMap<NodeId, Peer>,
     urgent_until: Instant,
-    interval: Interval,
-    baseline: Option<Baseline>,
+    now: Instant,
 }
 
 #[derive(Default)]
-struct Interval {
-    start: Instant,
-    total_wait: Duration,
-    waits: u32,
-    copied_bytes: usize,
+struct Peer {
+    copied_at: Instant,
+    pinged_at: Option<Instant>,
+    /// The last two, the latest first.
+    round_trips: [Duration; 2],
+    /// How far they usually stray from a straight line, as those of a queue do not.
+    jitter: Duration,
+    quickest: Quickest,
+    least: Duration,
 }
 
-/// The latency of live writes without backfill: its mean and mean deviation, in seconds.
-struct Baseline {
-    mean: f64,
-    deviation: f64,
+impl Peer {
+    /// A queue on the link shows in every answer, and a busy thread only in some.
+    fn delay(&self) -> Duration {
+        let [last, earlier] = self.round_trips;
+        last.min(earlier).saturating_sub(self.least + 2 * self.jitter)
+    }
+}
+
+impl From<Direction> for pacer::Direction {
+    fn from(direction: Direction) -> Self {
+        match direction {
+            Direction::Fetching => Self::In,
+            Direction::Serving => Self::Out,
+        }
+    }
 }
 
 impl Default for Pacer {
     fn default() -> Self {
+        let (peers, urgent_until, now) = Default::default();
         Self {
-            bytes_per_s: FIRST_BYTES_PER_S,
-            safe_bytes_per_s: f64::INFINITY,
-            is_delaying_writes: false,
-            paid_until: Default::default(),
-            copied_per_s: 0.0,
-            store_time: Duration::ZERO,
-            urgent_until: Instant::default(),
-            interval: Interval::default(),
-            baseline: None,
+            governor: Governor::new([FIRST_BYTES_PER_S; 2], TOLERANCE),
+            peers,
+            urgent_until,
+            now,
         }
     }
 }
 
 impl Pacer {
-    /// Records how long a live write waited for its fsync, or for its commit.
-    pub fn observe(&mut self, wait: Duration) {
-        self.interval.total_wait += wait;
-        self.interval.waits += 1;
+    pub fn note_live_write(&mut self, now: Instant) {
+        self.governor.note_live_write(0, now);
     }
 
-    /// Records how long the disk took to store a chunk. Chunks grow with this time, because on a
-    /// disk with slow fsyncs small chunks would not reach even the minimum rate.
-    pub fn stored_after(&mut self, time: Duration) {
-        self.store_time = (self.store_time * 3 + time) / 4;
+    pub fn note_copy_with(&mut self, node: NodeId, now: Instant) {
+        self.peers.entry(node).or_default().copied_at = now;
     }
 
+    /// Records that some partition is under-replicated, and not merely being moved.
     pub fn note_urgency(&mut self, now: Instant) {
         self.urgent_until = now + FORGET_AFTER;
-        self.bytes_per_s = self.bytes_per_s.max(URGENT_MIN_BYTES_PER_S);
+    }
+
+    pub fn take_pong(&mut self, from: NodeId, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&from)
+            && let Some(pinged_at) = peer.pinged_at.take()
+        {
+            let round_trip = now - pinged_at;
+            peer.least = peer.quickest.with(round_trip, QUICKEST_MEMORY, now);
+            let [last, earlier] = peer.round_trips;
+            let bend = (round_trip + earlier).abs_diff(2 * last);
+            if !earlier.is_zero() {
+                peer.jitter = (peer.jitter * 7 + bend.min(TOLERANCE.most_noise)) / 8;
+            }
+            peer.round_trips = [round_trip, last];
+        }
     }
 
     pub fn chunk_bytes(&self, most: u32) -> u32 {
-        most.min((self.bytes_per_s * CHUNK_TIME.max(self.store_time).as_secs_f64()) as u32)
+        let bytes = self.governor.bytes_in(CHUNK_TIME, Direction::Fetching.into(), self.now);
+        // With one chunk for each round trip, the least rate must still be reached.
+        let slowest = self.peers.values().map(|peer| peer.round_trips[0]).max().unwrap_or_default();
+        let least = (2.0 * self.class().least_bytes_per_s() * slowest.as_secs_f64()) as u64;
+        bytes.max(least).max(LEAST_CHUNK_BYTES).min(most.into()) as u32
     }
 
     /// The earliest time at which the next chunk may be requested or served.
-    pub fn next_turn(&self, direction: Direction) -> Instant {
-        self.paid_until[direction as usize]
+    pub fn next_turn(&mut self, direction: Direction, now: Instant) -> Instant {
+        self.governor.turn_of(direction.into(), self.class(), true, now)
     }
 
     pub fn charge(&mut self, direction: Direction, bytes: usize, since: Instant) {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
-        self.paid_until[direction as usize] = self.next_turn(direction).max(since) + cost;
-        self.interval.copied_bytes += bytes;
+        self.governor.charge(direction.into(), self.class(), bytes as u64, since);
     }
 
-    pub fn tick(&mut self, now: Instant) {
-        let length = now - self.interval.start;
-        if length < INTERVAL {
-            return;
-        }
-        let interval =
-            std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
-        let wait = interval.total_wait.checked_div(interval.waits).map(|wait| wait.as_secs_f64());
-        let copied_per_s = interval.copied_bytes as f64 / length.as_secs_f64();
-        self.copied_per_s = copied_per_s.max(self.copied_per_s * SLOW_DOWN);
-        let idle_for = now - self.paid_until[0].max(self.paid_until[1]);
-        if interval.copied_bytes > 0 || idle_for < INTERVAL {
-            return self.adjust(wait, now);
-        }
-        if idle_for > FORGET_AFTER {
-            (self.bytes_per_s, self.safe_bytes_per_s) = (FIRST_BYTES_PER_S, f64::INFINITY);
-            self.store_time = Duration::ZERO;
-        }
-        if let Some(wait) = wait {
-            self.learn(wait, BASELINE_WEIGHT);
-        }
-    }
-
-    fn adjust(&mut self, wait: Option<f64>, now: Instant) {
-        let is_urgent = now < self.urgent_until;
-        let min_rate = if is_urgent { URGENT_MIN_BYTES_PER_S } else { MIN_BYTES_PER_S };
-        let wanted = self.wanted_after(wait);
-        let useful = (self.copied_per_s * HEADROOM).max(FIRST_BYTES_PER_S);
-        self.set_rate(wanted.min(useful).max(min_rate), now);
-        if let Some(wait) = wait.filter(|_| wanted < min_rate || self.baseline.is_none()) {
-            self.learn(wait, BASELINE_WEIGHT_AT_MIN_RATE);
-        }
-    }
-
-    /// Changes the rate, and rescales the pause that is still due for earlier chunks. Otherwise one
-    /// large chunk that was charged at the minimum rate would hold backfill up for a long time.
-    fn set_rate(&mut self, bytes_per_s: f64, now: Instant) {
-        let change = std::mem::replace(&mut self.bytes_per_s, bytes_per_s) / bytes_per_s;
-        for paid_until in self.paid_until.iter_mut().filter(|until| **until > now) {
-            *paid_until = now + (*paid_until - now).mul_f64(change);
-        }
-    }
-
-    fn wanted_after(&mut self, wait: Option<f64>) -> f64 {
-        let rate = self.bytes_per_s;
-        let tolerance_scale = (AMPLE_BYTES_PER_S / rate).min(1.0).powi(2);
-        let limit = |baseline: &Baseline| {
-            baseline.mean
-                + baseline.deviation * TOLERATED_DEVIATIONS
-                + (baseline.mean * TOLERANCE + SLACK_S) * tolerance_scale
+    /// Returns the brokers to ping.
+    pub fn tick(&mut self, now: Instant) -> Vec<NodeId> {
+        self.now = now;
+        // One slow peer paces its own side.
+        let mut delays = Vec::from_iter(self.peers.values().map(Peer::delay));
+        delays.sort_unstable();
+        let middle = delays.get(delays.len().saturating_sub(1) / 2);
+        self.governor.note_delay(middle.copied().unwrap_or_default());
+        self.governor.tick(now);
+        let is_live = self.governor.has_live_writes(now);
+        self.peers.retain(|_, peer| is_live && now - peer.copied_at < FORGET_AFTER);
+        let answered = self.peers.iter_mut().filter(|(_, peer)| peer.pinged_at.is_none());
+        let ping = |(&node, peer): (_, &mut Peer)| {
+            peer.pinged_at = Some(now);
+            node
         };
-        let excess =
-            wait.zip(self.baseline.as_ref()).map_or(0.0, |(wait, baseline)| wait / limit(baseline));
-        let was_delaying_writes = std::mem::replace(&mut self.is_delaying_writes, excess > 1.0);
-        if !self.is_delaying_writes {
-            return (rate * WARM_UP).min(self.safe_bytes_per_s).max(rate * SPEED_UP);
-        }
-        if was_delaying_writes {
-            return rate * SLOW_DOWN;
-        }
-        self.safe_bytes_per_s = rate.min(self.copied_per_s) * SLOW_DOWN;
-        rate * excess.recip().max(SLOW_DOWN)
+        answered.map(ping).collect()
     }
 
-    fn learn(&mut self, wait: f64, weight: f64) {
-        let baseline = self.baseline.get_or_insert(Baseline { mean: wait, deviation: 0.0 });
-        baseline.deviation += ((wait - baseline.mean).abs() - baseline.deviation) * weight;
-        baseline.mean += (wait - baseline.mean) * weight;
+    fn class(&self) -> Class {
+        if self.now < self.urgent_until { Class::Repair } else { Class::Bulk }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clock::TICK;
 
     const BASELINE: Duration = Duration::from_millis(5);
     const STEP: Duration = Duration::from_millis(1);
+    const PEER: NodeId = NodeId::new(2);
+    const MIN_BYTES_PER_S: f64 = Class::Bulk.least_bytes_per_s();
 
     /// After one second without backfill, backfills as fast as the pacer allows over a link with
     /// this much spare bandwidth, on which live writes queue behind the chunks. Returns the rate
@@ -220,21 +173,27 @@ mod tests {
         spare_bytes_per_s: f64,
         noise: impl Fn(u32) -> Duration,
     ) -> (f64, Duration) {
-        let (mut pacer, mut now) = (Pacer::default(), Instant::default());
+        let (mut pacer, mut now, mut pong_at) = (Pacer::default(), Instant::default(), None);
         let (mut queued, mut copied, mut waited) = (0.0, 0.0, Duration::ZERO);
         let capacity = spare_bytes_per_s + 80e6;
         for step in 0..21_000 {
             now = now + STEP;
-            if step >= 1000 && pacer.next_turn(Direction::Fetching) <= now {
+            if step >= 1000 && pacer.next_turn(Direction::Fetching, now) <= now {
                 let bytes = pacer.chunk_bytes(8 << 20);
                 pacer.charge(Direction::Fetching, bytes as usize, now);
+                pacer.note_copy_with(PEER, now);
                 (queued, copied) = (queued + f64::from(bytes), copied + f64::from(bytes));
             }
             queued = (queued - spare_bytes_per_s * STEP.as_secs_f64()).max(0.0);
             let wait = BASELINE + noise(step) + Duration::from_secs_f64(queued / capacity);
             waited += wait;
-            pacer.observe(wait);
-            pacer.tick(now);
+            pacer.note_live_write(now);
+            if pong_at.take_if(|at| *at <= now).is_some() {
+                pacer.take_pong(PEER, now);
+            }
+            if step % TICK.as_millis() as u32 == 0 && pacer.tick(now) == [PEER] {
+                pong_at = Some(now + wait);
+            }
         }
         (copied / 20.0, waited / 21_000)
     }

@@ -1,8 +1,9 @@
-//! The limits on the rate of backfill, which its receiving and sending sides share: the pacer, and
+//! The limits on the rate of backfill, which its receiving and sending sides share: the link's pacer, and
 //! an operator's throttles.
 
 use hawser_model::PartitionId;
 use hawser_model::metadata::Partition;
+use hawser_storage::Priority;
 
 use super::pacer::{Direction, Pacer};
 use super::throttle::Meters;
@@ -21,7 +22,7 @@ pub struct Rates {
 impl Rates {
     /// Whether the pacer allows another chunk now. If not, sets a timer to try again when it does.
     pub fn is_turn_for(&mut self, env: &mut Env, direction: Direction) -> bool {
-        let turn = self.pacer.next_turn(direction);
+        let turn = self.pacer.next_turn(direction, env.view.now());
         let is_turn = turn <= env.view.now();
         if !is_turn && !std::mem::replace(&mut self.is_pausing, true) {
             env.out.set_timer(turn, ReplicaTask::ResumeBackfill);
@@ -33,10 +34,13 @@ impl Rates {
         self.is_pausing = false;
     }
 
-    pub fn note_urgency_of(&mut self, view: &View, partition: PartitionId) {
-        if view.cluster.partition(partition).is_some_and(is_under_replicated) {
-            self.pacer.note_urgency(view.now());
+    /// The priority at which disks read and store the partition's chunks. The link learns of it too.
+    pub fn priority_of(&mut self, view: &View, partition: PartitionId) -> Priority {
+        if !view.cluster.partition(partition).is_some_and(is_under_replicated) {
+            return Priority::Bulk;
         }
+        self.pacer.note_urgency(view.now());
+        Priority::Repair
     }
 }
 

@@ -1,5 +1,5 @@
-//! The sending side of backfill: serves chunks to other replicas, as fast as the latency of this
-//! broker's own live writes allows.
+//! The sending side of backfill: serves chunks to other replicas, as fast as this broker's
+//! link and disks allow.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,6 @@ use hawser_model::{CompactionMarks, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_replication::LocalReplica;
-use hawser_storage::Priority;
 use slab::Slab;
 
 use super::pacer::Direction;
@@ -85,7 +84,7 @@ impl Server {
                 asked.reply(env.out, None);
                 continue;
             };
-            rates.note_urgency_of(view, hosted.replica.partition);
+            let priority = rates.priority_of(view, hosted.replica.partition);
             let RangeRequest { epoch, ref range, .. } = asked.request;
             if let Some(batch) =
                 epoch.and_then(|it| hosted.replica.uncommitted_batch(it, range.start))
@@ -102,8 +101,7 @@ impl Server {
             let range = log.up_to_gap(asked.request.range.clone());
             // The requester chooses the chunk's size, since it knows what its disk needs. This
             // broker chooses the pace.
-            let query =
-                Query::Batches { max_bytes: asked.request.max_bytes, priority: Priority::Bulk };
+            let query = Query::Batches { max_bytes: asked.request.max_bytes, priority };
             let key = self.reading.insert((Asked { since: now, ..asked }, log.marks()));
             if disks.readable(view, Some(hosted), range.clone()).is_ok() {
                 disks.read(env, Some(hosted), range, query, ReplicaTask::ServeChunk { key }.into());

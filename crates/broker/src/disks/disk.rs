@@ -254,18 +254,11 @@ impl Disk {
         self.reads.silence() > if is_writing { long } else { TIMEOUTS_PER_READ * timeout }
     }
 
-    /// Tells `fsynced` of each replica in the writes up to `ticket`. Returns how long the oldest of
-    /// those writes waited.
-    pub fn take_durable(
-        &mut self,
-        ticket: Ticket,
-        now: Instant,
-        fsynced: impl FnMut(ReplicaId),
-    ) -> Duration {
+    /// Tells `fsynced` of each replica in the writes up to `ticket`.
+    pub fn take_durable(&mut self, ticket: Ticket, now: Instant, fsynced: impl FnMut(ReplicaId)) {
         let waited = self.writes.backlog(now);
         let bytes = self.writes.take_durable(ticket, now, fsynced);
         self.health.finished(bytes, waited, now);
-        waited
     }
 
     /// Records what a completion says about the disk itself, and answers the read that it ends.

@@ -47,16 +47,16 @@ impl ReplicaManager {
         match completion {
             Completion::Durable { ticket, .. } => {
                 let mut written = Vec::new();
-                let waited = disk.take_durable(ticket, now, |replica_id| written.push(replica_id));
+                disk.take_durable(ticket, now, |replica_id| written.push(replica_id));
                 let (is_live, mut written) = (!written.is_empty(), Ahead::of(written));
                 while let Some(replica_id) = written.next(&self.replicas, |it| Some(*it)) {
                     if let Some(hosted) = self.replicas.edit(replica_id) {
                         hosted.replica.log.fsynced(ticket);
                     }
                 }
-                // A write that only deletes is no measure of what clients wait.
+                // A write that only deletes keeps no client waiting.
                 if is_live {
-                    self.backfills.observe_write(waited);
+                    self.backfills.note_live_write(now);
                 }
             }
             Completion::Filled { replica_id, range, stored } => {

@@ -92,8 +92,7 @@ impl ReplicaManager {
         paging::read_if_due(env, &mut self.disks, hosted);
         if needs_watching || !hosted.waits.is_empty() {
             hosted.waits.settle(env.out, &hosted.replica, now.instant, |waited| {
-                self.backfills.observe_write(waited);
-                self.commit_latency.observe(waited);
+                self.commit_latency.observe(waited)
             });
         }
         hosted.needs_watching = needs_watching || !hosted.waits.is_empty();

@@ -84,6 +84,10 @@ impl FileSystem for BadSectorFileSystem {
     fn stopwatch(&self) -> Duration {
         self.inner.stopwatch()
     }
+
+    fn uncached_bytes(&self) -> u64 {
+        self.inner.uncached_bytes()
+    }
 }
 
 impl BadSectorFile {

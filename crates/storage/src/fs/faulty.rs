@@ -211,6 +211,10 @@ impl FileSystem for FaultyFileSystem {
         self.0.inner.stopwatch()
     }
 
+    fn uncached_bytes(&self) -> u64 {
+        self.0.inner.uncached_bytes()
+    }
+
     fn space(&self) -> io::Result<Space> {
         let full = self.admit_opening()? == Fault::Full;
         let space = self.0.inner.space()?;

@@ -189,6 +189,12 @@ impl FileSystem for RealFileSystem {
         self.made_at.elapsed()
     }
 
+    #[cfg(target_os = "linux")]
+    fn uncached_bytes(&self) -> u64 {
+        use nix::sys::resource::{UsageWho, getrusage};
+        getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads() as u64 * 512)
+    }
+
     fn space(&self) -> io::Result<Space> {
         let directory = self.directory()?;
         // The superuser could write regardless, but whoever took the permission away meant it.

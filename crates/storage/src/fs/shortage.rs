@@ -121,6 +121,10 @@ impl FileSystem for RetryingFileSystem {
     fn stopwatch(&self) -> Duration {
         self.inner.stopwatch()
     }
+
+    fn uncached_bytes(&self) -> u64 {
+        self.inner.uncached_bytes()
+    }
 }
 
 impl File for RetryingFile {

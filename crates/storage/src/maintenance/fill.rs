@@ -21,7 +21,7 @@ use hawser_protocol::peer::backfill::Chunk;
 
 use self::writer::Writer;
 use super::context::Context;
-use crate::command::Completion;
+use crate::command::{Completion, Priority};
 use crate::commits::{Request, Serial};
 use crate::files::Files;
 use crate::name::{FileId, Name};
@@ -59,6 +59,7 @@ struct Fill {
     bytes: u64,
     /// Set if the chunk replaces what the log has: the marks of the log that results.
     marks: Option<CompactionMarks>,
+    priority: Priority,
     /// The fill begins once the journal has applied this request.
     after: Serial,
     is_cancelled: bool,
@@ -113,6 +114,7 @@ impl Fills {
         replica_id: ReplicaId,
         chunk: Chunk,
         marks: Option<CompactionMarks>,
+        priority: Priority,
         after: Serial,
     ) {
         self.waiting.push_back(Fill {
@@ -121,6 +123,7 @@ impl Fills {
             chunks: vec![chunk.range],
             batches: chunk.batches,
             marks,
+            priority,
             after,
             is_cancelled: false,
             parts: Vec::new(),
@@ -135,6 +138,11 @@ impl Fills {
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.group.is_empty()
+    }
+
+    /// That of the most urgent fill, which waits for those before it.
+    pub fn priority(&self) -> Priority {
+        self.waiting.iter().map(|fill| fill.priority).min().unwrap_or(Priority::Bulk)
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {

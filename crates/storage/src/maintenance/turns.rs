@@ -8,7 +8,7 @@
 
 use hawser_model::Instant;
 
-use crate::pacer::{Pacer, Share, Urgency};
+use crate::pacer::{Class, Pacer, Share, Urgency};
 
 /// Which tasks the pacer does not hold back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,14 +33,18 @@ impl<Task: Copy + PartialEq> Turns<Task> {
     pub fn choose(
         &self,
         need: impl Fn(Task) -> Option<(Urgency, Pacing)>,
-        pacer: &mut Pacer,
+        pacer: &Pacer,
         now: Instant,
     ) -> Result<(Task, Urgency), Option<Instant>> {
         let ready = self.queue.iter().filter_map(|(task, share)| {
             let (urgency, pacing) = need(*task)?;
             let turn = pacer.turn_of(urgency, share, now).max(now);
             let turn = if pacing == Pacing::Paced { turn } else { now };
-            Some(((turn, pacing != Pacing::Urgent, urgency != Urgency::Needed), *task, urgency))
+            Some((
+                (turn, pacing != Pacing::Urgent, urgency.class() == Class::Optional),
+                *task,
+                urgency,
+            ))
         });
         match ready.min_by_key(|it| it.0) {
             Some(((turn, ..), task, urgency)) if turn <= now => Ok((task, urgency)),
@@ -65,23 +69,26 @@ mod tests {
 
     use super::*;
     use crate::Options;
-    use crate::pacer::Cost;
+    use crate::pacer::{Cost, Direction};
 
     /// The bytes that a lone task writes in a second, on a disk that seems to have nothing to spare.
     fn least_rate_with(options: &Options) -> u64 {
         let mut now = Instant::default();
-        let (mut pacer, mut turns) = (Pacer::saturated(now), Turns::new([()]));
+        let (pacer, mut turns) = (Pacer::saturated(now), Turns::new([()]));
         let (end, mut written) = (now + Duration::from_secs(10), 0);
         while now < end {
             if let Err(turn) =
-                turns.choose(|()| Some((Urgency::Needed, Pacing::Paced)), &mut pacer, now)
+                turns.choose(|()| Some((Urgency::Needed, Pacing::Paced)), &pacer, now)
             {
                 now = turn.unwrap();
                 continue;
             }
-            let cost =
-                Cost::of_write(options.fill_piece_bytes(pacer.piece_bytes(options.piece_bytes())));
-            pacer.charge(cost, now);
+            let cost = Cost::of_write(options.fill_piece_bytes(pacer.piece_bytes(
+                Direction::In,
+                options.piece_bytes(),
+                now,
+            )));
+            pacer.charge(Class::Bulk, cost, now);
             turns.last_share().charge(cost, now);
             written += cost.written_bytes;
         }
@@ -99,15 +106,15 @@ mod tests {
     #[test]
     fn late_checkpoints_without_end_leave_every_other_needed_task_its_share() {
         let mut now = Instant::default();
-        let (mut pacer, mut turns) = (Pacer::saturated(now), Turns::new([0, 1, 2]));
+        let (pacer, mut turns) = (Pacer::saturated(now), Turns::new([0, 1, 2]));
         let need =
             |task: usize| Some((Urgency::Needed, [Pacing::Unpaced, Pacing::Paced][task.min(1)]));
         let mut megabytes = [0; 3];
         for _ in 0..1000 {
-            let (task, _) = turns.choose(need, &mut pacer, now).unwrap();
+            let (task, _) = turns.choose(need, &pacer, now).unwrap();
             let cost = Cost::of_read(1_000_000);
             turns.note_turn(task);
-            pacer.charge(cost, now);
+            pacer.charge(Class::Bulk, cost, now);
             turns.last_share().charge(cost, now);
             megabytes[task] += 1;
             now = now + Duration::from_millis(10);

@@ -9,30 +9,43 @@ const STEPS_PER_S: u32 = 4000;
 const MB: f64 = 1e6;
 
 #[derive(Clone, Copy)]
-struct Budget {
+struct Bucket {
     operations: f64,
     bytes: f64,
 }
 
-const FAST: Budget = Budget { operations: 1e6, bytes: 4000.0 * MB };
-const CLOUD: Budget = Budget { operations: 3000.0, bytes: 131.0 * MB };
-const SLOW: Budget = Budget { operations: 300.0, bytes: 105.0 * MB };
+const FAST: Bucket = Bucket { operations: 1e6, bytes: f64::MAX };
+const CLOUD: Bucket = Bucket { operations: 3000.0, bytes: 131.0 * MB };
+const SLOW: Bucket = Bucket { operations: 300.0, bytes: 105.0 * MB };
 
-/// A write and its fsync, which the device has begun.
+/// Background work that never runs out.
+#[derive(Clone, Copy)]
+enum Work {
+    Write(Urgency),
+    Read(Priority),
+    CachedRead,
+}
+
+const SORTING: Work = Work::Write(Urgency::Optional { is_behind: true });
+const MOVE: Work = Work::Write(Urgency::Copying(Priority::Bulk));
+const REPAIR: Work = Work::Write(Urgency::Copying(Priority::Repair));
+const REPLAY: Work = Work::Read(Priority::Client);
+
+/// A read, or a write and its fsync, which the device has begun.
 struct Transfer {
     began_at: Instant,
     bytes: u64,
-    left: Budget,
+    left: Bucket,
 }
 
 impl Transfer {
     fn begin(bytes: u64, began_at: Instant) -> Self {
-        let left = Budget { operations: (3 + (bytes >> 19)) as f64, bytes: bytes as f64 };
+        let left = Bucket { operations: (3 + (bytes >> 19)) as f64, bytes: bytes as f64 };
         Self { began_at, bytes, left }
     }
 
     /// Returns true once the bucket has paid for all of it.
-    fn draw_on(&mut self, bucket: &mut Budget) -> bool {
+    fn draw_on(&mut self, bucket: &mut Bucket) -> bool {
         for (left, tokens) in [
             (&mut self.left.operations, &mut bucket.operations),
             (&mut self.left.bytes, &mut bucket.bytes),
@@ -44,130 +57,303 @@ impl Transfer {
     }
 }
 
-/// How the last minute of 80 s went.
+/// Writes arrive evenly on one disk. Each kind of work is on another disk of the same device.
+#[derive(Clone)]
+struct Scene {
+    device: Bucket,
+    has_read_budget: bool,
+    /// The journal rests between commits while many clients write.
+    steps_per_round: u32,
+    live_mb_per_s: fn(u32) -> f64,
+    work: Vec<Work>,
+    /// Nothing gets done in such a millisecond, as when the machine's cores are busy.
+    is_hiccup: fn(u32) -> bool,
+    measured_s: std::ops::Range<u32>,
+}
+
 #[derive(Debug)]
 struct Outcome {
     /// From a write's arrival to the end of its fsync.
     p99_ms: u128,
-    background_mb_per_s: f64,
+    mb_per_s: Vec<f64>,
 }
 
-/// Writes arrive evenly, at a rate that may depend on the second. Background work never runs out.
-fn run(device: Budget, live_mb_per_s: impl Fn(u32) -> f64, background: Urgency) -> Outcome {
-    run_with_hiccups(device, live_mb_per_s, background, |_| false)
+struct Worker {
+    work: Work,
+    pacer: Pacer,
+    share: Share,
+    piece: Option<Transfer>,
+    bytes: u64,
 }
 
-/// Nothing gets done in a millisecond that `is_hiccup`, as when the machine's cores are busy.
-fn run_with_hiccups(
-    device: Budget,
-    live_mb_per_s: impl Fn(u32) -> f64,
-    background: Urgency,
-    is_hiccup: impl Fn(u32) -> bool,
-) -> Outcome {
-    let (mut now, mut bucket) = (Instant::default(), device);
-    let (mut pacer, mut share) = (Pacer::new(now), Share::default());
-    let (mut commit, mut piece) = (None::<(Transfer, Vec<Instant>)>, None::<Transfer>);
-    let (mut arrived, mut arrived_bytes) = (Vec::new(), 0.0);
-    let (mut waits, mut background_bytes) = (Vec::new(), 0);
-    for step in 0..80 * STEPS_PER_S {
-        now = now + STEP;
-        if step % STEPS_PER_REFILL == 0 {
-            bucket = Budget { operations: device.operations / 10.0, bytes: device.bytes / 10.0 };
-        }
-        if step == 20 * STEPS_PER_S {
-            (waits, background_bytes) = (Vec::new(), 0);
-        }
-        let is_running = !is_hiccup(step / (STEPS_PER_S / 1000));
-        if let Some(done) = piece.take_if(|it| is_running && it.draw_on(&mut bucket)) {
-            pacer.charge(Cost::of_write(done.bytes), done.began_at);
-            share.charge(Cost::of_write(done.bytes), done.began_at);
-            background_bytes += done.bytes;
-        }
-        if let Some((done, writes)) =
-            commit.take_if(|(it, _)| is_running && it.draw_on(&mut bucket))
-        {
-            pacer.note_commit(done.began_at, now - done.began_at, done.bytes);
-            waits.extend(writes.into_iter().map(|at| now - at));
-        }
-        arrived.push(now);
-        arrived_bytes += live_mb_per_s(step / STEPS_PER_S) * MB * STEP.as_secs_f64();
-        if commit.is_none() && now >= pacer.next_commit_at() {
-            let share = (4.0 * MB / arrived_bytes).min(1.0);
-            let writes = Vec::from_iter(arrived.drain(..(arrived.len() as f64 * share) as usize));
-            commit = Some((Transfer::begin((arrived_bytes * share) as u64, now), writes));
-            arrived_bytes *= 1.0 - share;
-        }
-        if piece.is_none() && now >= pacer.turn_of(background, &share, now) {
-            piece = Some(Transfer::begin(pacer.piece_bytes(1 << 20), now));
+impl Worker {
+    fn finish(&mut self, buckets: &mut [Bucket]) {
+        let bucket = match self.work {
+            Work::Write(_) => &mut buckets[0],
+            Work::Read(_) => buckets.last_mut().unwrap(),
+            Work::CachedRead => &mut { FAST },
+        };
+        let Some(Transfer { began_at, bytes, .. }) = self.piece.take_if(|it| it.draw_on(bucket))
+        else {
+            return;
+        };
+        self.bytes += bytes;
+        match self.work {
+            Work::Write(urgency) => {
+                self.pacer.charge(urgency.class(), Cost::of_write(bytes), began_at);
+                self.share.charge(Cost::of_write(bytes), began_at);
+            }
+            Work::Read(priority) => self.pacer.charge_read(REPLICA, priority, bytes, began_at),
+            Work::CachedRead => self.pacer.charge_read(REPLICA, Priority::Bulk, 0, began_at),
         }
     }
-    waits.sort_unstable();
-    let p99_ms = waits[waits.len() * 99 / 100].as_millis();
-    Outcome { p99_ms, background_mb_per_s: background_bytes as f64 / MB / 60.0 }
+
+    fn begin(&mut self, now: Instant) {
+        let (turn, direction) = match self.work {
+            _ if self.piece.is_some() => return,
+            Work::Write(urgency) => (self.pacer.turn_of(urgency, &self.share, now), Direction::In),
+            Work::Read(priority) => {
+                (self.pacer.turn_to_read(REPLICA, priority, now), Direction::Out)
+            }
+            Work::CachedRead => {
+                (self.pacer.turn_to_read(REPLICA, Priority::Bulk, now), Direction::Out)
+            }
+        };
+        if turn <= now {
+            match direction {
+                Direction::In => self.pacer.begin(now),
+                Direction::Out => self.pacer.begin_read(REPLICA, now),
+            }
+            self.piece =
+                Some(Transfer::begin(self.pacer.piece_bytes(direction, 1 << 20, now), now));
+        }
+    }
 }
 
-const SORTING: Urgency = Urgency::Optional { is_behind: true };
+const REPLICA: ReplicaId = ReplicaId::new(1);
+
+fn scene(device: Bucket, live_mb_per_s: fn(u32) -> f64, work: &[Work]) -> Scene {
+    let (work, measured_s) = (work.to_vec(), 20..80);
+    Scene {
+        device,
+        has_read_budget: false,
+        steps_per_round: 8,
+        live_mb_per_s,
+        work,
+        is_hiccup: |_| false,
+        measured_s,
+    }
+}
+
+impl Scene {
+    fn run(self) -> Outcome {
+        let (mut now, mut buckets, device) = (Instant::default(), Vec::new(), Device::default());
+        let mut pacer = Pacer::on(device.clone());
+        let mut workers = Vec::from_iter(self.work.iter().map(|&work| {
+            let (pacer, share) = (Pacer::on(device.clone()), Share::default());
+            Worker { work, pacer, share, piece: None, bytes: 0 }
+        }));
+        let mut commit = None::<(Transfer, Vec<Instant>)>;
+        let (mut arrived, mut arrived_bytes, mut waits) = (Vec::new(), 0.0, Vec::new());
+        for step in 0..self.measured_s.end * STEPS_PER_S {
+            now = now + STEP;
+            // The refills are not in step with the pacer's intervals.
+            if step == 0 || step % STEPS_PER_REFILL == 130 {
+                let Bucket { operations, bytes } = self.device;
+                let full = Bucket { operations: operations / 10.0, bytes: bytes / 10.0 };
+                buckets = vec![full; 1 + usize::from(self.has_read_budget)];
+            }
+            if step == self.measured_s.start * STEPS_PER_S {
+                waits.clear();
+                workers.iter_mut().for_each(|it| it.bytes = 0);
+            }
+            if !(self.is_hiccup)(step / (STEPS_PER_S / 1000)) {
+                // The device serves in order of arrival.
+                let commit_at = commit.as_ref().map(|(it, _)| it.began_at);
+                let began_at = |it: &Worker| it.piece.as_ref().map(|it| it.began_at);
+                let mut queue = Vec::from_iter(&mut workers);
+                queue.sort_by_key(|it| began_at(it));
+                let place = queue.partition_point(|it| began_at(it) < commit_at);
+                let (before, after) = queue.split_at_mut(place);
+                before.iter_mut().for_each(|it| it.finish(&mut buckets));
+                if let Some((done, writes)) = commit.take_if(|(it, _)| it.draw_on(&mut buckets[0]))
+                {
+                    pacer.note_commit(done.began_at, now - done.began_at, done.bytes, writes.len());
+                    waits.extend(writes.into_iter().map(|at| now - at));
+                }
+                after.iter_mut().for_each(|it| it.finish(&mut buckets));
+            }
+            let bytes = (self.live_mb_per_s)(step / STEPS_PER_S) * MB * STEP.as_secs_f64();
+            arrived.extend((bytes > 0.0).then_some(now));
+            arrived_bytes += bytes;
+            if commit.is_none()
+                && step % self.steps_per_round == 0
+                && !arrived.is_empty()
+                && now >= pacer.next_commit_at()
+            {
+                let share = (4.0 * MB / arrived_bytes).min(1.0);
+                let writes = arrived.drain(..(arrived.len() as f64 * share) as usize).collect();
+                commit = Some((Transfer::begin((arrived_bytes * share) as u64, now), writes));
+                arrived_bytes *= 1.0 - share;
+            }
+            // Threads that wake for the same turn race for it.
+            let (losers, winners) = workers.split_at_mut(step as usize % (self.work.len() + 1));
+            winners.iter_mut().chain(losers).for_each(|it| it.begin(now));
+        }
+        waits.sort_unstable();
+        let rate = |it: &Worker| (it.bytes as f64 / MB / self.measured_s.len() as f64).round();
+        let p99_ms = waits.get(waits.len() * 99 / 100).map_or(0, Duration::as_millis);
+        Outcome { p99_ms, mb_per_s: workers.iter().map(rate).collect() }
+    }
+}
+
+/// Pauses of 4 to 25 ms, four times a second on average.
+fn is_noisy(ms: u32) -> bool {
+    let draw = |n: u32| (n.wrapping_mul(2_654_435_761) >> 7).wrapping_mul(2_246_822_519) >> 16;
+    draw(ms / 50) % 100 < 20 && ms % 50 < 4 + draw(ms / 50 + 99_999) % 22
+}
+
+/// Runs the scene with group commits as often as writes come, and with the rests of a crowd.
+#[track_caller]
+fn check(scene: Scene, holds: impl Fn(u128, &[f64]) -> bool) {
+    for steps_per_round in [1, 8] {
+        let outcome = Scene { steps_per_round, ..scene.clone() }.run();
+        assert!(holds(outcome.p99_ms, &outcome.mb_per_s), "{steps_per_round}: {outcome:?}");
+    }
+}
 
 #[test]
-fn a_device_that_never_stalls_is_never_held_back() {
-    let outcome = run(Budget { bytes: f64::MAX, ..FAST }, |_| 100.0, SORTING);
-    assert!(outcome.p99_ms == 0 && outcome.background_mb_per_s > 4000.0, "{outcome:?}");
+fn a_device_that_never_stalls_is_soon_not_held_back() {
+    let scene =
+        Scene { steps_per_round: 1, measured_s: 2..4, ..scene(FAST, |_| 100.0, &[SORTING]) };
+    let outcome = scene.run();
+    assert!(outcome.p99_ms == 0 && outcome.mb_per_s[0] > 4000.0, "{outcome:?}");
+}
+
+#[test]
+fn without_live_writes_background_work_gets_all_of_a_device_whatever_went_before() {
+    let live = |second| if second < 18 { 120.0 } else { 0.0 };
+    for work in [SORTING, MOVE, REPLAY] {
+        check(Scene { measured_s: 20..30, ..scene(CLOUD, live, &[work]) }, |_, rates| {
+            rates[0] > 128.0
+        });
+    }
 }
 
 #[test]
 fn sorting_takes_most_of_what_is_spare_and_writes_hardly_feel_it() {
-    let outcome = run(CLOUD, |_| 30.0, SORTING);
-    assert!(outcome.p99_ms <= 12 && outcome.background_mb_per_s > 60.0, "{outcome:?}");
+    check(scene(CLOUD, |_| 30.0, &[SORTING]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0);
 }
 
 #[test]
-fn sorting_gives_way_when_writes_need_nearly_all_the_bandwidth() {
-    let outcome = run(CLOUD, |second| if second < 30 { 30.0 } else { 120.0 }, SORTING);
-    assert!(outcome.p99_ms <= 50, "{outcome:?}");
+fn a_move_or_a_replay_takes_four_fifths_of_what_is_spare() {
+    check(scene(CLOUD, |_| 75.0, &[MOVE]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 56.0);
+    check(scene(CLOUD, |_| 30.0, &[REPLAY]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0);
+}
+
+#[test]
+fn sorting_gives_way_when_writes_need_nearly_all_the_bandwidth_but_never_starves() {
+    let live = |second| if second < 30 { 30.0 } else { 120.0 };
+    check(scene(CLOUD, live, &[SORTING]), |p99, _| p99 <= 50);
+    check(scene(CLOUD, |_| 140.0, &[SORTING]), |_, rates| (1.0..5.0).contains(&rates[0]));
 }
 
 #[test]
 fn a_device_with_few_operations_gets_fewer_group_commits_and_still_sorts() {
-    let outcome = run(SLOW, |_| 2.5, SORTING);
-    assert!(outcome.p99_ms <= 50 && outcome.background_mb_per_s > 10.0, "{outcome:?}");
+    check(scene(SLOW, |_| 2.5, &[]), |p99, _| p99 <= 25);
+    check(scene(SLOW, |_| 2.5, &[SORTING]), |p99, rates| p99 <= 50 && rates[0] > 20.0);
 }
 
 #[test]
 fn work_that_is_needed_goes_on_when_nothing_is_spare() {
-    let outcome = run(CLOUD, |_| 115.0, Urgency::Needed);
-    assert!(outcome.background_mb_per_s > 12.0, "{outcome:?}");
+    for work in [Work::Write(Urgency::Needed), REPAIR, REPLAY] {
+        check(scene(CLOUD, |_| 115.0, &[work]), |_, rates| rates[0] > 12.0);
+    }
+}
+
+#[test]
+fn repairs_go_before_clients_reads_and_those_before_the_rest() {
+    check(scene(CLOUD, |_| 30.0, &[REPAIR, REPLAY, MOVE, SORTING]), |p99, rates| {
+        p99 <= 30 && rates.is_sorted_by(|a, b| a >= b) && rates[1] >= 15.0 && rates[3] >= 1.0
+    });
+    check(scene(CLOUD, |_| 30.0, &[REPLAY, MOVE]), |_, rates| rates[0] > 4.0 * rates[1]);
+    check(scene(CLOUD, |_| 30.0, &[MOVE, SORTING]), |_, rates| rates[0] > 0.8 * 101.0);
+}
+
+#[test]
+fn reads_that_have_a_budget_of_their_own_use_it() {
+    let scene = Scene { has_read_budget: true, ..scene(CLOUD, |_| 30.0, &[MOVE, REPLAY]) };
+    check(scene, |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0 && rates[1] > 0.9 * 131.0);
+}
+
+#[test]
+fn cached_reads_never_wait() {
+    check(scene(CLOUD, |_| 120.0, &[Work::CachedRead, REPLAY]), |_, rates| rates[0] > 4000.0);
+}
+
+#[test]
+fn disks_that_share_a_device_share_what_is_spare() {
+    check(scene(CLOUD, |_| 30.0, &[MOVE; 6]), |p99, rates| {
+        p99 <= 6 && rates.iter().sum::<f64>() > 0.8 * 101.0 && rates.iter().all(|&it| it > 8.0)
+    });
 }
 
 #[test]
 fn brief_delays_that_the_device_did_not_cause_leave_backfill_its_bandwidth() {
     let is_hiccup = |ms| ms > 1000 && ms % 700 < 400 && ms % 130 < 8;
-    let outcome = run_with_hiccups(CLOUD, |_| 75.0, Urgency::Needed, is_hiccup);
-    assert!(outcome.p99_ms <= 15 && outcome.background_mb_per_s > 35.0, "{outcome:?}");
+    let needed = Scene { is_hiccup, ..scene(CLOUD, |_| 75.0, &[Work::Write(Urgency::Needed)]) };
+    check(needed, |p99, rates| p99 <= 15 && rates[0] > 35.0);
 }
 
-/// Two quick seconds in which group commits write 60 MB/s and background work this much, and then
-/// 200 ms in which the device finishes nothing but two slow group commits.
-fn after_a_pause_of_the_device(background_mb_per_s: u64) -> Pacer {
-    let (mut now, ms) = (Instant::default(), Duration::from_millis);
-    let mut pacer = Pacer::new(now);
-    for _ in 0..200 {
-        pacer.charge(Cost::of_write(background_mb_per_s * 10_000), now);
-        pacer.note_commit(now, ms(1), 600_000);
-        now = now + ms(10);
-    }
-    for _ in 0..2 {
-        pacer.note_commit(now, ms(100), 6_000_000);
-        now = now + ms(100);
-    }
-    pacer
+#[test]
+fn a_noisy_machine_leaves_backfill_most_of_a_fast_device() {
+    let device = Bucket { bytes: 1000.0 * MB, ..FAST };
+    let noisy = Scene { is_hiccup: is_noisy, ..scene(device, |_| 60.0, &[MOVE]) };
+    check(noisy, |p99, rates| p99 <= 25 && rates[0] > 500.0);
 }
 
 #[test]
 fn a_pause_of_the_device_does_not_take_away_the_bandwidth_that_it_has_just_carried() {
-    assert!(after_a_pause_of_the_device(200).spare_bytes_per_s() > 100.0 * MB);
+    let (device, is_hiccup) =
+        (Bucket { bytes: 260.0 * MB, ..FAST }, |ms| ms / 200 == 100 && ms % 100 < 99);
+    let paused = Scene { is_hiccup, measured_s: 21..22, ..scene(device, |_| 60.0, &[MOVE]) };
+    check(paused, |_, rates| rates[0] > 100.0);
 }
 
 #[test]
-fn a_pause_of_a_device_that_has_had_no_background_work_sets_no_ceiling() {
-    assert!(after_a_pause_of_the_device(0).spare_bytes_per_s().is_infinite());
+fn a_pause_of_a_device_that_has_had_no_background_work_takes_nothing_from_it() {
+    let (mut now, mut pacer, ms) =
+        (Instant::default(), Pacer::on(Device::default()), Duration::from_millis);
+    for took in [[ms(10); 200].as_slice(), &[ms(100); 4]].concat() {
+        pacer.note_commit(now, took - ms(9), 600_000, 600);
+        now = now + took;
+    }
+    assert_eq!(pacer.piece_bytes(Direction::Out, 1 << 20, now), 8 << 20);
+    assert!(pacer.at(now).governor.bytes_in(ms(1000), Direction::In, now) >= 16_000_000);
+}
+
+#[test]
+fn a_lone_writer_is_never_held_back_by_a_device_that_stalled() {
+    let (mut now, mut pacer, ms) =
+        (Instant::default(), Pacer::on(Device::default()), Duration::from_millis);
+    let mut commit = |took, batches| {
+        pacer.note_commit(now, took, 4096, batches);
+        let wait = pacer.next_commit_at() - (now + took);
+        now = now + took + wait;
+        wait
+    };
+    let stalling = |number: u32| ms(if number.is_multiple_of(8) { 93 } else { 1 });
+    assert!((0..200).all(|number| commit(stalling(number), 1).is_zero()));
+
+    // A crowd is spaced, but that ends with the crowd.
+    assert!((0..200).any(|number| commit(stalling(number), 50) > ms(10)));
+    let waits = Vec::from_iter((0..200).map(|_| commit(ms(1), 1)));
+    assert!(waits.iter().sum::<Duration>() < ms(300), "{waits:?}");
+}
+
+#[test]
+fn the_spacing_of_a_crowd_ends_within_ten_seconds_of_its_stalls() {
+    let is_hiccup = |ms| ms < 2000 && ms % 100 > 10;
+    let healed = Scene { is_hiccup, measured_s: 12..13, ..scene(FAST, |_| 2.5, &[]) };
+    check(healed, |p99, _| p99 <= 2);
 }

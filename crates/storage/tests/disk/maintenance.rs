@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId, Retention};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, Completion, Options, Priority, SavedState, WorkQueue};
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, until_idle};
 
@@ -15,7 +15,7 @@ fn no_other_work_comes_before_the_checkpoint_that_the_journal_is_waiting_for() {
     let (at, start, state) = (Offset::new(10), Offset::ZERO, SavedState::Full("state".into()));
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
     let chunk = Chunk { range: offsets(0..10), batches: batches(0..10) };
-    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk, priority: Priority::Bulk });
 
     // Maintenance gets a turn only when the journal can go no further without a checkpoint.
     let large =

@@ -7,7 +7,7 @@ use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Retention, Ti
 use hawser_protocol::batch::{Batch, Outcome, Submitted};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::fs::{BLOCK_BYTES, FileSystem};
-use hawser_storage::{Change, Command, Options, ReadError, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, Options, Priority, ReadError, SavedState, WorkQueue};
 
 use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, quiet};
 
@@ -112,7 +112,7 @@ fn a_trim_does_not_free_the_segment_that_a_fill_is_continuing() {
     rig.write(Change::Jump { replica_id: REPLICA, at, start, state });
     rig.fill(0..10);
     let chunk = Chunk { range: offsets(10..100), batches: batches(10..100) };
-    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk, priority: Priority::Bulk });
     rig.work(WorkQueue::Maintenance);
 
     rig.write(Change::Trim { replica_id: REPLICA, start: Offset::new(10) });

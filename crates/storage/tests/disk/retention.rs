@@ -194,7 +194,7 @@ fn an_empty_segment_dates_neither_itself_nor_the_gap_before_it() {
     let mut rig = retaining(Retention { age: Some(10 * SECOND), ..FOR_EVER });
     jump_to(&mut rig, 10);
     let chunk = Chunk { range: offsets(5..10), batches: Vec::new() };
-    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk, priority: Priority::Bulk });
     append_at(&mut rig, 10, 0, 0);
 
     // The last record is out of date by now, but the missing ones may bear later times.
@@ -368,7 +368,7 @@ fn backfill_a_slow_writer(rig: &mut Rig, count: u64) -> Vec<Batch> {
     let batches = Vec::from_iter((0..count).map(one));
     jump_to(rig, count);
     let chunk = Chunk { range: offsets(0..count), batches: batches.clone() };
-    rig.submit(Command::Fill { replica_id: REPLICA, chunk });
+    rig.submit(Command::Fill { replica_id: REPLICA, chunk, priority: Priority::Bulk });
     rig.run();
     batches
 }

@@ -223,7 +223,7 @@ impl Rig {
 
     pub fn fill(&mut self, range: Range<u64>) {
         let chunk = Chunk { range: offsets(range.clone()), batches: batches(range) };
-        self.submit(Command::Fill { replica_id: REPLICA, chunk });
+        self.submit(Command::Fill { replica_id: REPLICA, chunk, priority: Priority::Bulk });
         self.run();
     }
 

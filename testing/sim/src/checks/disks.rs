@@ -288,7 +288,8 @@ impl Checks {
                 self.coverage.count_if(order.purge_before > Offset::ZERO, "compaction: purged");
                 self.coverage.count_if(!order.aborted.is_empty(), "compaction: met an abort");
             }
-            Command::Fill { replica_id, chunk } | Command::Replace { replica_id, chunk, .. } => {
+            Command::Fill { replica_id, chunk, .. }
+            | Command::Replace { replica_id, chunk, .. } => {
                 if let Some(partition) = shadow.given.get(replica_id).map(|log| log.partition) {
                     self.check_chunk(partition, chunk);
                 }

@@ -93,7 +93,7 @@ impl Pattern {
                 let bytes = chunk.size() as u64;
                 (Completion::Read { id, result: Ok(chunk) }, bytes)
             }
-            Command::Fill { replica_id, chunk } => {
+            Command::Fill { replica_id, chunk, .. } => {
                 let bytes = chunk.size() as u64;
                 (Completion::Filled { replica_id, range: chunk.range, stored: true }, bytes)
             }

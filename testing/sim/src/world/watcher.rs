@@ -13,6 +13,8 @@ use hawser_storage::fs::{Access, Claim, File, FileSystem, MemoryFileSystem, Spac
 use crate::checks::Written;
 use crate::coverage::Coverage;
 
+const UNCACHED_BYTES_PER_MICROSECOND: u64 = 2;
+
 pub struct Watcher {
     inner: Arc<dyn FileSystem>,
     state: Mutex<State>,
@@ -147,6 +149,11 @@ impl FileSystem for Watcher {
         let state = &mut *self.state();
         state.stopwatch += state.piece.stall;
         state.stopwatch
+    }
+
+    /// A piece of work that stalls has missed the page cache.
+    fn uncached_bytes(&self) -> u64 {
+        self.state().stopwatch.as_micros() as u64 * UNCACHED_BYTES_PER_MICROSECOND
     }
 }
 

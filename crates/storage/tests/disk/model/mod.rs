@@ -423,7 +423,11 @@ impl World {
         self.fills.insert(replica_id, log.instance);
         let batches = log.within(range);
         let range = batches[0].header.base..batches.last().unwrap().header.end();
-        work_queues.disk.submit(Command::Fill { replica_id, chunk: Chunk { range, batches } });
+        work_queues.disk.submit(Command::Fill {
+            replica_id,
+            chunk: Chunk { range, batches },
+            priority: Priority::Bulk,
+        });
     }
 
     /// Runs until all has been answered, and for a few ticks more.

@@ -1,0 +1,341 @@
+//! Gives background work what live writes leave of a device or a network link, by their delay alone.
+//!
+//! A rented device is quick until its budget is used up, and then stalls until that is refilled. So
+//! one job at a time is already too much, and the rate must stay just below the limit. The governor
+//! sets no ceiling: it always tries for more, gently where it last met a delay and quickly elsewhere.
+//!
+//! Every machine also has delays that background work does not cause. Only an experiment tells the
+//! two apart, so delays that recur are answered in steps: a small cut, then half, then all. Delays
+//! that outlast all three are *noise*, as are slight ones that return before the rate has risen again.
+//! The cuts are then undone, and such delays are ignored for a while.
+//!
+//! # Invariant
+//!
+//! Nothing is held back while there are no live writes. A few seconds without delays make up for
+//! any cut.
+
+use std::time::Duration;
+
+use hawser_model::Instant;
+
+use super::budget::{Budget, Class, Usage};
+
+/// How often the rates are adjusted.
+pub const INTERVAL: Duration = Duration::from_millis(100);
+/// How long after a live write another is expected.
+const LIVE_FOR: Duration = Duration::from_secs(1);
+/// A machine is jittery if so many of the last thirty intervals had a long delay that led to no cut.
+const JITTERY_INTERVALS: u32 = 2;
+const LONG_DELAY: Duration = Duration::from_millis(6);
+/// Delays up to this are put down to noise on weaker evidence.
+const SLIGHT: Duration = Duration::from_millis(15);
+/// Noise beyond this is not remembered in full.
+const MOST_NOISE: Duration = Duration::from_millis(60);
+/// No delay is noise while live writes take this share of all that was carried before the cuts.
+const CROWDED: f64 = 0.85;
+/// The share of the noise that is remembered from one interval to the next: half, after three seconds.
+const NOISE_KEPT: f64 = 0.977;
+/// The first cut leaves this share of what was carried. The rest absorbs bursts.
+const FIRST_CUT: f64 = 0.91;
+/// Delays that come back within this many intervals are answered with the next step.
+const INTERVALS_TO_ESCALATE: u32 = 7;
+/// How much a budget grows in one interval: least where a first cut leaves it, and more with the
+/// square of its distance from there. It is back at the limit in two seconds, and at twice that in four.
+const LEAST_GROWTH: f64 = 0.003;
+const MOST_GROWTH: f64 = 0.3;
+/// A budget that has been ample for so many intervals forgets its last cut.
+const INTERVALS_TO_FORGET: u32 = 50;
+
+/// Each has a budget of its own, since many devices and all links limit the two apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Writes to a device, or what a broker receives.
+    In,
+    Out,
+}
+
+#[derive(Clone, Copy)]
+pub struct Tolerance {
+    /// A delay that nobody minds.
+    pub harmless: Duration,
+    /// Longer delays are never put down to noise.
+    pub most_noise: Duration,
+}
+
+pub struct Governor {
+    lanes: [Lane; 2],
+    interval: Interval,
+    live_until: Instant,
+    live_bytes_per_s: f64,
+    /// The delays of the last intervals, the latest first, as far as no cut has answered them.
+    delays: [Duration; 3],
+    /// A bit for each recent interval, the latest lowest, that had a long delay but no first cut.
+    long_delays: u32,
+    /// Whether the last interval that had a measurement had a delay that matters.
+    is_delaying: bool,
+    noise: Duration,
+    tolerance: Tolerance,
+    /// The cuts in a row so far, and the intervals since the last.
+    cuts: u32,
+    since_cut: u32,
+}
+
+struct Lane {
+    budget: Budget,
+    first_bytes_per_s: f64,
+    /// The budget's total before the cuts in a row began.
+    uncut_bytes_per_s: Option<f64>,
+    used_bytes_per_s: f64,
+    /// With the live writes, over about a second. The limit is at least that, whatever a pause suggests.
+    carried_bytes_per_s: f64,
+    /// A total that is thought to be just below the limit, until that is forgotten.
+    safe_bytes_per_s: Option<f64>,
+    /// The intervals since work last wanted more.
+    ample_intervals: u32,
+}
+
+/// What happened between two adjustments.
+#[derive(Clone, Copy, Default)]
+pub struct Interval {
+    start: Instant,
+    pub live_bytes: u64,
+    pub background_bytes: u64,
+    /// The most by which a live write took longer than usual.
+    delay: Option<Duration>,
+}
+
+impl Governor {
+    /// Work in each [`Direction`] begins at the given rate, which may be infinite.
+    pub fn new(first_bytes_per_s: [f64; 2], tolerance: Tolerance) -> Self {
+        let lanes = first_bytes_per_s.map(|first_bytes_per_s| Lane {
+            budget: Budget::new(first_bytes_per_s),
+            first_bytes_per_s,
+            uncut_bytes_per_s: None,
+            used_bytes_per_s: 0.0,
+            carried_bytes_per_s: 0.0,
+            safe_bytes_per_s: None,
+            ample_intervals: INTERVALS_TO_FORGET,
+        });
+        Self {
+            lanes,
+            interval: Interval::default(),
+            live_until: Instant::default(),
+            live_bytes_per_s: 0.0,
+            delays: Default::default(),
+            long_delays: 0,
+            is_delaying: false,
+            noise: Duration::ZERO,
+            tolerance,
+            cuts: 0,
+            since_cut: INTERVALS_TO_ESCALATE,
+        }
+    }
+
+    /// One that has nothing to spare for the next hour.
+    #[cfg(test)]
+    pub fn saturated(now: Instant) -> Self {
+        let live_until = now + Duration::from_secs(3600);
+        let interval = Interval { start: live_until, ..Interval::default() };
+        Self { live_until, interval, ..Self::new([1.0; 2], super::TOLERANCE) }
+    }
+
+    pub fn note_live_write(&mut self, bytes: u64, now: Instant) {
+        self.interval.live_bytes += bytes;
+        self.live_until = now + LIVE_FOR;
+    }
+
+    /// Records by how much a live write took, or would have taken, longer than usual.
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.interval.delay = self.interval.delay.max(Some(delay));
+    }
+
+    pub fn has_live_writes(&self, now: Instant) -> bool {
+        now < self.live_until
+    }
+
+    /// Whether live writes have lately been delayed again and again.
+    pub fn is_strained(&self) -> bool {
+        self.since_cut < INTERVALS_TO_ESCALATE
+    }
+
+    /// Whether background work is searching for a limit that it has lately met.
+    pub fn is_contended(&self) -> bool {
+        self.since_cut < INTERVALS_TO_FORGET
+            && self.lanes[Direction::In as usize].ample_intervals == 0
+    }
+
+    /// When work of this class may begin, or should ask again. Only work that `may_probe` makes the
+    /// budget grow, since growth ends in a delay.
+    pub fn turn_of(
+        &mut self,
+        way: Direction,
+        class: Class,
+        may_probe: bool,
+        now: Instant,
+    ) -> Instant {
+        if !self.has_live_writes(now) {
+            return now;
+        }
+        self.lanes[way as usize].budget.turn_of(class, may_probe, now).clamp(now, now + INTERVAL)
+    }
+
+    /// Records that a job has taken its turn. Others wait a little for it to be charged.
+    pub fn begin(&mut self, way: Direction, now: Instant) {
+        self.lanes[way as usize].budget.begin(now);
+    }
+
+    pub fn charge(&mut self, way: Direction, class: Class, bytes: u64, began_at: Instant) {
+        let is_paced = self.has_live_writes(began_at);
+        self.lanes[way as usize].budget.charge(class, bytes, is_paced, began_at);
+        self.interval.background_bytes += bytes;
+    }
+
+    /// What the budget allows in this time, or all that is wanted.
+    pub fn bytes_in(&self, time: Duration, way: Direction, now: Instant) -> u64 {
+        match self.has_live_writes(now) {
+            true => {
+                (self.lanes[way as usize].budget.spare_bytes_per_s() * time.as_secs_f64()) as u64
+            }
+            false => u64::MAX,
+        }
+    }
+
+    /// Adjusts the rates if an interval has ended, and returns that.
+    pub fn tick(&mut self, now: Instant) -> Option<Interval> {
+        let length = now - self.interval.start;
+        if length < INTERVAL {
+            return None;
+        }
+        let past =
+            std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
+        let rate = |bytes: u64| bytes as f64 / length.as_secs_f64();
+        let passed = length.div_duration_f64(INTERVAL) as u32;
+        self.live_bytes_per_s = rate(past.live_bytes).midpoint(self.live_bytes_per_s);
+        self.noise = self.noise.mul_f64(NOISE_KEPT.powf(passed.into()));
+        let usages = self.lanes.each_mut().map(|lane| {
+            let usage = lane.budget.end_interval();
+            lane.used_bytes_per_s = rate(usage.bytes).midpoint(lane.used_bytes_per_s);
+            let carried = rate(past.live_bytes + usage.bytes);
+            lane.carried_bytes_per_s += (carried - lane.carried_bytes_per_s) / 10.0;
+            usage
+        });
+
+        let tolerated = self.tolerance.harmless + self.noise;
+        // The interval after a cut still has delays from before it.
+        let delay = past.delay.filter(|_| self.since_cut > 0);
+        self.since_cut = self.since_cut.saturating_add(passed);
+        if let Some(delay) = delay {
+            let [last, second, third] = self.delays;
+            // A limit shows in every interval, so where chance is common only that counts.
+            let is_jittery = (self.long_delays >> 3).count_ones() >= JITTERY_INTERVALS;
+            let earlier = if is_jittery { last.min(second).min(third) } else { last.max(second) };
+            let recurring = delay.min(earlier);
+            self.delays = [delay, last, second];
+            self.long_delays = self.long_delays << 1 | u32::from(delay > LONG_DELAY);
+            // A queue takes a while to drain.
+            let is_easing = self.is_strained() && delay < last - last / 5;
+            if recurring > tolerated && !is_easing {
+                self.back_off(recurring, usages, now);
+            }
+        }
+        self.is_delaying = past.delay.map_or(self.is_delaying, |it| it > tolerated);
+        let may_grow = !self.is_delaying && (self.cuts == 0 || !self.is_strained());
+        for (lane, usage) in self.lanes.iter_mut().zip(usages) {
+            lane.relax(usage, may_grow, passed, self.live_bytes_per_s, now);
+        }
+        Some(past)
+    }
+
+    /// A delay does not say which direction caused it, so both are cut. If they do share one limit,
+    /// the deeper cuts of the less urgent soon leave all of it to the other.
+    fn back_off(&mut self, delay: Duration, usages: [Usage; 2], now: Instant) {
+        let live = self.live_bytes_per_s;
+        if self.since_cut > INTERVALS_TO_ESCALATE {
+            (self.cuts, self.long_delays) = (0, self.long_delays & !0b111);
+            // A limit that a cut has left behind is not met again until the rate has risen.
+            let mut risen = self.lanes.iter().filter_map(|lane| lane.has_risen(live)).peekable();
+            if delay <= SLIGHT && risen.peek().is_some() && !risen.any(|it| it) {
+                return self.put_down_to_noise(delay, now);
+            }
+            self.lanes.iter_mut().for_each(|lane| lane.uncut_bytes_per_s = None);
+        }
+        let mut has_cut = false;
+        for (lane, (own, other)) in self.lanes.iter_mut().zip([(0, 1), (1, 0)]) {
+            let is_less_urgent = usages[other].class.is_some_and(|it| Some(it) < usages[own].class);
+            has_cut |= lane.cut(self.cuts, is_less_urgent, live, now);
+        }
+        (self.cuts, self.since_cut, self.delays) = (self.cuts + 1, 0, Default::default());
+        // Live writes that need nearly all that was carried are slow to work off their queue.
+        let mut uncut = self.lanes.iter().filter_map(|lane| lane.uncut_bytes_per_s).peekable();
+        let is_crowded = uncut.peek().is_some() && uncut.all(|total| live > CROWDED * total);
+        if !has_cut && !is_crowded && delay <= self.tolerance.most_noise {
+            self.put_down_to_noise(delay, now);
+        }
+    }
+
+    fn put_down_to_noise(&mut self, delay: Duration, now: Instant) {
+        (self.noise, self.cuts) = (delay.min(MOST_NOISE).mul_f64(1.5), 0);
+        self.lanes.iter_mut().for_each(|lane| lane.undo_cuts(self.live_bytes_per_s, now));
+    }
+}
+
+impl Lane {
+    /// The cut is from what was used, which on a device at its limit is all that it has to spare.
+    /// Returns false if there was next to nothing to cut.
+    fn cut(&mut self, earlier_cuts: u32, is_less_urgent: bool, live: f64, now: Instant) -> bool {
+        let used = self.used_bytes_per_s.min(self.budget.spare_bytes_per_s());
+        if used <= Class::Bulk.least_bytes_per_s() {
+            return false;
+        }
+        let carried =
+            self.carried_bytes_per_s.min(self.budget.total_bytes_per_s()).max(live + used);
+        self.uncut_bytes_per_s.get_or_insert(carried);
+        let total = match earlier_cuts {
+            0 => carried * FIRST_CUT.powi(1 + i32::from(is_less_urgent)),
+            1 => live + used / 2.0,
+            _ => live,
+        };
+        self.budget.set(total, live, now);
+        if earlier_cuts == 0 || self.safe_bytes_per_s.is_none() {
+            self.safe_bytes_per_s = Some(total.max(used / 2.0));
+        }
+        self.ample_intervals = 0;
+        true
+    }
+
+    /// Whether it has regained a third of its last first cut. `None` if it is idle.
+    fn has_risen(&self, live: f64) -> Option<bool> {
+        let total = self.budget.total_bytes_per_s().max(live);
+        let has_risen = self.uncut_bytes_per_s.is_none()
+            || self.safe_bytes_per_s.is_none_or(|safe| total > safe * 1.03);
+        (self.used_bytes_per_s > Class::Bulk.least_bytes_per_s()).then_some(has_risen)
+    }
+
+    fn undo_cuts(&mut self, live: f64, now: Instant) {
+        if let Some(total) = self.uncut_bytes_per_s.take() {
+            self.budget.set(total, live, now);
+            self.safe_bytes_per_s = Some(total * FIRST_CUT.powi(2));
+        }
+    }
+
+    fn relax(&mut self, usage: Usage, may_grow: bool, passed: u32, live: f64, now: Instant) {
+        let mut total = self.budget.total_bytes_per_s();
+        // A short burst, such as the scrub's, waits at any rate, and shows nothing of a higher one.
+        let proven = (3.0 * self.used_bytes_per_s).max(Class::Repair.least_bytes_per_s());
+        let is_hungry = usage.is_hungry && self.budget.spare_bytes_per_s() <= proven;
+        self.ample_intervals =
+            if is_hungry { 0 } else { self.ample_intervals.saturating_add(passed) };
+        if self.ample_intervals >= INTERVALS_TO_FORGET {
+            (total, self.safe_bytes_per_s) = (total.max(live + self.first_bytes_per_s), None);
+        } else if is_hungry && may_grow {
+            total = total.max(live * FIRST_CUT);
+            let growth = self.safe_bytes_per_s.map_or(MOST_GROWTH, |safe| {
+                (LEAST_GROWTH + (total / safe - 1.0).powi(2) / 2.0).min(MOST_GROWTH)
+            });
+            // Where live writes take most of it, a share of the total would be a leap.
+            let most = self.budget.spare_bytes_per_s().max(Class::Repair.least_bytes_per_s()) / 2.0;
+            total += (growth * total.max(Class::Repair.least_bytes_per_s())).min(most);
+        }
+        self.budget.set(total, live, now);
+    }
+}
