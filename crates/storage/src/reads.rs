@@ -110,14 +110,13 @@ impl Reads {
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
     }
 
-    /// Returns the bytes of the batches that the job has read.
     pub fn finish(
         &mut self,
         job: Job,
         took: Duration,
         catalog: &mut Catalog,
         out: &mut Vec<Completion>,
-    ) -> u64 {
+    ) {
         let (round, mut client) = match job {
             Job::Read { round, client, read_ahead } => {
                 self.read_ahead = read_ahead;
@@ -125,12 +124,12 @@ impl Reads {
             }
             Job::Page(read) => {
                 out.push(read.answer(catalog));
-                return 0;
+                return;
             }
             Job::Search(piece) => {
                 self.searches.finish(*piece, catalog, out);
                 self.reads_before_search = self.clients.len() + self.bulk.len();
-                return 0;
+                return;
             }
         };
         let (own_time, others) = match client {
@@ -141,9 +140,8 @@ impl Reads {
             *own_time += took.max(QUICKEST_READ);
         }
         let group = client.as_mut().unwrap_or(&mut self.bulk);
-        let bytes = group.finish(round, took, catalog, &mut self.cursors, out);
+        group.finish(round, took, catalog, &mut self.cursors, out);
         self.clients.extend(client.filter(|it| it.len() > 0));
-        bytes
     }
 }
 

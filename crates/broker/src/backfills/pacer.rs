@@ -23,7 +23,9 @@ const LEAST_CHUNK_BYTES: u64 = 128 << 10;
 /// A link's queue can stand for long, and must pass neither for its usual delay nor for noise.
 const QUICKEST_MEMORY: Duration = Duration::from_secs(15);
 const TOLERANCE: Tolerance =
-    Tolerance { harmless: Duration::from_millis(2), most_noise: Duration::from_millis(25) };
+    Tolerance { harmless: Duration::from_millis(2), most_noise: Duration::ZERO };
+const NARROW_BYTES_PER_S: f64 = 50e6;
+const MOST_JITTER: Duration = Duration::from_millis(40);
 /// How long after the last sign of it a copy, or a repair, counts as going on.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
 
@@ -36,6 +38,8 @@ pub enum Direction {
 pub struct Pacer {
     governor: Governor,
     peers: BTreeMap<NodeId, Peer>,
+    /// The delay that the last chunk had to cause, since one batch was larger than what was asked for.
+    unavoidable: Duration,
     urgent_until: Instant,
     now: Instant,
 }
@@ -71,8 +75,9 @@ impl From<Direction> for pacer::Direction {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let (peers, urgent_until, now) = Default::default();
+        let (peers, unavoidable, urgent_until, now) = Default::default();
         Self {
+            unavoidable,
             governor: Governor::new([FIRST_BYTES_PER_S; 2], TOLERANCE),
             peers,
             urgent_until,
@@ -104,7 +109,7 @@ impl Pacer {
             let [last, earlier] = peer.round_trips;
             let bend = (round_trip + earlier).abs_diff(2 * last);
             if !earlier.is_zero() {
-                peer.jitter = (peer.jitter * 7 + bend.min(TOLERANCE.most_noise)) / 8;
+                peer.jitter = (peer.jitter * 7 + bend.min(MOST_JITTER)) / 8;
             }
             peer.round_trips = [round_trip, last];
         }
@@ -124,6 +129,11 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, direction: Direction, bytes: usize, since: Instant) {
+        if matches!(direction, Direction::Fetching) {
+            let excess = bytes.saturating_sub(self.chunk_bytes(u32::MAX) as usize) as f64;
+            self.unavoidable =
+                Duration::from_secs_f64(excess / NARROW_BYTES_PER_S).min(MOST_JITTER);
+        }
         self.governor.charge(direction.into(), self.class(), bytes as u64, since);
     }
 
@@ -134,7 +144,8 @@ impl Pacer {
         let mut delays = Vec::from_iter(self.peers.values().map(Peer::delay));
         delays.sort_unstable();
         let middle = delays.get(delays.len().saturating_sub(1) / 2);
-        self.governor.note_delay(middle.copied().unwrap_or_default());
+        self.governor
+            .note_delay(middle.copied().unwrap_or_default().saturating_sub(self.unavoidable));
         self.governor.tick(now);
         let is_live = self.governor.has_live_writes(now);
         self.peers.retain(|_, peer| is_live && now - peer.copied_at < FORGET_AFTER);
@@ -212,6 +223,14 @@ mod tests {
         };
         let (rate, _) = backfill_with_noise(400e6, noise);
         assert!(rate > 200e6, "{rate}");
+    }
+
+    #[test]
+    fn jitter_does_not_wear_the_rate_down() {
+        let draw = |n: u32| (n.wrapping_mul(2_654_435_761) >> 7).wrapping_mul(2_246_822_519) >> 16;
+        let noise = |ms| Duration::from_micros((draw(ms) % 3000 + draw(ms / 170) % 3000).into());
+        let (rate, _) = backfill_with_noise(400e6, noise);
+        assert!(rate > 250e6, "{rate}");
     }
 
     #[test]

@@ -142,7 +142,12 @@ impl Fills {
 
     /// That of the most urgent fill, which waits for those before it.
     pub fn priority(&self) -> Priority {
-        self.waiting.iter().map(|fill| fill.priority).min().unwrap_or(Priority::Bulk)
+        self.group
+            .iter()
+            .chain(&self.waiting)
+            .map(|fill| fill.priority)
+            .min()
+            .unwrap_or(Priority::Bulk)
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {

@@ -254,7 +254,10 @@ impl Governor {
             (self.cuts, self.long_delays) = (0, self.long_delays & !0b111);
             // A limit that a cut has left behind is not met again until the rate has risen.
             let mut risen = self.lanes.iter().filter_map(|lane| lane.has_risen(live)).peekable();
-            if delay <= SLIGHT && risen.peek().is_some() && !risen.any(|it| it) {
+            if delay <= SLIGHT.min(self.tolerance.most_noise)
+                && risen.peek().is_some()
+                && !risen.any(|it| it)
+            {
                 return self.put_down_to_noise(delay, now);
             }
             self.lanes.iter_mut().for_each(|lane| lane.uncut_bytes_per_s = None);

@@ -112,7 +112,7 @@ impl Group {
         Some(Round { readings, reach: Some(reach) })
     }
 
-    /// Answers the reads that are done, and returns how many bytes the round has found.
+    /// Answers the reads that are done.
     pub fn finish(
         &mut self,
         round: Round,
@@ -120,14 +120,13 @@ impl Group {
         catalog: &mut Catalog,
         cursors: &mut Cursors,
         out: &mut Vec<Completion>,
-    ) -> u64 {
-        let (answered, mut bytes, mut last) = (out.len(), 0, Vec::new());
+    ) {
+        let (answered, mut last) = (out.len(), Vec::new());
         for Reading { mut read, mut walk, fate } in round.readings {
             walk.report_corruption(catalog);
             let found_bytes = walk.bytes - read.bytes;
             let is_cut_short = walk.has_outrun_gathered && found_bytes > 0;
             read.follow(&walk);
-            bytes += found_bytes;
             if let Some(allowance) = self.allowance.as_mut().filter(|_| read.has_progressed()) {
                 allowance.bytes_left = allowance.bytes_left.saturating_sub(found_bytes);
                 allowance.largest_bytes = allowance.largest_bytes.max(found_bytes).max(1);
@@ -154,7 +153,6 @@ impl Group {
         if out.len() == answered {
             out.push(Completion::Searching);
         }
-        bytes
     }
 }
 

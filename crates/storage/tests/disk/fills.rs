@@ -5,7 +5,7 @@ use std::ops::Range;
 use hawser_model::{Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_storage::{Change, Command, Completion, Options, SavedState, WorkQueue};
+use hawser_storage::{Change, Command, Completion, Options, Priority, SavedState, WorkQueue};
 
 use crate::rig::{REPLICA, Rig, batches, offsets, partition, quiet};
 
@@ -26,7 +26,7 @@ fn with_gaps(rig: &mut Rig, replicas: &[ReplicaId], end: u64) {
 
 fn offer(rig: &Rig, replica_id: ReplicaId, range: Range<u64>) {
     let chunk = Chunk { range: offsets(range.clone()), batches: batches(range) };
-    rig.submit(Command::Fill { replica_id, chunk });
+    rig.submit(Command::Fill { replica_id, chunk, priority: Priority::Bulk });
 }
 
 fn take_stored(rig: &mut Rig) -> Vec<(ReplicaId, Range<Offset>)> {
