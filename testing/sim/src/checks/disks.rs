@@ -375,7 +375,10 @@ impl Checks {
             Completion::Read { id, result } => {
                 if let (Some(partition), Ok(chunk)) = (shadow.reading.remove(id), result) {
                     self.coverage.count("disk: history read");
-                    self.check_chunk(partition, chunk);
+                    // A read that was passed over claims nothing, even from within a batch.
+                    if !chunk.range.is_empty() || !chunk.batches.is_empty() {
+                        self.check_chunk(partition, chunk);
+                    }
                 }
             }
             Completion::Filled { replica_id, range, stored: true }
