@@ -173,7 +173,7 @@ impl Governor {
         may_probe: bool,
         now: Instant,
     ) -> Instant {
-        if !self.has_live_writes(now) || rule() == 1 {
+        if !self.has_live_writes(now) {
             return now;
         }
         self.lanes[way as usize].budget.turn_of(class, may_probe, now).clamp(now, now + INTERVAL)
@@ -193,7 +193,6 @@ impl Governor {
     /// What the budget allows in this time, or all that is wanted.
     pub fn bytes_in(&self, time: Duration, way: Direction, now: Instant) -> u64 {
         match self.has_live_writes(now) {
-            true if rule() == 1 => 1 << 20,
             true => {
                 (self.lanes[way as usize].budget.spare_bytes_per_s() * time.as_secs_f64()) as u64
             }
@@ -221,19 +220,6 @@ impl Governor {
             usage
         });
 
-        if rule() == 2 {
-            let live = self.live_bytes_per_s;
-            for (lane, usage) in self.lanes.iter_mut().zip(usages) {
-                let mut total = lane.budget.total_bytes_per_s();
-                if past.delay > Some(self.tolerance.harmless) {
-                    total = total.min(live + lane.used_bytes_per_s) * 0.95;
-                } else if usage.is_hungry {
-                    total += 0.03 * total.max(100e6);
-                }
-                lane.budget.set(total.max(live), live, now);
-            }
-            return Some(past);
-        }
         let tolerated = self.tolerance.harmless + self.noise;
         // The interval after a cut still has delays from before it.
         let delay = past.delay.filter(|_| self.since_cut > 0);
@@ -256,34 +242,6 @@ impl Governor {
         let may_grow = !self.is_delaying && (self.cuts == 0 || !self.is_strained());
         for (lane, usage) in self.lanes.iter_mut().zip(usages) {
             lane.relax(usage, may_grow, passed, self.live_bytes_per_s, now);
-        }
-        if let Ok(p) = std::env::var("HAWSER_TRACE")
-            && (past.background_bytes > 0 || self.since_cut < 20)
-        {
-            use std::io::Write;
-            let l = |l: &Lane| {
-                format!("{:.0}/{:.0}", l.used_bytes_per_s / 1e6, l.budget.spare_bytes_per_s() / 1e6)
-            };
-            let line = format!(
-                "{} {} {:?} live {:.0} in {} out {} d {:?} n {} c {} j {}\n",
-                std::process::id(),
-                if self.tolerance.harmless.as_millis() == 2 { "link" } else { "disk" },
-                now,
-                self.live_bytes_per_s / 1e6,
-                l(&self.lanes[0]),
-                l(&self.lanes[1]),
-                past.delay.map(|d| d.as_millis()),
-                self.noise.as_millis(),
-                if self.since_cut == 0 { self.cuts } else { 0 },
-                self.long_delays.count_ones()
-            );
-            std::fs::OpenOptions::new()
-                .append(true)
-                .create(true)
-                .open(p)
-                .unwrap()
-                .write_all(line.as_bytes())
-                .unwrap();
         }
         Some(past)
     }
@@ -322,13 +280,6 @@ impl Governor {
         (self.noise, self.cuts) = (delay.min(MOST_NOISE).mul_f64(1.5), 0);
         self.lanes.iter_mut().for_each(|lane| lane.undo_cuts(self.live_bytes_per_s, now));
     }
-}
-
-fn rule() -> u32 {
-    static RULE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("HAWSER_RULE").map_or(0, |it| it.parse().unwrap())
-    });
-    *RULE
 }
 
 impl Lane {
