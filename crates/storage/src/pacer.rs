@@ -37,7 +37,7 @@ const QUICK_BYTES_PER_S: f64 = 500e6;
 /// If group commits of this size follow each other without a pause, live writes want the whole device.
 const BACKLOG_BYTES: u64 = 3 << 20;
 const TOLERANCE: Tolerance =
-    Tolerance { harmless: Duration::from_millis(3), most_noise: Duration::from_secs(1) };
+    Tolerance { harmless: Duration::from_millis(3), most_noise: Duration::from_millis(40) };
 const QUICKEST_MEMORY: Duration = Duration::from_secs(1);
 const LEAST_NEEDED_BYTES_PER_S: f64 = 16e6;
 /// What an operation of background work counts as, in bytes.

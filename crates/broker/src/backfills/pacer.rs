@@ -129,11 +129,10 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, direction: Direction, bytes: usize, since: Instant) {
-        if matches!(direction, Direction::Fetching) {
-            let excess = bytes.saturating_sub(self.chunk_bytes(u32::MAX) as usize) as f64;
-            self.unavoidable =
-                Duration::from_secs_f64(excess / NARROW_BYTES_PER_S).min(MOST_JITTER);
-        }
+        let paced = self.governor.bytes_in(CHUNK_TIME, direction.into(), self.now);
+        let excess = (bytes as u64).saturating_sub(paced.max(LEAST_CHUNK_BYTES)) as f64;
+        self.unavoidable =
+            Duration::from_secs_f64(excess / NARROW_BYTES_PER_S).min(MOST_JITTER / 2);
         self.governor.charge(direction.into(), self.class(), bytes as u64, since);
     }
 

@@ -29,8 +29,10 @@ const JITTERY_INTERVALS: u32 = 2;
 const LONG_DELAY: Duration = Duration::from_millis(6);
 /// Delays up to this are put down to noise on weaker evidence.
 const SLIGHT: Duration = Duration::from_millis(15);
+/// Two of these in a row are answered however jittery the machine is.
+const GRAVE: Duration = Duration::from_millis(28);
 /// Noise beyond this is not remembered in full.
-const MOST_NOISE: Duration = Duration::from_millis(60);
+const MOST_NOISE: Duration = Duration::from_millis(20);
 /// No delay is noise while live writes take this share of all that was carried before the cuts.
 const CROWDED: f64 = 0.85;
 /// The share of the noise that is remembered from one interval to the next: half, after three seconds.
@@ -229,7 +231,8 @@ impl Governor {
             // A limit shows in every interval, so where chance is common only that counts.
             let is_jittery = (self.long_delays >> 3).count_ones() >= JITTERY_INTERVALS;
             let earlier = if is_jittery { last.min(second).min(third) } else { last.max(second) };
-            let recurring = delay.min(earlier);
+            let is_grave = delay.min(last) > GRAVE;
+            let recurring = delay.min(if is_grave { last } else { earlier });
             self.delays = [delay, last, second];
             self.long_delays = self.long_delays << 1 | u32::from(delay > LONG_DELAY);
             // A queue takes a while to drain.
@@ -317,7 +320,7 @@ impl Lane {
     fn undo_cuts(&mut self, live: f64, now: Instant) {
         if let Some(total) = self.uncut_bytes_per_s.take() {
             self.budget.set(total, live, now);
-            self.safe_bytes_per_s = Some(total * FIRST_CUT.powi(2));
+            self.safe_bytes_per_s = Some(total * FIRST_CUT);
         }
     }
 
