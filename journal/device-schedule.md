@@ -52,3 +52,4 @@ they get 20 to 40 MB/s of 100, which misses the target of 80%.
 
 While there are live writes, a copy begins at 8 MB/s on its link and grows by 30% every 100 ms, so a short one loses about a second. During a repair, clients' cold reads may fall
 to a quarter of a device even if it limits reads and writes apart. Partitions of one device count as separate devices.
+Where single batches are larger than a narrow link's chunks, delays of 60 ms are tolerated: with 20 the simulator's move used two thirds of the spare link. Pings then took up to 140 ms.

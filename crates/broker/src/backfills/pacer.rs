@@ -24,7 +24,7 @@ const LEAST_CHUNK_BYTES: u64 = 128 << 10;
 const QUICKEST_MEMORY: Duration = Duration::from_secs(15);
 const TOLERANCE: Tolerance =
     Tolerance { harmless: Duration::from_millis(2), most_noise: Duration::ZERO };
-const NARROW_BYTES_PER_S: f64 = 50e6;
+const MOST_UNAVOIDABLE: Duration = Duration::from_millis(60);
 const MOST_JITTER: Duration = Duration::from_millis(40);
 /// How long after the last sign of it a copy, or a repair, counts as going on.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub enum Direction {
 pub struct Pacer {
     governor: Governor,
     peers: BTreeMap<NodeId, Peer>,
-    /// The delay that the last chunk had to cause, since one batch was larger than what was asked for.
+    /// The delay that the last chunk may have caused, since one batch was larger than what was asked for.
     unavoidable: Duration,
     urgent_until: Instant,
     now: Instant,
@@ -129,10 +129,9 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, direction: Direction, bytes: usize, since: Instant) {
-        let paced = self.governor.bytes_in(CHUNK_TIME, direction.into(), self.now);
-        let excess = (bytes as u64).saturating_sub(paced.max(LEAST_CHUNK_BYTES)) as f64;
-        self.unavoidable =
-            Duration::from_secs_f64(excess / NARROW_BYTES_PER_S).min(MOST_JITTER / 2);
+        let paced = self.governor.bytes_in(CHUNK_TIME, direction.into(), self.now).max(1);
+        let excess = (bytes as u64).saturating_sub(paced.max(LEAST_CHUNK_BYTES));
+        self.unavoidable = CHUNK_TIME.mul_f64(excess as f64 / paced as f64).min(MOST_UNAVOIDABLE);
         self.governor.charge(direction.into(), self.class(), bytes as u64, since);
     }
 
