@@ -230,6 +230,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
 - [A second cluster told the operator to start a broker that was running](second-cluster-awaits-a-running-broker.md)
 - [A partition waited for a command if a holder was lost just as the controllers recovered lost decisions](leader-is-lost-just-after-a-salvage.md)
+- [After two restores, failovers that had been lost passed for a second history](lost-failovers-pass-for-a-second-history.md)
 - [A cut-off leader led alone for good, if its successor crashed at once](cut-off-leader-forgets-its-commit-bound.md)
 - [Nothing expired after the cluster time had leapt ahead and then gone back](suspension-outlives-a-set-back-time.md)
 - [The simulator took a second cluster for a fork of the metadata](simulator-takes-a-second-cluster-for-a-fork.md)

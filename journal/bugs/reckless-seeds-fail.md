@@ -2,15 +2,15 @@
 
 Open. Found by campaigns of new seeds, in which most controllers lose their disks beside other faults.
 
-    cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001500000000
+    cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000
 
-Each class of failure so far that could be replayed is fixed. But no campaign has come near 50,000 clean seeds, and the last one still found two new classes.
+Each class of failure so far that could be replayed is fixed. But no campaign has come near 50,000 clean seeds, and each has still found a new class.
 
 | code | first seed | passed | failed |
 |---|---|---|---|
 | `3b39e540` | 1000001000000000 | 12,147 | 14 |
 | with most of the fixes below | 1000001100000000 | 7,864 | 8 |
-| with all but the last in each table | 1000001300000000, 1000001400000000 | 4,908 | 2 |
+| with all but the last two faults of the product, and the last of the simulator | 1000001300000000, 1000001400000000 | 4,908 | 2 |
 
 Each was stopped early, and a run ends at its first failure. A seed replays only on the code that it was found with.
 
@@ -19,6 +19,7 @@ Each was stopped early, and a run ends at its first failure. A seed replays only
 | [A cut-off leader forgot its commit bound](cut-off-leader-forgets-its-commit-bound.md) | No write, or no end of a transaction, in a siege |
 | [A salvage forgot who had kept running](leader-is-lost-just-after-a-salvage.md) | A partition stayed offline |
 | [A suspension outlived a time that was set back](suspension-outlives-a-set-back-time.md) | Retention was late |
+| [Lost failovers passed for a second history](lost-failovers-pass-for-a-second-history.md) | No broker served again |
 | [A disk was told late that the time had gone back](disk-is-told-late-of-a-set-back-time.md) | A record was compacted early |
 
 | fault of the simulator | now |

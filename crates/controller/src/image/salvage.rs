@@ -68,7 +68,8 @@ impl Versions {
         copies.sort_by_key(|it| it.position);
         let mut chosen = &own.cluster;
         for copy in &copies {
-            let continues = copy.descends_from(chosen.position)
+            let continues = (copy.descends_from(chosen.position)
+                || copy.descends_from(own.cluster.position) && leaves_behind(copy, chosen))
                 && from.is_none_or(|it| copy.descends_from(it.position));
             // What only the controllers have has not counted, and no broker has acted on it.
             if continues || seen.iter().all(|it| copy.descends_from(it.position)) {
@@ -84,8 +85,9 @@ impl Versions {
         let (own, chosen) = (self.own.cluster.position, &self.chosen);
         self.copies.iter().any(|copy| {
             let was_left_behind = chosen.descends_from(own)
-                && !copy.descends_from(own)
-                && copy.witness().is_some_and(|it| self.own.has_structure_of(it));
+                && (leaves_behind(chosen, copy)
+                    || !copy.descends_from(own)
+                        && copy.witness().is_some_and(|it| self.own.has_structure_of(it)));
             !chosen.descends_from(copy.position) && !was_left_behind
         })
     }
@@ -166,6 +168,12 @@ impl Versions {
         new.epoch = LeaderEpoch::new(new.epoch.get() + leap);
         new
     }
+}
+
+/// Whether the `later` version went on without the other, and lacks nothing of it but failovers.
+fn leaves_behind(later: &Cluster, other: &Cluster) -> bool {
+    later.position > other.position
+        && other.witness().is_some_and(|it| later.descends_from(it.last_structural))
 }
 
 hawser_format::schema! {

@@ -65,3 +65,29 @@ fn two_restored_controllers_still_wait_for_most_brokers_when_the_third_dies() {
     start_all(&mut sim);
     assert_served_again(&mut sim, billing);
 }
+
+/// The simulator found this as seed 1000000000000455.
+#[test]
+fn failovers_that_restored_controllers_went_on_without_are_no_second_history_after_the_next_restore()
+ {
+    let mut sim = Sim::with_brokers(5);
+    let scans = sim.create_partition([A, D, E]);
+    let backups = back_up_controllers(&mut sim);
+    black_out_brokers(&mut sim);
+    sim.run_until_led_by_another_than(scans, A);
+    sim.write(&Parcel::plain(scans, "on D and E"));
+    sim.kill(A, Blackout);
+    restore_controllers(&mut sim, &backups);
+    sim.checks.allow_lost_decisions(true);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[A, B, C]);
+    sim.run_for(seconds(10));
+
+    sim.kill(A, Blackout);
+    restore_controllers(&mut sim, &backups);
+    start_all(&mut sim);
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.metadata_wait().map(|it| it.text), None);
+    assert_eq!(sim.consume(scans), ["on D and E"]);
+}
