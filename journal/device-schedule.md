@@ -23,11 +23,14 @@ Live writes take 90 of 131 MB/s, and sorting wants the rest. In the first run th
 | **the governor,** before its last correction | 1,860, 40, 41 | 4,948, 1,073, 116 | 91, 121, 128 |
 
 One job in flight empties the bucket early in every period. The plain cut takes each chance delay for a limit, and leaves five sixths of the spare bandwidth unused.
-Both are in the commit "Try two other rules for background work".
+Both are in the commit aa4732a5.
 
 The governor's trace showed stalls of 35 to 58 ms for half a second, after it had put slight ones down to noise and then grown quickly. On the slow volume
 (`speed tidewater-disk --device slow --rate 20000`) it had learnt up to 90 ms of noise: p99 was 281, 223 and 274 ms with 4 to 9 MB/s of sorting, against 167, 176 and 165 for the
-old pacer, which sorted nothing. So two long stalls in a row now always bring a cut, noise is at most 30 ms, and growth after it is gentle. **That correction has been tested in the model only.**
+old pacer, which sorted nothing. So two long stalls in a row now always bring a cut, noise is at most 30 ms, and growth after it is gentle. **On a cloud volume that correction has been tested in the model only.**
+
+**On a slow volume it is not enough.** At 4,883 events a second, with journal files of 16 MiB, on a busy machine, one run each: p99 was 186 ms, against 83 for the old pacer, which left twice
+as much unsorted. Live commits alone took about 160 operations a second there. Charging sorting's operations up to nine times as much while commits are spaced gave 169 ms, so we dropped that. We did not trace these runs.
 
 In the model (`storage/pacer/tests.rs`), on a cloud volume, sorting or a move takes 85 to 90% of what is spare at a p99 of 2 to 3 ms, and so do six disks on one volume. On a slow volume
 they get 20 to 40 MB/s of 100, which misses the target of 80%.
