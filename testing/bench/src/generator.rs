@@ -35,12 +35,13 @@ use kafka_protocol::messages::{GroupId, TopicName};
 use parking_lot::Mutex;
 
 use self::consumer_group::ConsumerGroup;
+pub use self::fetch::end_offset;
 use self::lane::Batching;
 use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
 pub use self::reader::Overtaken;
 use self::reader::Reader;
-pub use self::replay::{ensure_expired, read_back, read_back_as_group, replay};
+pub use self::replay::{ensure_expired, read_back, read_back_as_group, read_back_from, replay};
 use self::routes::Routes;
 pub use self::socket::Socket;
 pub use self::straggler::Straggler;

@@ -16,6 +16,7 @@ mod link;
 mod load;
 mod measurement;
 mod memory;
+mod mirror;
 mod moves;
 mod overload;
 mod page_cache;
@@ -80,6 +81,8 @@ enum Benchmark {
     Replay(cold_reads::Replay),
     /// How much of a device's bandwidth a group, or one partition's reader, reads cold history with.
     History(history::History),
+    /// How fast a mirror copies history, how far it trails the fleet, and how soon it is promoted.
+    Mirror(mirror::Mirror),
     /// How much space stays in use after topics expire and replicas move.
     Space(space::Space),
     /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
@@ -129,6 +132,7 @@ fn main() -> Result<()> {
         Benchmark::Storm(storm) => storm.run(&out),
         Benchmark::Replay(replay) => replay.run(&out),
         Benchmark::History(history) => history.run(&out),
+        Benchmark::Mirror(mirror) => mirror.run(&out),
         Benchmark::Space(space) => space.run(&out),
         Benchmark::Export(export) => export.run(),
         Benchmark::Stub(stub) => stub.run(),

@@ -44,9 +44,22 @@ pub fn of_all(
 }
 
 pub fn earliest(leader: &mut Connection, topic: &TopicName, partition: u32) -> Result<i64> {
-    let query = ListOffsetsPartition::default()
-        .with_partition_index(partition as i32)
-        .with_timestamp(EARLIEST);
+    list_offset(leader, topic, partition, EARLIEST)
+}
+
+pub fn end_offset(leader: &mut Connection, topic: &TopicName, partition: u32) -> Result<i64> {
+    const LATEST: i64 = -1;
+    list_offset(leader, topic, partition, LATEST)
+}
+
+fn list_offset(
+    leader: &mut Connection,
+    topic: &TopicName,
+    partition: u32,
+    what: i64,
+) -> Result<i64> {
+    let query =
+        ListOffsetsPartition::default().with_partition_index(partition as i32).with_timestamp(what);
     let topic = ListOffsetsTopic::default().with_name(topic.clone()).with_partitions(vec![query]);
     let request =
         ListOffsetsRequest::default().with_replica_id(BrokerId(-1)).with_topics(vec![topic]);

@@ -1,6 +1,7 @@
 //! Goes back through what a generator has already read once.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +9,7 @@ use kafka_protocol::messages::BrokerId;
 
 use super::ledger::Reading;
 use super::{Shared, fetch, records};
-use crate::admin::persist;
+use crate::admin::{Layout, persist};
 use crate::wire::Connection;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,17 +74,31 @@ pub fn read_back_as_group(shared: &Shared, broker: BrokerId) -> Result<u64> {
         let members = (0..shared.load.consumers as usize).map(|member| {
             let mut partitions = shared.group.assignment(member);
             partitions.retain(|&it| shared.routes.leader(it) == broker);
-            scope.spawn(move || read_back_as_member(shared, broker, partitions))
+            scope.spawn(move || {
+                read_back_as_member(shared, shared.routes.brokers[&broker], partitions)
+            })
         });
         Vec::from_iter(members).into_iter().map(|it| it.join().expect("a member panicked")).sum()
     })
 }
 
-fn read_back_as_member(shared: &Shared, broker: BrokerId, mut unread: Vec<u32>) -> Result<u64> {
+/// The same for every broker at once, with one member each, in any cluster that has the topic.
+pub fn read_back_from(shared: &Shared, layout: &Layout) -> Result<u64> {
+    std::thread::scope(|scope| {
+        let members = layout.brokers.iter().map(|(id, &broker)| {
+            let led = layout.partitions.iter().filter(|it| it.leader_id == *id);
+            let led = led.map(|it| it.partition_index as u32).collect();
+            scope.spawn(move || read_back_as_member(shared, broker, led))
+        });
+        Vec::from_iter(members).into_iter().map(|it| it.join().expect("a member panicked")).sum()
+    })
+}
+
+fn read_back_as_member(shared: &Shared, broker: SocketAddr, mut unread: Vec<u32>) -> Result<u64> {
     const STOCK_PARTITION_BYTES: i32 = 1 << 20;
     let first = |partition: u32| shared.readings[partition as usize].lock();
     let mut readings = BTreeMap::from_iter(unread.iter().map(|&it| (it, Reading::default())));
-    let mut leader = Connection::open(shared.routes.brokers[&broker], TIMEOUT)?;
+    let mut leader = Connection::open(broker, TIMEOUT)?;
     loop {
         unread.retain(|it| readings[it].offset < first(*it).offset);
         if unread.is_empty() {
