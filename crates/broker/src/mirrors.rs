@@ -172,20 +172,21 @@ fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {
 fn append(
     env: &mut Env,
     replicas: &mut ReplicaManager,
-    Run { led, from, batches, source_start }: Run,
+    run @ Run { led, from, source_start, .. }: Run,
     wait: impl FnOnce() -> Waiter,
 ) -> Option<CopiedLog> {
-    let bytes = batches.iter().map(Batch::size).sum();
+    let bytes = run.batches.iter().map(Batch::size).sum();
     let open = open_to_copies(env.view, replicas, led, bytes);
     let (replica_id, mut log) = open.filter(|(_, log)| log.end == from && !log.has_loss)?;
     if source_start > log.start {
         let reason = DeletionReason::Source;
         replicas.propose_log_start(env, replica_id, source_start, reason, Waiter::Nobody);
     }
-    if let Some(last) = batches.last().map(|it| it.header) {
+    if let Some(last) = run.batches.last().map(|it| it.header) {
         log.end = last.end();
-        replicas.append_copied(replica_id, batches, env.view.clock.cluster_now());
-        replicas.await_commit(env, replica_id, last.base, COMMIT_TIMEOUT, wait());
+        replicas.append_copied(replica_id, run, env.view.clock.cluster_now());
+        let last = Offset::new(log.end.get() - 1);
+        replicas.await_commit(env, replica_id, last, COMMIT_TIMEOUT, wait());
     }
     Some(log)
 }

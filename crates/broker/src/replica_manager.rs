@@ -23,10 +23,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hawser_mirror::calls::Run;
 use hawser_model::{
     ClusterNow, Compaction, Instant, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
 };
-use hawser_protocol::batch::{Batch, Submitted};
+use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{DeletionReason, Request};
@@ -125,9 +126,12 @@ impl ReplicaManager {
     }
 
     /// The same for another cluster's batches, which must continue the log.
-    pub fn append_copied(&mut self, replica_id: ReplicaId, batches: Vec<Batch>, now: ClusterNow) {
+    pub fn append_copied(&mut self, replica_id: ReplicaId, mut run: Run, now: ClusterNow) {
         let (leader, log) = self.replicas.edit_leader(replica_id).expect("only a leader appends");
-        leader.append_copied(log, batches, now)
+        if run.passes_deletion {
+            leader.abort_in_hole(log, &mut run.batches, now);
+        }
+        leader.append_copied(log, run.batches, now)
     }
 
     /// Waits until the batch that ends at offset `last` is committed, or is in doubt.

@@ -45,6 +45,8 @@ pub struct Run {
     /// None, if only the log start offset is to move.
     pub batches: Vec<Batch>,
     pub source_start: Offset,
+    /// Whether a hole at `from` is of records that the source has deleted, perhaps with their markers.
+    pub passes_deletion: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -41,6 +41,8 @@ pub struct Task {
     pub source_epoch: LeaderEpoch,
     /// `delete.retention.ms`, if the topic is compacted.
     pub tombstone_age: Option<Duration>,
+    /// Whether its application deletes records as soon as it has read them, so that no copy needs those.
+    pub is_purged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +87,7 @@ struct Copying {
     last_epoch: Option<LeaderEpoch>,
     /// Until it has its first record, a copy begins wherever the source's log does.
     is_blank: bool,
+    /// It is beyond the copy's end only if the offsets between are to be passed over.
     source_start: Offset,
     /// `None` until a fetch has been answered.
     source_end: Option<Offset>,
@@ -101,7 +104,7 @@ impl Copying {
     }
 
     fn next_offset(&self) -> Offset {
-        if self.is_blank { self.log.end.max(self.source_start) } else { self.log.end }
+        self.log.end.max(self.source_start)
     }
 
     /// A session's answers leave out the partitions that have nothing new.

@@ -92,12 +92,26 @@ pub fn tasks(
             listed.and_then(|it| *it.leaders.get(index as usize)?)
         {
             let tombstone_age = topic.settings.effective_compaction().map(|it| it.tombstone_age);
-            let task =
-                Task { led, topic: Arc::from(topic.name.as_str()), source_epoch, tombstone_age };
+            let task = Task {
+                led,
+                topic: Arc::from(topic.name.as_str()),
+                source_epoch,
+                tombstone_age,
+                is_purged: is_purged(topic),
+            };
             tasks.entry(leader).or_default().insert(key, task);
         }
     }
     tasks
+}
+
+/// Kafka Streams deletes the records of its repartition topics a moment after it has read them. Nothing else
+/// does, since they have no retention. A mirror would halt on them whenever it was that moment behind.
+fn is_purged(Topic { name, settings, .. }: &Topic) -> bool {
+    const ENDINGS: [&str; 3] =
+        ["-repartition", "-subscription-registration-topic", "-subscription-response-topic"];
+    let is_kept = settings.retention.age.is_none() && settings.retention.bytes.is_none();
+    is_kept && !settings.cleanup.compact && ENDINGS.iter().any(|it| name.ends_with(it))
 }
 
 /// The one broker that looks for new topics and configs. Two that both think so do no harm.

@@ -67,8 +67,13 @@ fn answer(input: &[u8]) {
     let (mut fetcher, key, now) = (Fetcher::default(), (TOPIC, 0), Timestamp::default());
     let (source_epoch, tombstone_age) = (LeaderEpoch::default(), None);
     let led = Led { partition: PartitionId::default(), epoch: source_epoch };
-    fetcher
-        .assign(&[(key, Task { led, topic: "scans".into(), source_epoch, tombstone_age })].into());
+    fetcher.assign(
+        &[(
+            key,
+            Task { led, topic: "scans".into(), source_epoch, tombstone_age, is_purged: false },
+        )]
+        .into(),
+    );
     fetcher.take_location(key, CopiedLog::default(), &Map::default(), now);
     fetcher.fetch_request();
     for (_, run) in fetcher.take_fetched(fetched, "old", (now, now)) {

@@ -73,6 +73,11 @@ impl Client {
         self.call(self.agent.get(self.url(path)), RequestBuilder::call)
     }
 
+    pub fn get_within<T: DeserializeOwned>(&self, path: &str, timeout: Duration) -> Result<T> {
+        let request = self.agent.get(self.url(path)).config().timeout_global(Some(timeout)).build();
+        self.call(request, RequestBuilder::call)
+    }
+
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
     }

@@ -166,8 +166,13 @@ impl Target {
         self.http(&port.address)?.post(&path, body)
     }
 
-    pub fn get<T: DeserializeOwned>(&self, port: &HttpPort, path: &str) -> Result<T> {
-        self.http(&port.address)?.get(&api::meant_for(path, &port.owner.boot))
+    pub fn get<T: DeserializeOwned>(
+        &self,
+        port: &HttpPort,
+        path: &str,
+        timeout: Duration,
+    ) -> Result<T> {
+        self.http(&port.address)?.get_within(&api::meant_for(path, &port.owner.boot), timeout)
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {

@@ -121,6 +121,14 @@ pub fn leave_a_transaction_open(bootstrap: &str, value: &str) -> Result<()> {
 }
 
 pub fn open_a_transaction(broker: &mut Connection, id: &str, value: &str) -> Result<ProducerId> {
+    open_a_transaction_in(broker, (id, TOPIC), value)
+}
+
+pub fn open_a_transaction_in(
+    broker: &mut Connection,
+    (id, topic): (&str, &str),
+    value: &str,
+) -> Result<ProducerId> {
     let id = StrBytes::from(id.to_owned());
     let find = FindCoordinatorRequest::default().with_key_type(1).with_key(id.clone());
     let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
@@ -135,7 +143,7 @@ pub fn open_a_transaction(broker: &mut Connection, id: &str, value: &str) -> Res
     let batch = Builder::new().transactional(stamp);
     let batch = batch.record(Timestamp::new(1), None, Some(value.as_bytes())).finish();
     let request =
-        client::produce_request("scans", [(0, &batch)]).with_transactional_id(Some(id.into()));
+        client::produce_request(topic, [(0, &batch)]).with_transactional_id(Some(id.into()));
     retry_for(PATIENCE, || {
         let code = broker.call(&request, 12)?.responses[0].partition_responses[0].error_code;
         ensure!(code == 0, "error {code}");

@@ -69,9 +69,13 @@ fn expect_status(copy: &Cluster, words: &str) -> Result<()> {
 }
 
 fn delete_before(cluster: &Cluster, offset: i64) -> Result<Option<ErrorCode>> {
+    purge(cluster, "scans", offset)
+}
+
+fn purge(cluster: &Cluster, topic: &'static str, offset: i64) -> Result<Option<ErrorCode>> {
     let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
     let topic = DeleteRecordsTopic::default()
-        .with_name(TopicName("scans".into()))
+        .with_name(TopicName(topic.into()))
         .with_partitions(partitions);
     let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(60_000);
     let answer = Connection::to(cluster.bootstrap())?.call(&request, 2)?;
@@ -232,4 +236,31 @@ fn groups_follow_the_source_within_the_copy_until_they_move_here() -> Result<()>
     assert_eq!(status["groups_moved"], serde_json::json!(["billing"]));
     assert_eq!([position(&copy, "billing")?, position(&copy, "audit")?], ["3", "5"]);
     copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_site_that_is_lost_fails_over_and_comes_back_with_its_offsets() -> Result<()> {
+    let (mut first, second) = pair()?;
+    say(&first, "group reset billing --topic scans --to 7")?;
+    catch_up(&second)?;
+    say(&second, "mirror pause old")?;
+    write(&first, 100..105)?;
+    // A site that hangs is harder to tell than one that refuses connections.
+    first.pause(1)?;
+
+    let promotion = say(&second, "mirror promote old --force")?;
+    assert!(promotion.contains("from these offsets on, by partition: 10"), "{promotion}");
+    write(&second, 10..20)?;
+    assert_eq!(position(&second, "billing")?, "7");
+
+    first.kill_together(&[1, 1001])?;
+    first.up()?;
+    assert_eq!(say(&first, "consume scans --from 10 --until end")?, numbers(100..105));
+    say(&first, "topic delete scans")?;
+    say(&first, &format!("mirror create old --from {}", second.bootstrap()))?;
+    say(&first, "mirror promote old")?;
+    assert_eq!(records(&first, "scans")?, records(&second, "scans")?);
+    write(&first, 20..25)?;
+    assert_eq!((values(&first)?, position(&first, "billing")?), (numbers(0..25), "8".to_owned()));
+    first.finish().and(second.finish())
 }

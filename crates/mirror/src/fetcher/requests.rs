@@ -104,7 +104,7 @@ impl Fetcher {
                 }
                 None => self.retry(key),
                 Some(start) if start <= wanted => self.halt(key, HaltCause::Truncated(last)),
-                Some(start) if start > it.log.end && !it.is_blank => {
+                Some(start) if start > it.log.end && !it.is_blank && !it.task.is_purged => {
                     self.halt(key, HaltCause::Expired(start))
                 }
                 Some(start) => {
@@ -183,6 +183,7 @@ impl Fetcher {
                     from: log.end,
                     batches: Vec::new(),
                     source_start,
+                    passes_deletion: false,
                 });
             }
         }
@@ -217,7 +218,8 @@ impl Fetcher {
         let is_late =
             it.task.tombstone_age.zip(it.caught_up_at).is_some_and(|(age, at)| now - at > age);
         let last = it.log.last.take_if(|_| !records.is_empty()).map(|last| last.likeness);
-        let copied = match it.is_blank && records.is_empty() && start == end {
+        let passes_deletion = it.source_start > from;
+        let copied = match (it.is_blank || passes_deletion) && records.is_empty() && start == end {
             true => Copied::up_to_start(from, start),
             false => Copied::read(records, (from, last), source),
         };
@@ -235,7 +237,13 @@ impl Fetcher {
                 }
                 self.untrimmed.extend(it.is_untrimmed().then_some(key));
                 self.advanced.insert(key);
-                let run = Run { led: it.task.led, from, batches, source_start: Offset::ZERO };
+                let run = Run {
+                    led: it.task.led,
+                    from,
+                    batches,
+                    source_start: Offset::ZERO,
+                    passes_deletion,
+                };
                 return Some(run).filter(|it| !it.batches.is_empty());
             }
         };

@@ -47,7 +47,17 @@ impl Rig {
         let (source_epoch, tombstone_age) = (LeaderEpoch::new(source_epoch), Some(MINUTE));
         let mut rig = Self { fetcher: Fetcher::default(), now: Timestamp::new(0) };
         rig.fetcher.assign(
-            &[(KEY, Task { led: LED, topic: "scans".into(), source_epoch, tombstone_age })].into(),
+            &[(
+                KEY,
+                Task {
+                    led: LED,
+                    topic: "scans".into(),
+                    source_epoch,
+                    tombstone_age,
+                    is_purged: false,
+                },
+            )]
+            .into(),
         );
         rig.locate(log);
         rig

@@ -105,7 +105,7 @@ pub enum HaltCause {
     Expired(Offset),
     /// The copy fell so far behind that compaction may have removed tombstones and markers.
     Compacted,
-    /// The next batch is corrupt, or of a format from before Kafka 0.11.
+    /// The next batch is corrupt, over 100 MiB, or of a format from before Kafka 0.11.
     Unreadable,
     /// An unclean election in this cluster has given up some of the copy.
     LostHere,
@@ -168,7 +168,7 @@ impl fmt::Display for Halt {
                  compacted away tombstones that it lacks",
             ),
             HaltCause::Unreadable => f.write_str(
-                "the source's next batch is corrupt, or of a format from before Kafka 0.11",
+                "the source's next batch is corrupt, over 100 MiB, or of a format from before Kafka 0.11",
             ),
             HaltCause::LostHere => {
                 f.write_str("an unclean election in this cluster has given up some of the copy")

@@ -29,6 +29,7 @@ const LIST_PAUSE: Duration = Duration::from_millis(150);
 const IDLE_PAUSE: Duration = Duration::from_millis(50);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_FAILOVER: Duration = Duration::from_secs(5);
 
 type Tasks = Arc<BTreeMap<Key, Task>>;
 /// By the source's address. A fetcher ends when its sender is dropped.
@@ -73,8 +74,15 @@ fn reassign(
         let (old, sender) = earlier.remove(address).unwrap_or_else(|| {
             let ((sender, orders), address) = (mpsc::channel(), address.clone());
             worker.spawn("mirror-fetch", move |worker, source, _| {
-                Fetching { worker, source, address, fetcher: Fetcher::default(), committing: None }
-                    .run(&orders)
+                Fetching {
+                    worker,
+                    source,
+                    address,
+                    fetcher: Fetcher::default(),
+                    committing: None,
+                    closed_since: None,
+                }
+                .run(&orders)
             });
             (Tasks::default(), sender)
         });
@@ -92,6 +100,8 @@ struct Fetching<'a> {
     address: String,
     fetcher: Fetcher,
     committing: Option<(Vec<Key>, oneshot::Receiver<Answer>)>,
+    /// Since when some partition has taken no copies.
+    closed_since: Option<Timestamp>,
 }
 
 impl Fetching<'_> {
@@ -126,7 +136,7 @@ impl Fetching<'_> {
     }
 
     fn fetch(&mut self) -> Result<()> {
-        let Self { worker, source, address, fetcher, committing } = self;
+        let Self { worker, source, address, fetcher, committing, closed_since } = self;
         let (keys, led): (Vec<_>, _) = fetcher.to_locate(now()).into_iter().unzip();
         if !keys.is_empty() {
             // A late refusal of an earlier run must not count against the new location.
@@ -136,6 +146,13 @@ impl Fetching<'_> {
                 .transpose()?;
             let (logs, lags) =
                 (logs(worker.home.call(Call::Locate(led)))?, worker.lag_by_partition.lock());
+            let closed = logs.iter().filter(|it| it.is_none()).count();
+            *closed_since = closed_since.or(Some(now())).filter(|_| closed > 0);
+            if closed_since.is_some_and(|since| now() - since > LONGEST_FAILOVER) {
+                let why =
+                    "are under min.insync.replicas here, or on a full disk; see `hawser status`";
+                worker.note("appending", Err(anyhow!("{closed} of its partitions {why}")));
+            }
             let found = keys.into_iter().zip(logs).filter_map(|(key, log)| Some((key, log?)));
             found.for_each(|(key, log)| fetcher.take_location(key, log, &lags, now()));
         }

@@ -4,7 +4,7 @@
 //!
 //! No answer has a secret, and only a super user can make a broker connect to a new address.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -24,14 +24,13 @@ use crate::client::Remote;
 impl Mirrors {
     /// One for each mirror, and for each deleted one that has left read-only topics.
     pub async fn reports(self: &Arc<Self>) -> Result<Vec<Report>> {
-        self.with_latest_metadata(|mirrors, cluster| {
+        let (mirrors, cluster) = (Arc::clone(self), self.latest_metadata().await?);
+        let report = move || {
             let copies = cluster.topics().filter_map(|it| Some(&it.mirrored()?.mirror));
-            let names = std::collections::BTreeSet::from_iter(
-                cluster.mirrors().map(|it| &it.name).chain(copies),
-            );
-            Ok(names.into_iter().map(|name| mirrors.report(cluster, name)).collect())
-        })
-        .await
+            let names = BTreeSet::from_iter(cluster.mirrors().map(|it| &it.name).chain(copies));
+            names.into_iter().map(|name| mirrors.report(&cluster, name)).collect()
+        };
+        Ok(self.home.helpers.spawn_blocking(report).await?)
     }
 
     fn report(&self, cluster: &Cluster, name: &str) -> Report {
@@ -50,7 +49,7 @@ impl Mirrors {
     }
 
     pub async fn survey_source(self: &Arc<Self>, name: String) -> Result<Survey> {
-        self.with_latest_metadata(move |_, cluster| {
+        self.ask_source(move |_, cluster| {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
             let (mut source, selector) = reach(mirror)?;
@@ -61,7 +60,7 @@ impl Mirrors {
 
     /// The caller must be a super user.
     pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
-        self.with_latest_metadata(move |mirrors, cluster| {
+        self.ask_source(move |mirrors, cluster| {
             let NewMirror { name, source, selection, is_plan } = new;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
@@ -84,20 +83,21 @@ impl Mirrors {
         .await
     }
 
-    /// Runs `act` on a thread that may block, with metadata that has every earlier decision.
-    async fn with_latest_metadata<T: Send + 'static>(
+    /// It has every decision from before this call.
+    async fn latest_metadata(&self) -> Result<Cluster> {
+        let answer = self.home.relay.ask(Rights::UNLIMITED, Request::Barrier).await;
+        answer.context("no controller answered in time")?;
+        self.home.status.own_metadata().await.context("this broker is not responding")
+    }
+
+    /// A source that hangs must not use up the threads that also hash passwords and look up names.
+    async fn ask_source<T: Send + 'static>(
         self: &Arc<Self>,
         act: impl FnOnce(&Self, &Cluster) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (home, mirrors) = (&self.home, Arc::clone(self));
-        home.relay
-            .ask(Rights::UNLIMITED, Request::Barrier)
-            .await
-            .context("no controller answered in time")?;
-        let cluster = home.status.own_metadata().await.context("this broker is not responding")?;
-        // A source that hangs must not use up the threads that hash passwords and look up names.
         let turn = Arc::clone(&self.turns).acquire_owned().await?;
-        home.helpers.spawn_blocking(move || (act(&mirrors, &cluster), turn).0).await?
+        let (mirrors, cluster) = (Arc::clone(self), self.latest_metadata().await?);
+        self.home.helpers.spawn_blocking(move || (act(&mirrors, &cluster), turn).0).await?
     }
 }
 

@@ -16,6 +16,8 @@ use super::{
     Batch, BatchHeader, Contents, Fingerprint, Invalid, Kind, PREFIX_BYTES, Submitted, record,
 };
 
+/// The largest batch that a producer could have written here.
+const MOST_BYTES: usize = 100 << 20;
 /// The most offsets that one batch can cover.
 const MOST_SPAN: u64 = i32::MAX as u64;
 /// A longer hole, of nine trillion offsets, is taken for corruption.
@@ -87,6 +89,21 @@ impl BatchHeader {
     }
 }
 
+impl Batch {
+    /// Puts `marker` at the first offset of this batch, which fills a hole. Returns it, and the rest if any.
+    pub fn begin_hole_with(self, marker: Submitted) -> (Self, Option<Self>) {
+        let BatchHeader { base, contents, .. } = self.header;
+        let at = |base, Submitted { contents, body, .. }| Self {
+            header: BatchHeader { base, contents, ..self.header },
+            body,
+        };
+        (
+            at(base, marker),
+            (contents.span > 1).then(|| at(base + 1, Submitted::skip(contents.span - 1))),
+        )
+    }
+}
+
 impl Copied {
     /// Reads what a Fetch returned for one partition of the cluster `source`, whose copy ends at `end`.
     /// A fetch from before that offset is compared with the copy's `last` batch.
@@ -131,6 +148,9 @@ impl Copied {
         records.advance(PREFIX_BYTES);
         let body = records.split_to(body_bytes);
         let (fields, stored) = Fields::verify(&body)?;
+        if body_bytes > MOST_BYTES {
+            return Err(Invalid::TooLarge.into());
+        }
         let span = u64::try_from(fields.last_offset_delta).map_err(|_| Invalid::Offsets)? + 1;
         let count = u64::try_from(fields.count).ok().filter(|it| *it <= span && span <= MOST_SPAN);
         let count = count.ok_or(Invalid::Count)?;

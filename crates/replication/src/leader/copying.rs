@@ -10,6 +10,7 @@ use hawser_protocol::batch::{Batch, Outcome, Submitted};
 
 use super::Leader;
 use crate::Log;
+use crate::producer_state::Producer;
 
 impl Leader {
     /// The batches must continue the log.
@@ -22,14 +23,29 @@ impl Leader {
         log.fold_uncommitted();
     }
 
+    /// Ends the open transactions within the hole that `batches` begin with, if they do. The source has deleted
+    /// their records, and may have deleted their markers, each of which took one of the hole's offsets.
+    pub fn abort_in_hole(&self, log: &mut Log, batches: &mut Vec<Batch>, now: ClusterNow) {
+        for producer in log.producers_in_transaction() {
+            if batches.first().is_some_and(Batch::is_empty) {
+                let (marker, rest) = batches.remove(0).begin_hole_with(abort_of(&producer, now));
+                self.append_copied(log, vec![marker], now);
+                batches.splice(..0, rest);
+            }
+        }
+    }
+
     /// One that spans a loss is left to an operator, as any other is.
     pub fn abort_copied_transactions(&self, log: &mut Log, now: ClusterNow) {
         for it in log.producers_in_transaction() {
             if !it.id.may_be_issued_here() && !self.spans_loss(log, it.id) {
-                let serial = it.last_marker().unwrap_or_default();
-                let marker = Submitted::marker(it.id, it.epoch, Outcome::Abort, serial, now.wall);
-                self.append(log, marker, now.latest);
+                self.append(log, abort_of(&it, now), now.latest);
             }
         }
     }
+}
+
+fn abort_of(producer: &Producer, now: ClusterNow) -> Submitted {
+    let serial = producer.last_marker().unwrap_or_default();
+    Submitted::marker(producer.id, producer.epoch, Outcome::Abort, serial, now.wall)
 }

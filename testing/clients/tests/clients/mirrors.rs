@@ -6,14 +6,22 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use hawser_clients::*;
 use hawser_harness::{binary, run, wait_for};
-use hawser_protocol::kafka::messages::CreateTopicsRequest;
 use hawser_protocol::kafka::messages::create_topics_request::{
     CreatableTopic, CreatableTopicConfig,
 };
+use hawser_protocol::kafka::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
+use hawser_protocol::kafka::messages::{CreateTopicsRequest, DeleteRecordsRequest};
 
 use crate::streams::{Instance, catch_up, counted};
 
 const TRANSACTIONS: usize = 12;
+const QUICK: [&str; 3] = [
+    "log.cleaner.backoff.ms=200",
+    "broker.session.timeout.ms=4000",
+    "broker.heartbeat.interval.ms=500",
+];
 const KEYS: usize = 20;
 const COMPACTED: [(&str, &str); 3] =
     [("cleanup.policy", "compact"), ("segment.ms", "100"), ("min.cleanable.dirty.ratio", "0")];
@@ -154,16 +162,68 @@ fn move_in_from(mut old: Subject) -> Result<()> {
 
 #[test]
 fn live_applications_move_in_from_kafka_with_every_record_at_its_old_offset() -> Result<()> {
-    let quick = [
-        "log.cleaner.backoff.ms=200",
-        "broker.session.timeout.ms=4000",
-        "broker.heartbeat.interval.ms=500",
-    ];
-    move_in_from(Subject::kafka_with(3, &quick)?)
+    move_in_from(Subject::kafka_with(3, &QUICK)?)
 }
 
 #[test]
 fn live_applications_move_in_from_another_hawser_with_every_record_at_its_old_offset() -> Result<()>
 {
     move_in_from(Subject::hawser(3)?)
+}
+
+/// Kafka acknowledges from the page cache, so a power cut can take the end of its log, whose offsets it then reuses.
+#[test]
+fn a_kafka_that_loses_expires_or_re_creates_a_topic_stops_only_that_one() -> Result<()> {
+    const TOPICS: [&str; 4] = ["cut", "expired", "remade", "sound"];
+    let (mut old, new) = (Subject::kafka_with(1, &QUICK)?, Subject::hawser(1)?);
+    let write = |old: &Subject, topic: &str, scans: std::ops::Range<usize>| {
+        let mut kcat = hawser_stock::kcat()?;
+        let lines = String::from_iter(scans.map(|it| scan(it) + "\n"));
+        Program::run(
+            kcat.args(["-P", "-b", &old.bootstrap(), "-t", topic, "-Xbatch.num.messages=1"]),
+            &lines,
+        )
+        .map(drop)
+    };
+    TOPICS.iter().try_for_each(|topic| {
+        old.admin().create_topic(topic, 1).and_then(|()| write(&old, topic, 0..10))
+    })?;
+    mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
+    mirror(&new, "status old --wait 3m")?;
+    mirror(&new, "pause old")?;
+
+    old.kill(1)?;
+    let Subject::Kafka(_, folder) = &old else { unreachable!() };
+    let segments = ["disk-0", "disk-1"]
+        .map(|it| folder.path().join(format!("node-1/{it}/cut-0/{:020}.log", 0)));
+    let segment = std::fs::File::options()
+        .write(true)
+        .open(segments.iter().find(|it| it.exists()).unwrap())?;
+    segment.set_len(segment.metadata()?.len() / 2)?;
+    old.restart(1)?;
+    old.admin().delete_topic("remade")?;
+    old.admin().create_topic("remade", 1)?;
+    TOPICS.iter().try_for_each(|topic| write(&old, topic, 10..30))?;
+    let partitions = vec![DeleteRecordsPartition::default().with_offset(20)];
+    let topics =
+        vec![DeleteRecordsTopic::default().with_name(name("expired")).with_partitions(partitions)];
+    old.admin()
+        .connect(1)?
+        .call(2, &DeleteRecordsRequest::default().with_timeout_ms(60_000).with_topics(topics))?;
+    mirror(&new, "resume old")?;
+
+    retry(|| {
+        let said = format!("{:#}", mirror(&new, "promote old").unwrap_err());
+        let expected = [
+            "cut-0: stopped at offset 10: the source was truncated, so the copy has records from offset 5 on",
+            "expired-0: stopped at offset 10: the source expired the records before offset 20",
+            "remade: stopped, because the source has deleted and re-created this topic",
+        ];
+        ensure!(expected.iter().all(|it| said.contains(it)), "{said}");
+        Ledger::read(&new, "sound")?.check_holds_exactly(0..30)
+    })?;
+    TOPICS[..3]
+        .iter()
+        .try_for_each(|topic| Ledger::read(&new, topic)?.check_holds_exactly(0..10))?;
+    new.finish()
 }

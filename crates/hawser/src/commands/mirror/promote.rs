@@ -27,6 +27,8 @@ use crate::show;
 const QUIET: Duration = Duration::from_millis(1500);
 /// A client that has just stopped may leave markers and commits on their way for this long.
 const SETTLING: Duration = Duration::from_secs(3);
+/// A failover waits no longer for a source that hangs.
+const FORCED_PATIENCE: Duration = Duration::from_secs(3);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
 
 #[derive(Default, Serialize)]
@@ -121,7 +123,8 @@ pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
         Some(_) => change(target, name, MirrorChange::Pause)?,
         None => {}
     }
-    let (reports, source) = (status::reports(target, name)?, status::survey_source(target, name));
+    let reports = status::reports(target, name)?;
+    let source = status::survey_source_within(target, name, FORCED_PATIENCE);
     let copy =
         status::survey_copy(target, &reports, source.as_ref().unwrap_or(&Survey::default()))?;
     let mut missing = match &source {

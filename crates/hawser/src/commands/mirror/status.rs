@@ -17,7 +17,9 @@ use crate::show;
 
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A source that is being written counts as caught up with, once the copy has what it had this long ago.
-const MOST_LAG: Duration = Duration::from_secs(3);
+const MOST_LAG: Duration = Duration::from_secs(10);
+/// Each broker of a source that does not answer costs a survey ten seconds or more.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Serialize)]
 struct Status<'a> {
@@ -42,7 +44,9 @@ pub struct Look {
 pub fn reports(target: &Target, name: &str) -> Result<Vec<Report>> {
     let (mut brokers, mut found, mut failure) = (Brokers::of(target)?, Vec::new(), None);
     for id in brokers.ids() {
-        match brokers.http_port(id).and_then(|port| target.get::<Vec<Report>>(&port, api::MIRRORS))
+        match brokers
+            .http_port(id)
+            .and_then(|port| target.get::<Vec<Report>>(&port, api::MIRRORS, PATIENCE))
         {
             Ok(reports) => {
                 let report = reports.into_iter().find(|it| it.name == name);
@@ -70,8 +74,12 @@ pub fn state_of(reports: &[Report]) -> Option<MirrorState> {
 }
 
 pub fn survey_source(target: &Target, name: &str) -> Result<Survey> {
+    survey_source_within(target, name, PATIENCE)
+}
+
+pub fn survey_source_within(target: &Target, name: &str, timeout: Duration) -> Result<Survey> {
     let path = api::MIRROR_SOURCE.replace("{name}", name);
-    target.get(&target.any_http_port()?, &path).context("cannot ask the source")
+    target.get(&target.any_http_port()?, &path, timeout).context("cannot ask the source")
 }
 
 /// Surveys this cluster, for the topics and groups that `source` has.
@@ -130,7 +138,7 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
 }
 
 pub fn list(target: &Target) -> Result<()> {
-    let reports: Vec<Report> = target.get(&target.any_http_port()?, api::MIRRORS)?;
+    let reports: Vec<Report> = target.get(&target.any_http_port()?, api::MIRRORS, PATIENCE)?;
     let rows = Vec::from_iter(reports.iter().map(|it| {
         let pattern = it.about.as_ref().map(|it| &it.selection.topics);
         serde_json::json!({ "mirror": it.name, "state": word_for(it), "from": from(it), "topics": pattern })

@@ -5,10 +5,14 @@ use std::process::Command;
 
 use anyhow::Result;
 use hawser_harness::{Cluster, PATIENCE, retry_for, run, wait_until};
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::InitProducerIdRequest;
 
 use super::{
-    catch_up, delete_before, expect_status, mirror_of, pair, position, records, values, write,
+    catch_up, delete_before, expect_status, mirror_of, pair, position, purge, records, values,
+    write,
 };
+use crate::client::{Connection, open_a_transaction_in};
 use crate::shell::{command, feed, numbers, say};
 use crate::{complaint_of, one_broker};
 
@@ -34,6 +38,31 @@ fn records_that_expired_before_they_were_copied_stop_the_partition_until_it_is_c
     wait_until("the log start offset", || {
         records(&copy, "scans").ok() == records(&source, "scans").ok()
     })?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_repartition_topic_goes_on_past_what_its_application_has_purged_with_no_transaction_left_open()
+-> Result<()> {
+    const TOPIC: &str = "totals-repartition";
+    let (source, copy) = pair()?;
+    say(&source, &format!("topic create {TOPIC} --partitions 1 --set retention.ms=-1"))?;
+    let mut broker = Connection::to(source.bootstrap())?;
+    open_a_transaction_in(&mut broker, ("totals", TOPIC), "read")?;
+    catch_up(&copy)?;
+    say(&copy, "mirror pause old")?;
+    // A new producer of that id aborts the transaction, at offset 1.
+    let again = InitProducerIdRequest::default()
+        .with_transactional_id(Some(StrBytes::from("totals").into()));
+    let again = again.with_transaction_timeout_ms(60_000);
+    wait_until("the abort", || broker.call(&again, 4).is_ok_and(|it| it.error_code == 0))?;
+    feed(&mut command(&source, &format!("produce {TOPIC}")), numbers(2..10))?;
+    assert_eq!(purge(&source, TOPIC, 6)?, None);
+
+    say(&copy, "mirror resume old")?;
+    catch_up(&copy)?;
+    let committed = || say(&copy, &format!("consume {TOPIC} --until end")).ok();
+    wait_until("the copy to start where the source does", || committed() == Some(numbers(6..10)))?;
     copy.finish().and(source.finish())
 }
 
