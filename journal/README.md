@@ -20,6 +20,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The Kafka codec: a library, except where records pass](codec-library.md)
 - [Formats that can evolve, and feature levels](formats.md)
 - [One format, and a migration](migration.md)
+- [A mirror that keeps offsets](mirror.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [The Raft library is `noraft`](noraft.md)
 - [Changing the voters while the cluster runs](changing-voters.md)
