@@ -196,6 +196,8 @@ impl Indexes {
             Some(directory) => directory,
             None => {
                 let scanner = scanner.insert(open(folder, file, READ_AHEAD_BYTES)?);
+                // Others are likely to be looked up next.
+                scanner.file.iter().for_each(|it| it.prefetch(0..self.piece_bytes));
                 let Some(directory) = Directory::read(scanner)? else { return Ok(None) };
                 self.cache.lock().keep_directory(version, file, &directory);
                 directory

@@ -6,7 +6,8 @@
 //!
 //! # Invariant
 //!
-//! It gives only hints, and keeps no data. A step is asked for once for each replica.
+//! It gives only hints, and keeps no data. A step is asked for once for each replica, and again only
+//! while sweeps wait for the device.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -32,8 +33,13 @@ const MOST_STEPS_AHEAD: usize = 4;
 /// No further step is asked for once this many reads are ahead, since writes may queue behind them.
 const ENOUGH_READS_AHEAD: usize = 64;
 
+/// A read that takes this long did not come from the page cache.
+const SLOW_READ: Duration = Duration::from_millis(2);
+const DOUBT_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct ReadAhead {
+    doubted_at: Option<Duration>,
     trails: Map<ReplicaId, Trail>,
     /// How many reads the last step took that was asked for.
     reads_per_step: usize,
@@ -53,6 +59,16 @@ pub struct Step {
     pub file: JournalId,
     start: u64,
     end: u64,
+}
+
+/// Replicas that are about to be read in a step.
+#[derive(Clone, Copy)]
+pub struct Visit<'a> {
+    pub step: Step,
+    pub file: &'a Arc<dyn File>,
+    pub replicas: &'a [ReplicaId],
+    /// The last file in which they may be read. `None` if they stop in this step.
+    pub last: Option<JournalId>,
 }
 
 impl Step {
@@ -75,15 +91,9 @@ impl Step {
 }
 
 impl ReadAhead {
-    /// Notes that these replicas are about to be read in a step of this file, and sees to it that the step
-    /// has been asked for. If they may be read further, up to the file `last`, so have the next steps.
-    pub fn come_to(
-        &mut self,
-        files: &Files,
-        (mut step, mut file): (Step, Arc<dyn File>),
-        replicas: &[ReplicaId],
-        last: Option<JournalId>,
-    ) -> io::Result<()> {
+    /// Sees to it that the step has been asked for, and the next ones if the replicas may be read further.
+    pub fn come_to(&mut self, files: &Files, visit: Visit) -> io::Result<()> {
+        let (Visit { mut step, replicas, last, .. }, mut file) = (visit, Arc::clone(visit.file));
         let (now, mut is_news) = (files.folder.fs.stopwatch(), false);
         for &replica_id in replicas {
             let new = || Trail { at: step, seen_at: now, asked: BTreeSet::new() };
@@ -123,6 +133,18 @@ impl ReadAhead {
             }
         }
         Ok(())
+    }
+
+    /// Notes when a sweep's read began and ended. If it was slow, the kernel may have dropped what was
+    /// asked for, and each run would then be read by itself. Returns true if all is to be asked for again.
+    pub fn doubts_after(&mut self, read: Range<Duration>) -> bool {
+        let is_due = self.doubted_at.is_none_or(|it| read.end >= it + DOUBT_INTERVAL);
+        let doubts = is_due && read.end >= read.start + SLOW_READ;
+        if doubts {
+            self.doubted_at = Some(read.end);
+            self.trails.values_mut().for_each(|trail| trail.asked.clear());
+        }
+        doubts
     }
 
     /// What to read of a step, for all the replicas that are on their way to it.

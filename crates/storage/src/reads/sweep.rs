@@ -16,15 +16,14 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::read::Read;
-use super::read_ahead::{NEAR_FILES, ReadAhead, Step};
+use super::read_ahead::{NEAR_FILES, ReadAhead, Step, Visit};
 use super::route::Route;
 use crate::files::Files;
-use crate::fs::{Access, File};
+use crate::fs::Access;
 use crate::name::{JournalId, Name};
 use crate::turn::Turn;
 use crate::walk::{Flow, Walk};
@@ -118,10 +117,10 @@ pub fn run(
                 let file = files.folder.open(Name::Journal(step.file), Access::Buffered)?;
                 open = file.map(|file| (step.file, file));
             }
-            let Some((id, file)) = &open else { break };
-            read_ahead.come_to(files, (step, Arc::clone(file)), &replicas, last)?;
+            let Some((_, file)) = &open else { break };
             stops.sort_unstable_by_key(|(run, _)| run.start);
-            let gathering = Gathering { turn, id: *id, file: &**file, buffer: &mut buffer };
+            let visit = Visit { step, file, replicas: &replicas, last };
+            let gathering = Gathering { files, turn, visit, read_ahead, buffer: &mut buffer };
             if gathering.run(&stops, readings, &mut bytes_left)?.is_break() {
                 break;
             }
@@ -190,9 +189,10 @@ fn find_routes(
 
 /// Reads one step's runs, and hands them to their walks.
 struct Gathering<'a> {
+    files: &'a Files,
     turn: Turn<'a>,
-    id: JournalId,
-    file: &'a dyn File,
+    visit: Visit<'a>,
+    read_ahead: &'a mut ReadAhead,
     buffer: &'a mut Vec<u8>,
 }
 
@@ -205,6 +205,8 @@ impl Gathering<'_> {
         readings: &mut [Reading],
         bytes_left: &mut u64,
     ) -> io::Result<Flow> {
+        let (Visit { step, file, .. }, clock) = (self.visit, &self.files.folder.fs);
+        self.read_ahead.come_to(self.files, self.visit)?;
         while let Some(&(Range { start, .. }, _)) = stops.first() {
             let is_near = |pair: &&[Stop]| {
                 pair[1].0.start <= pair[0].0.end + LARGEST_GAP_BYTES
@@ -214,13 +216,17 @@ impl Gathering<'_> {
             (together, stops) = stops.split_at(1 + stops.windows(2).take_while(is_near).count());
             let size = (together[together.len() - 1].0.end - start) as usize;
             self.buffer.resize(size.max(self.buffer.len()), 0);
-            let read = self.file.read_at(start, &mut self.buffer[..size])?;
+            let began_at = clock.stopwatch();
+            let read = file.read_at(start, &mut self.buffer[..size])?;
+            if !stops.is_empty() && self.read_ahead.doubts_after(began_at..clock.stopwatch()) {
+                self.read_ahead.come_to(self.files, self.visit)?;
+            }
             for (run, number) in together {
                 let within = (run.start - start) as usize..(run.end - start) as usize;
                 let Some(bytes) = self.buffer[..read].get(within) else {
                     return Ok(Flow::Break(()));
                 };
-                let gathered = (self.id.at(run.start), Bytes::copy_from_slice(bytes));
+                let gathered = (step.file.at(run.start), Bytes::copy_from_slice(bytes));
                 readings[*number].walk.gathered.push(gathered);
                 *bytes_left = bytes_left.saturating_sub(run.end - run.start);
                 if *bytes_left == 0 {
