@@ -26,6 +26,8 @@ use crate::options::Options;
 pub const NEAR_FILES: u64 = 16;
 /// A replica that has not been read for this long is no longer read ahead for.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// After this long, nobody makes way for it.
+const STRAGGLERS_PAUSE: Duration = Duration::from_secs(1);
 /// Runs are read together with what lies between them if that is less. A rented volume takes as long
 /// for one more operation as for about 40 KiB.
 const LARGEST_GAP_BYTES: u64 = 32 << 10;
@@ -90,6 +92,12 @@ impl Step {
     }
 }
 
+impl Trail {
+    fn is_coming_to(&self, step: Step) -> bool {
+        self.at <= step && step.file.0 - self.at.file.0 <= NEAR_FILES
+    }
+}
+
 impl ReadAhead {
     /// Sees to it that the step has been asked for, and the next ones if the replicas may be read further.
     pub fn come_to(&mut self, files: &Files, visit: Visit) -> io::Result<()> {
@@ -135,6 +143,16 @@ impl ReadAhead {
         Ok(())
     }
 
+    /// Whether a replica is being read well behind this step, but not too far to catch up.
+    pub fn has_straggler(&self, files: &Files, step: Step) -> bool {
+        let now = files.folder.fs.stopwatch();
+        self.trails.values().any(|trail| {
+            trail.is_coming_to(step)
+                && step.steps_beyond(trail.at, &files.options) > 2 * MOST_STEPS_AHEAD as u64
+                && now < trail.seen_at + STRAGGLERS_PAUSE
+        })
+    }
+
     /// Notes when a sweep's read began and ended. If it was slow, the kernel may have dropped what was
     /// asked for, and each run would then be read by itself. Returns true if all is to be asked for again.
     pub fn doubts_after(&mut self, read: Range<Duration>) -> bool {
@@ -151,8 +169,7 @@ impl ReadAhead {
     fn extents(&mut self, files: &Files, step: Step) -> io::Result<Vec<Range<u64>>> {
         let mut wanted = Vec::new();
         for (&replica_id, trail) in &mut self.trails {
-            let is_coming = trail.at <= step && step.file.0 - trail.at.file.0 <= NEAR_FILES;
-            if !is_coming || !trail.asked.insert(step) {
+            if !trail.is_coming_to(step) || !trail.asked.insert(step) {
                 continue;
             }
             let Some(runs) = files.indexes.runs(&files.folder, step.file, replica_id)? else {

@@ -124,7 +124,8 @@ pub fn run(
             if gathering.run(&stops, readings, &mut bytes_left)?.is_break() {
                 break;
             }
-            steps_left -= 1;
+            // A straggler's reader may get only a megabyte each time, so it needs many turns.
+            steps_left = if read_ahead.has_straggler(files, step) { 0 } else { steps_left - 1 };
         }
         if routes.iter().any(|(_, route)| route.is_full) {
             first_full.get_or_insert(step);
