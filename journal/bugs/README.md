@@ -445,6 +445,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
+- [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 
 ## Not fixed: no bug, or beyond any cure
 
@@ -454,7 +455,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
 - [The simulator demanded the purge of a partition's last record](final-tombstone-counted-as-overdue.md)
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
-- [A backfill of unsorted history on a slow disk is slow](unsorted-history-is-slow-to-backfill.md)
+- [One quiet replica's unsorted history is slow to read](unsorted-history-is-slow-to-backfill.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
 - [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
@@ -474,7 +475,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [A crash just after a corrupt batch is found forgets it until it is read again](gap-is-forgotten-before-its-checkpoint.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
-- [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)

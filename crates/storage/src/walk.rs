@@ -54,12 +54,19 @@ pub struct Walk {
     pub bytes: u64,
     /// Runs that have been read for it already, by position. If there are any, it stops at the first
     /// run that is not among them.
-    pub gathered: Vec<(JournalPosition, Bytes)>,
+    pub gathered: Vec<Gathered>,
     /// Whether it has stopped for that reason.
     pub has_outrun_gathered: bool,
     /// Whether it has stopped at batches that should be in the journal, but that no index lists.
     pub has_met_unlisted: bool,
     corruption: Vec<Corruption>,
+}
+
+/// The frames of one run, unchecked.
+pub struct Gathered {
+    pub position: JournalPosition,
+    pub bytes: Bytes,
+    pub end: Offset,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,7 +143,7 @@ impl Walk {
                 Source::Memory(batches) => walker.walk_memory(batches),
                 Source::Segment { segment, end } => walker.walk_segment(&segment, end)?,
             };
-            if flow.is_break() || walker.turn.is_over() {
+            if flow.is_break() || walker.is_turn_over() {
                 break;
             }
         }
@@ -230,7 +237,7 @@ impl Walker<'_> {
         let mut cursor = self.cursor_in(segment, false, 0..bytes, segment.start);
         while cursor.high - cursor.low > self.files.options.seek_bytes() {
             self.bisect_file(&mut scanner, &mut cursor)?;
-            if self.turn.is_over() {
+            if self.is_turn_over() {
                 self.walk.cursor = Some(cursor);
                 return Ok(Flow::Break(()));
             }
@@ -302,7 +309,7 @@ impl Walker<'_> {
                 }
                 None => cursor.high = middle - 1,
             }
-            if self.turn.is_over() {
+            if self.is_turn_over() {
                 return Ok(Flow::Break(()));
             }
         }
@@ -330,7 +337,7 @@ impl Walker<'_> {
                 (cursor.offset, cursor.earliest_file) = (last.stretch.offsets.end, file);
             }
             (cursor.low, cursor.high) = (file.0 + 1, file.0 + 1);
-            if self.turn.is_over() && file < unsorted.last.file {
+            if self.is_turn_over() && file < unsorted.last.file {
                 return Ok(Flow::Break(()));
             }
         }
@@ -386,7 +393,8 @@ impl Walker<'_> {
 
     fn gathered(&self, file: JournalId, run: &Run) -> Option<Bytes> {
         let (gathered, position) = (&self.walk.gathered, file.at(run.stretch.bytes.start));
-        let (_, bytes) = &gathered[gathered.binary_search_by_key(&position, |it| it.0).ok()?];
+        let bytes =
+            &gathered[gathered.binary_search_by_key(&position, |it| it.position).ok()?].bytes;
         (bytes.len() as u64 == run.bytes()).then(|| bytes.clone())
     }
 
@@ -490,7 +498,7 @@ impl Walker<'_> {
             return ControlFlow::Continue(false);
         }
         self.pass(header.base);
-        let has_enough = || size > self.walk.bytes_left() || self.turn.is_over();
+        let has_enough = || size > self.walk.bytes_left() || self.is_turn_over();
         if self.walk.range.is_empty() || self.walk.bytes > 0 && has_enough() {
             return ControlFlow::Break(());
         }
@@ -530,6 +538,11 @@ impl Walker<'_> {
             header,
         });
         flow
+    }
+
+    /// What has been gathered takes no I/O, and would be read again if it were left.
+    fn is_turn_over(&self) -> bool {
+        self.walk.gathered.last().is_none_or(|last| last.end <= self.next()) && self.turn.is_over()
     }
 
     /// Records that there is nothing more to return before this offset.

@@ -1,6 +1,6 @@
 //! What we read and write by hand is compared, in every version, with the library's codec.
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use hawser_model::metadata::Address;
 use hawser_model::{LeaderEpoch, NodeId, Offset, ProducerId, Timestamp};
 use hawser_protocol::batch::{Allowance, Batch, Builder, Compression};
@@ -165,6 +165,42 @@ fn a_fetch_is_answered_in_every_version() {
         assert_eq!((refused.high_watermark, refused.records.clone()), (-1, Some(Bytes::new())));
         assert_eq!(refused.current_leader.leader_epoch, if version >= 16 { 8 } else { -1 });
         assert_eq!(seen.node_endpoints.len(), usize::from(version >= 16));
+    }
+}
+
+#[test]
+fn responses_that_share_their_large_batches_are_the_same_bytes_however_the_socket_takes_them() {
+    let batch = |bytes| {
+        let mut builder = Builder::new();
+        builder.push(Timestamp::new(1), None, Some(&vec![7; bytes]));
+        placed(builder.finish())
+    };
+    let result = |index| fetch::PartitionResult {
+        topic: topic(1, 12),
+        index,
+        result: Ok(fetch::Fetched {
+            batches: [5000, 10, 70_000, 4096].map(batch).into(),
+            ..Default::default()
+        }),
+    };
+    let fetched = fetch::Response { partitions: [0, 1].map(result).into(), ..Default::default() };
+    let responses = [Response::Encoded("before".into()), fetched.clone().into(), fetched.into()];
+    let header = Header { key: ApiKey::Fetch, version: 12, correlation_id: 42, client_id: None };
+    for most_bytes in [1, 16, 4999, usize::MAX] {
+        let (mut copied, mut shared, mut sent) = (BytesMut::new(), Outgoing::default(), Vec::new());
+        for response in &responses {
+            response.encode(&header, &mut copied).unwrap();
+            response.encode_shared(&header, &mut shared).unwrap();
+        }
+        assert_eq!((shared.remaining(), shared.slices().len()), (copied.len(), 25));
+
+        while shared.has_remaining() {
+            let before = sent.len();
+            sent.extend(shared.slices().iter().flat_map(|it| it.iter().copied()).take(most_bytes));
+            shared.advance(sent.len() - before);
+        }
+
+        assert!(sent == copied);
     }
 }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use hawser_model::{Offset, ReplicaId};
 
 use crate::files::Files;
+use crate::frame::Stretch;
 use crate::journal::Run;
 use crate::name::{JournalId, JournalPosition};
 use crate::segment::Unsorted;
@@ -97,7 +98,7 @@ impl Route {
     }
 
     /// Takes the next run, if it begins before `end`, which must be in the current file or an earlier one.
-    pub fn take(&mut self, files: &Files, end: JournalPosition) -> io::Result<Option<Range<u64>>> {
+    pub fn take(&mut self, files: &Files, end: JournalPosition) -> io::Result<Option<Stretch>> {
         if self.file == end.file {
             self.look_up(files)?;
         }
@@ -121,7 +122,7 @@ impl Route {
         if self.bytes_left == 0 {
             self.end_full();
         }
-        Ok(Some(run.stretch.bytes))
+        Ok(Some(run.stretch))
     }
 
     fn end_full(&mut self) {

@@ -15,7 +15,6 @@
 //! for one run each.
 
 use std::io;
-use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -23,10 +22,11 @@ use super::read::Read;
 use super::read_ahead::{NEAR_FILES, ReadAhead, Step, Visit};
 use super::route::Route;
 use crate::files::Files;
+use crate::frame::Stretch;
 use crate::fs::Access;
 use crate::name::{JournalId, Name};
 use crate::turn::Turn;
-use crate::walk::{Flow, Walk};
+use crate::walk::{Flow, Gathered, Walk};
 
 /// Runs of this size keep a device busy by themselves.
 const LARGE_RUN_BYTES: u64 = 64 << 10;
@@ -63,7 +63,7 @@ pub struct Reach {
 }
 
 /// A run to be read, and the number of the reading that it is for.
-type Stop = (Range<u64>, usize);
+type Stop = (Stretch, usize);
 
 impl Reading {
     pub fn walk(&mut self, files: &Files) -> io::Result<()> {
@@ -118,7 +118,7 @@ pub fn run(
                 open = file.map(|file| (step.file, file));
             }
             let Some((_, file)) = &open else { break };
-            stops.sort_unstable_by_key(|(run, _)| run.start);
+            stops.sort_unstable_by_key(|(run, _)| run.bytes.start);
             let visit = Visit { step, file, replicas: &replicas, last };
             let gathering = Gathering { files, turn, visit, read_ahead, buffer: &mut buffer };
             if gathering.run(&stops, readings, &mut bytes_left)?.is_break() {
@@ -208,26 +208,27 @@ impl Gathering<'_> {
     ) -> io::Result<Flow> {
         let (Visit { step, file, .. }, clock) = (self.visit, &self.files.folder.fs);
         self.read_ahead.come_to(self.files, self.visit)?;
-        while let Some(&(Range { start, .. }, _)) = stops.first() {
+        while let Some(start) = stops.first().map(|(run, _)| run.bytes.start) {
             let is_near = |pair: &&[Stop]| {
-                pair[1].0.start <= pair[0].0.end + LARGEST_GAP_BYTES
-                    && pair[1].0.end - start <= BUFFER_BYTES
+                let (last, next) = (&pair[0].0.bytes, &pair[1].0.bytes);
+                next.start <= last.end + LARGEST_GAP_BYTES && next.end - start <= BUFFER_BYTES
             };
             let together;
             (together, stops) = stops.split_at(1 + stops.windows(2).take_while(is_near).count());
-            let size = (together[together.len() - 1].0.end - start) as usize;
+            let size = (together[together.len() - 1].0.bytes.end - start) as usize;
             self.buffer.resize(size.max(self.buffer.len()), 0);
             let began_at = clock.stopwatch();
             let read = file.read_at(start, &mut self.buffer[..size])?;
             if !stops.is_empty() && self.read_ahead.doubts_after(began_at..clock.stopwatch()) {
                 self.read_ahead.come_to(self.files, self.visit)?;
             }
-            for (run, number) in together {
+            for (Stretch { bytes: run, offsets }, number) in together {
                 let within = (run.start - start) as usize..(run.end - start) as usize;
                 let Some(bytes) = self.buffer[..read].get(within) else {
                     return Ok(Flow::Break(()));
                 };
-                let gathered = (step.file.at(run.start), Bytes::copy_from_slice(bytes));
+                let (position, bytes) = (step.file.at(run.start), Bytes::copy_from_slice(bytes));
+                let gathered = Gathered { position, bytes, end: offsets.end };
                 readings[*number].walk.gathered.push(gathered);
                 *bytes_left = bytes_left.saturating_sub(run.end - run.start);
                 if *bytes_left == 0 {

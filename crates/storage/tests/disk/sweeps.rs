@@ -129,6 +129,20 @@ fn a_consumer_that_keeps_going_back_in_one_partition_still_gets_all_of_the_other
 }
 
 #[test]
+fn a_member_with_only_quiet_replicas_takes_short_turns_once_another_is_falling_behind() {
+    let (mut rig, mut busy) = (fleet(), BTreeMap::from([(BUSY.0, 0)]));
+    let mut quiet = BTreeMap::from([(3, COMMITS / 3)]);
+
+    fetch(&mut rig, &mut busy, [10_000, 16 << 20]);
+    fetch(&mut rig, &mut quiet, [1 << 20, 16 << 20]);
+    assert!((1..10).contains(&(quiet[&3] - COMMITS / 3)), "{quiet:?}");
+
+    while fetch(&mut rig, &mut busy, [1 << 20, 16 << 20]) > 0 {}
+    fetch(&mut rig, &mut quiet, [1 << 20, 16 << 20]);
+    assert_eq!(quiet[&3], COMMITS);
+}
+
+#[test]
 fn a_fetch_gets_about_its_bytes_and_no_more() {
     let (mut rig, mut next) = (fleet(), BTreeMap::from_iter(leaders().map(|it| (it, 0))));
 

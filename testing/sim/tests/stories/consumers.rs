@@ -96,6 +96,33 @@ fn a_batch_over_the_partitions_limit_is_delivered_although_its_neighbours_are_bu
     assert!(is_delivered);
 }
 
+/// On two disks of [`A`], with a batch of this size each, which has left the memory.
+fn many_partitions_on_disk(batch_bytes: usize) -> (Sim, FetchRequest) {
+    let mut sim = Sim::with(short_memory(3));
+    let partitions = [(); 40].map(|()| sim.create_partition([A, B, C]));
+    for (number, &id) in partitions.iter().enumerate() {
+        sim.write(&Parcel::plain(id, &format!("{number:.<batch_bytes$}")));
+    }
+    sim.run_for(seconds(2));
+    let targets = partitions.map(|id| sim.target(id));
+    let wants = Vec::from_iter(targets.iter().map(|target| (target, from(0, 1 << 20))));
+    (sim, requests::fetch(&wants, millis(100)))
+}
+
+#[test]
+fn one_fetch_serves_all_the_partitions_on_disk_that_fit_and_no_more() {
+    let (mut sim, fetch) = many_partitions_on_disk(900);
+    let mut served = |max_bytes| {
+        let topics =
+            sim.request(A, &fetch.clone().with_max_bytes(max_bytes), 16).unwrap().responses;
+        let records = topics.iter().flat_map(|it| &it.partitions[0].records);
+        records.filter(|bytes| !bytes.is_empty()).count()
+    };
+
+    assert_eq!([50 << 20, 5000, 1].map(&mut served), [40, 5, 1]);
+    assert!(sim.coverage().times("disk: history read") >= 46);
+}
+
 /// The broker to which [`A`] sends a consumer in [`B`]'s rack, if any.
 fn redirection(sim: &mut Sim, scans: PartitionId) -> Option<i32> {
     let fetch = requests::fetch(&[(&sim.target(scans), from(0, 1000))], millis(100));

@@ -306,9 +306,7 @@ fn a_coordinator_is_silent_while_its_predecessors_last_writes_could_still_come_b
     assert_eq!(fetch_offset(&mut sim, last, scans), Ok(20));
 }
 
-// A known bug: journal/bugs/coordinator-loads-slowly-from-a-slow-disk.md
 #[test]
-#[should_panic(expected = "Err(CoordinatorLoadInProgress)")]
 fn a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s() {
     let stalls = Some(Stalls { chance: 1.0, longest: millis(160) });
     let (mut sim, scans, _) = three_replicas_in(Setup { stalls, ..never_sorting(setup()) });
