@@ -100,6 +100,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Large appends skip the journal](writing-once.md)
 - [A strained disk writes once, and sorts later](deferring.md)
 - [The journal is the home of the data](log-structured.md)
+- [Unsorted history is read in sweeps](sweeps.md)
 - [Large runs are written once](large-runs.md)
 - [A group commit keeps two fsyncs, on blocks that exist](two-fsyncs.md)
 - [Nothing starts without its space](space-grants.md)
