@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use bytes::Buf;
 use hawser_access::User;
@@ -27,6 +28,8 @@ use crate::tls::{self, Tls};
 
 /// Responses that are ready together go out in one write, up to about this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
+/// What a client has not read by then is copied, since a batch keeps the whole buffer that it lies in.
+const LONGEST_SHARING: Duration = Duration::from_millis(500);
 /// Enough for most Produce responses.
 const USUAL_ANSWER_BYTES: usize = 256;
 /// A connection is closed once it has been found idle this many times in a row.
@@ -249,23 +252,37 @@ impl Connection<'_> {
         loop {
             let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.remaining() as u64);
-            while bytes.has_remaining() {
-                let written = match bytes.chunk().len() == bytes.remaining() {
-                    true => output.write(bytes.chunk()).await?,
-                    false => output.write_vectored(&bytes.slices()).await?,
-                };
-                bytes.advance(written);
-                match written {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    _ if !bytes.has_remaining() => {}
-                    _ => self.pipeline.note_piece_written(),
-                }
+            if bytes.is_shared() {
+                let sharing = timeout(LONGEST_SHARING, self.send(&mut output, &mut bytes));
+                Box::pin(sharing).await.unwrap_or(Ok(()))?;
+                bytes.stop_sharing();
             }
+            self.send(&mut output, &mut bytes).await?;
             output.flush().await?;
             if hangs_up {
                 return Ok(());
             }
         }
+    }
+
+    async fn send(
+        &self,
+        output: &mut (impl AsyncWrite + Unpin),
+        bytes: &mut Outgoing,
+    ) -> io::Result<()> {
+        while bytes.has_remaining() {
+            let written = match bytes.is_shared() {
+                true => output.write_vectored(&bytes.slices()).await?,
+                false => output.write(bytes.chunk()).await?,
+            };
+            bytes.advance(written);
+            match written {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                _ if !bytes.has_remaining() => {}
+                _ => self.pipeline.note_piece_written(),
+            }
+        }
+        Ok(())
     }
 
     /// Encodes this response and those that are ready after it. The flag says whether the

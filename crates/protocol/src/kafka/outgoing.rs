@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io::IoSlice;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 /// The bodies of batches that have been left out of a buffer, each with its place in that.
 pub(super) type LeftOut = Vec<(usize, Bytes)>;
@@ -33,6 +33,17 @@ impl Outgoing {
             self.piece_bytes += before.len() + body.len();
             self.pieces.extend([before.freeze(), body].into_iter().filter(|it| !it.is_empty()));
         }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        !self.pieces.is_empty()
+    }
+
+    /// Copies what is left, and so lets go of the batches.
+    pub fn stop_sharing(&mut self) {
+        let mut copy = Self::with_capacity(self.remaining());
+        copy.last.put(&mut *self);
+        *self = copy;
     }
 
     /// What is left, in order, as far as one system call takes it.

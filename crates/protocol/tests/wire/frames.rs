@@ -198,6 +198,10 @@ fn responses_that_share_their_large_batches_are_the_same_bytes_however_the_socke
             let before = sent.len();
             sent.extend(shared.slices().iter().flat_map(|it| it.iter().copied()).take(most_bytes));
             shared.advance(sent.len() - before);
+            if sent.len() > copied.len() / 2 && shared.is_shared() {
+                shared.stop_sharing();
+                assert!(!shared.is_shared());
+            }
         }
 
         assert!(sent == copied);
