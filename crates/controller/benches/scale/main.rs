@@ -1,6 +1,7 @@
 //! What the controller's own work costs as the cluster grows: `cargo bench -p hawser-controller`.
 //!
-//! Brokers have 12 disks and 600 replicas each. Sending, and encoding for the wire, are not
+//! Brokers have 12 disks and 600 replicas each, unless two arguments give the numbers of brokers and of
+//! partitions. Sending, and encoding for the wire, are not
 //! counted.
 
 mod rig;
@@ -22,30 +23,33 @@ const GRACE: Duration = Duration::from_secs(10);
 
 fn main() {
     // For a profiler, one size can be named.
-    if let Some(brokers) = std::env::args().find_map(|argument| argument.parse().ok()) {
-        return costs(brokers);
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
+    if let Some(brokers) = numbers.next() {
+        return costs(brokers, numbers.next().unwrap_or(brokers * PARTITIONS_PER_BROKER));
     }
-    [150, 500, 1000].into_iter().for_each(costs);
+    [150, 500, 1000].into_iter().for_each(|it| costs(it, it * PARTITIONS_PER_BROKER));
     [Settings::default().copyset_peers, 0].into_iter().for_each(placement);
 }
 
-fn costs(brokers: u32) {
-    println!("\n{brokers} brokers, {} partitions", brokers * PARTITIONS_PER_BROKER);
+fn costs(brokers: u32, partitions: u32) {
+    println!("\n{brokers} brokers, {partitions} partitions");
     println!("{:<38}{:>10}{:>18}{:>20}", "", "CPU, ms", "longest step, ms", "to each broker, KB");
     let mut rig = Rig::new(brokers, Settings { repair_grace: GRACE, ..Settings::default() });
     let rig = &mut rig;
     measure(rig, "register, 2 s", |rig| rig.run_for(2 * SECOND));
     measure(rig, "idle, 1 s", |rig| rig.run_for(SECOND));
     let idle = rig.cost.cpu;
-    measure(rig, "create all partitions", |rig| create(rig, brokers * PARTITIONS_PER_BROKER));
+    measure(rig, "create all partitions", |rig| create(rig, partitions));
     let seconds = rig.cost.elapsed.as_secs_f64();
     let what = format!("  of which idling, {seconds:.1} s");
     println!("{what:<38}{:>10.1}", idle.as_secs_f64() * seconds * 1e3);
     rig.start_reporting();
     rig.run_for(2 * SECOND);
     measure(rig, "every replica growing, 2 s", |rig| rig.run_for(2 * SECOND));
-    measure(rig, "a broker dies, 60 ms", |rig| kill(rig, 1..2));
-    measure(rig, "14 more of its rack die, 60 ms", |rig| kill(rig, (11..=141).step_by(10)));
+    measure(rig, "a broker dies", |rig| kill(rig, 1..2));
+    measure(rig, "up to 14 more of its rack die", |rig| {
+        kill(rig, (11..=brokers.min(141)).step_by(10))
+    });
     measure(rig, "status", |rig| drop(rig.ask(Request::Status)));
     rig.catching_up = false;
     rig.run_for(GRACE);
@@ -86,7 +90,8 @@ fn create(rig: &mut Rig, partitions: u32) {
 
 fn kill(rig: &mut Rig, brokers: impl Iterator<Item = u32>) {
     brokers.for_each(|id| rig.kill(NodeId::new(id)));
-    (0..3).for_each(|_| rig.step());
+    let mut position = 0;
+    while std::mem::replace(&mut position, rig.run_steps(20)) != position {}
 }
 
 fn operate(rig: &mut Rig, operation: Operation) {

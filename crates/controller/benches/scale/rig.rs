@@ -126,6 +126,12 @@ impl Rig {
         (0..span.div_duration_f64(STEP) as u64).for_each(|_| self.step());
     }
 
+    /// Returns how far the metadata has come.
+    pub fn run_steps(&mut self, count: u32) -> u64 {
+        self.run_for(STEP * count);
+        self.cluster().position.index
+    }
+
     pub fn step(&mut self) {
         self.steps += 1;
         let mut proposals = self.proposals();
