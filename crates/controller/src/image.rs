@@ -58,7 +58,7 @@ pub struct MetadataImage {
     recent: Recent,
 }
 
-/// A [`MetadataImage`] as it is stored, and sent to other controllers.
+/// The metadata image as it is stored, and sent to other controllers.
 pub struct ImageSnapshot {
     cluster: Arc<Cluster>,
     notes: Notes,
