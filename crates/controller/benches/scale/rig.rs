@@ -149,7 +149,8 @@ impl Rig {
                 (self.now(), std::mem::take(&mut self.inbox), Vec::new());
             let before = thread_cpu();
             self.controller.step(now, events, &mut effects);
-            spent += thread_cpu() - before;
+            let step = thread_cpu() - before;
+            (spent, self.cost.longest_step) = (spent + step, self.cost.longest_step.max(step));
             effects.into_iter().for_each(|effect| self.carry_out(effect));
             if self.inbox.is_empty() {
                 break;
@@ -157,7 +158,6 @@ impl Rig {
         }
         self.cost.cpu += spent;
         self.cost.elapsed += STEP;
-        self.cost.longest_step = self.cost.longest_step.max(spent);
     }
 
     fn now(&self) -> Now {

@@ -29,6 +29,8 @@ const EXTREMES_TRIED: usize = 4;
 /// Finding the replicas that may go from one bin to another is the costly part, so several go at
 /// once.
 const MOVES_PER_PAIRING: usize = 16;
+/// Bounds the work of one pairing.
+const OFFERS_COMPARED: usize = 2048;
 /// Bounds the work of one balancing pass.
 const MOVES_PER_PASS: usize = 256;
 
@@ -202,9 +204,10 @@ fn offers(pending: &PendingImage, heavy: &Bin, light: &Bin) -> Vec<(PartitionId,
         others.sort();
         Some((others.len(), others, Reverse(weight), id, from))
     };
-    let replicas = (heavy.disks.iter())
-        .flat_map(|&from| pending.index().disk(from).partitions.iter().map(move |&id| (id, from)));
-    let mut offers: Vec<_> = replicas.filter_map(offer).collect();
+    let on = |from| pending.index().disk(from).partitions.iter().map(move |&id| (id, from));
+    let few =
+        |&from: &Place| on(from).filter_map(&offer).take(OFFERS_COMPARED / heavy.disks.len() + 1);
+    let mut offers: Vec<_> = heavy.disks.iter().flat_map(few).collect();
     offers.sort();
     offers.into_iter().map(|(.., id, from)| (id, from)).collect()
 }

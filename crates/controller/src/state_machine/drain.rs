@@ -25,6 +25,9 @@ use super::repair::{Repair, evacuate, places_of};
 use crate::notes::Note;
 use crate::rules::{Environment, Health};
 
+/// A plan stops here, so that it holds up no heartbeat. The repair passes move the rest all the same.
+const MOST_MOVES_PLANNED: usize = 5000;
+
 pub fn drain(
     pending: &mut PendingImage,
     disks: &Disks,
@@ -248,13 +251,20 @@ fn evacuate_all(
     places: &[Place],
     reason: MoveReason,
 ) -> (Plan, Vec<PartitionId>) {
+    let all: usize = places.iter().map(|&it| pending.index().disk(it).partitions.len()).sum();
     let mut mover = Mover::new(pending, Queue::Unlimited);
     let mut unplaceable = Vec::new();
     for &place in places {
-        let partitions = mover.pending.index().disk(place).partitions.clone().into_iter();
+        let on_disk = &mover.pending.index().disk(place).partitions;
+        let most =
+            if all > MOST_MOVES_PLANNED { MOST_MOVES_PLANNED.div_ceil(places.len()) } else { all };
+        let partitions = Vec::from_iter(on_disk.iter().take(most).copied()).into_iter();
         let evacuations = [(place, reason)].into();
         unplaceable
             .extend(partitions.filter(|&id| evacuate(&mut mover, id, &evacuations).is_err()));
     }
-    (plan_of(mover.pending, &mover.started), unplaceable)
+    let mut plan = plan_of(mover.pending, &mover.started);
+    let rest = || format!("these are only the first of the moves, of {all} replicas");
+    plan.remarks.extend((all > MOST_MOVES_PLANNED).then(rest));
+    (plan, unplaceable)
 }

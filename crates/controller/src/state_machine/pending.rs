@@ -298,7 +298,7 @@ impl PendingImage {
 
     /// See [`Racks::refresh`].
     pub fn refresh_racks(&mut self, usable: Vec<NodeId>) {
-        self.racks.refresh(&self.cluster, usable);
+        self.racks.refresh(&self.cluster, &self.index, usable);
     }
 
     pub fn note(&mut self, note: Note) {

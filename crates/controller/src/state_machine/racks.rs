@@ -7,12 +7,14 @@
 //! safer for that. A partition that is moving is judged by the replicas that it had before, since
 //! the new ones protect nothing yet.
 //!
-//! All partitions are looked at only when a broker joins, leaves, is drained or changes its rack.
+//! When a broker joins, leaves, is drained or changes its rack, each copyset is judged as a whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Cluster, Partition};
 use hawser_model::{NodeId, PartitionId};
+
+use super::index::Index;
 
 #[derive(Clone, Default)]
 pub struct Racks {
@@ -48,15 +50,24 @@ impl Racks {
         racks.flat_map(|(_, brokers)| brokers).copied().filter(|it| !holding.contains(it))
     }
 
-    /// Takes in the brokers that may be given replicas now, and reviews every partition if they differ.
-    pub fn refresh(&mut self, cluster: &Cluster, usable: Vec<NodeId>) {
+    /// Takes in the brokers that may be given replicas now, and reviews the partitions if they differ.
+    pub fn refresh(&mut self, cluster: &Cluster, index: &Index, usable: Vec<NodeId>) {
         let mut brokers = BTreeMap::<_, Vec<_>>::new();
         for id in usable {
             brokers.entry(rack_of(cluster, id).map(str::to_owned)).or_default().push(id);
         }
         if brokers != self.brokers {
             self.brokers = brokers;
-            cluster.partitions().for_each(|(id, it)| self.watch(cluster, id, Some(it)));
+            let is_poor = |set: &Vec<NodeId>| self.better_brokers(cluster, set).next().is_some();
+            let holders = BTreeSet::from_iter(index.occupied_disks().map(|it| it.0.broker));
+            let has_poor_set = |&id: &NodeId| {
+                index.broker(id).copysets.keys().any(|it| it[0] == id && is_poor(it))
+            };
+            let suspects =
+                holders.into_iter().filter(has_poor_set).flat_map(|it| index.partitions_on(it));
+            let due = Vec::from_iter(suspects.chain(index.moving.iter().copied()));
+            self.poorly_spread.clear();
+            due.into_iter().for_each(|id| self.watch(cluster, id, cluster.partition(id)));
         }
     }
 }

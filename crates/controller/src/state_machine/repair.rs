@@ -57,24 +57,33 @@ impl Repair {
     pub fn run(&mut self, pending: &mut PendingImage) {
         self.refresh_disk_health(pending);
         self.passes += 1;
-        let mut evacuations = BTreeMap::new();
-        for (place, disk) in pending.index().occupied_disks() {
-            if let RepairAction::Leave(reason) = self.action(pending, place) {
-                disk.partitions.iter().for_each(|&id| {
-                    mark_for_evacuation(pending, &mut evacuations, id, place, reason)
-                });
+        let leave = |(place, _)| match self.action(pending, place) {
+            RepairAction::Leave(reason) => Some((place, reason)),
+            _ => None,
+        };
+        let leaving: Evacuations = pending.index().occupied_disks().filter_map(leave).collect();
+        let on_those = leaving.keys().flat_map(|&it| &pending.index().disk(it).partitions);
+        let mut due = Vec::from_iter(on_those.chain(&pending.index().moving).copied());
+        due.sort();
+        due.dedup();
+        let mut by_danger = BTreeMap::<_, Vec<_>>::new();
+        // A dead broker may have 200,000 replicas, of which one pass moves a few.
+        due.retain(|&id| {
+            let partition = pending.partition(id);
+            let is_due = partition.leader.is_some()
+                && (partition.moving.is_none()
+                    || !self.evacuations(pending, id, &leaving).is_empty());
+            let in_sync = rules::brokers_in_sync(partition.replicas.iter());
+            if is_due {
+                by_danger.entry(in_sync).or_default().push(id);
             }
-        }
-        for &id in &pending.index().moving {
-            for place in self.failing_targets(pending, id) {
-                mark_for_evacuation(pending, &mut evacuations, id, place, MoveReason::Repair);
-            }
-        }
-        self.unplaceable.retain(|id| evacuations.contains_key(id));
+            is_due
+        });
+        self.unplaceable.retain(|id| due.binary_search(id).is_ok());
         let short = short_partitions(pending);
-        if !evacuations.is_empty() || !short.is_empty() {
+        if !due.is_empty() || !short.is_empty() {
             let mut mover = Mover::new(pending, Queue::Urgent);
-            self.evacuate_in_order(&mut mover, &evacuations);
+            self.evacuate_in_order(&mut mover, by_danger.into_values(), &leaving);
             short.into_iter().for_each(|id| add_replica(&mut mover, id));
         }
     }
@@ -156,21 +165,36 @@ impl Repair {
         newcomers.map(place).filter(is_failing).collect()
     }
 
-    fn evacuate_in_order(&mut self, mover: &mut Mover, evacuations: &Evacuations) {
-        let mut by_danger = BTreeMap::<_, Vec<_>>::new();
-        for (&id, places) in evacuations {
-            let in_sync = rules::brokers_in_sync(mover.pending.partition(id).replicas.iter());
-            by_danger.entry(in_sync).or_default().push((id, places));
-        }
-        for mut class in by_danger.into_values() {
+    /// The disks of the partition's target that it should leave.
+    fn evacuations(
+        &self,
+        pending: &PendingImage,
+        id: PartitionId,
+        leaving: &Evacuations,
+    ) -> Evacuations {
+        let failing = self.failing_targets(pending, id);
+        let reason = |place| {
+            let of_disk = leaving.get(&place).copied();
+            Some((place, of_disk.or(failing.contains(&place).then_some(MoveReason::Repair))?))
+        };
+        target_places(pending.partition(id)).into_iter().filter_map(reason).collect()
+    }
+
+    fn evacuate_in_order(
+        &mut self,
+        mover: &mut Mover,
+        by_danger: impl Iterator<Item = Vec<PartitionId>>,
+        leaving: &Evacuations,
+    ) {
+        for mut class in by_danger {
             let first = self.passes * FAILURES_PER_PASS % class.len();
             class.rotate_left(first);
             let mut failures = 0;
-            for (id, places) in class {
+            for id in class {
                 if mover.started.len() >= MOVES_PER_PASS {
                     return;
                 }
-                let outcome = evacuate(mover, id, places);
+                let outcome = evacuate(mover, id, &self.evacuations(mover.pending, id, leaving));
                 match outcome {
                     Err(Obstacle::Nowhere) => self.unplaceable.insert(id),
                     _ => self.unplaceable.remove(&id),
@@ -191,21 +215,8 @@ fn is_path_taken(pending: &PendingImage, place: Place) -> bool {
     disks.values().any(|it| it.state.is_in_use() && it.path == disks[&place.disk].path)
 }
 
-/// For each partition, the disks of its target that it should leave, and why.
-type Evacuations = BTreeMap<PartitionId, BTreeMap<Place, MoveReason>>;
-
-fn mark_for_evacuation(
-    pending: &PendingImage,
-    evacuations: &mut Evacuations,
-    id: PartitionId,
-    place: Place,
-    reason: MoveReason,
-) {
-    let partition = pending.partition(id);
-    if partition.leader.is_some() && target_places(partition).contains(&place) {
-        evacuations.entry(id).or_default().entry(place).or_insert(reason);
-    }
-}
+/// Disks that are to be left, and why.
+type Evacuations = BTreeMap<Place, MoveReason>;
 
 pub fn places_of(broker: &Broker) -> impl Iterator<Item = Place> + '_ {
     broker.disks.keys().map(|&disk| Place { broker: broker.id, disk })
@@ -243,7 +254,7 @@ fn short_partitions(pending: &mut PendingImage) -> Vec<PartitionId> {
 pub fn evacuate(
     mover: &mut Mover,
     id: PartitionId,
-    evacuations: &BTreeMap<Place, MoveReason>,
+    evacuations: &Evacuations,
 ) -> Result<(), Obstacle> {
     let mut outcome = Ok(());
     for (&leaving, &reason) in evacuations {

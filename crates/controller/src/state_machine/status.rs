@@ -1,5 +1,7 @@
 //! Tells an operator what is wrong, and what each thing is waiting for.
 
+use std::collections::BTreeMap;
+
 use hawser_model::metadata::{Broker, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_protocol::peer::admin::{
@@ -41,19 +43,21 @@ impl StatusSources<'_> {
         let (pending, index) = (self.pending, self.pending.index());
         let mut under_replicated: Vec<_> = index.under_replicated.iter().copied().collect();
         under_replicated.extend(self.in_sync_but_incomplete());
-        under_replicated.sort_by_cached_key(|&id| {
-            rules::brokers_in_sync(pending.partition(id).replicas.iter())
-        });
-        let is_under_min_isr = |id: &&PartitionId| {
-            pending.partition(**id).leader.is_some() && !pending.partition(**id).meets_min_isr()
-        };
+        let (mut by_danger, mut under_min_isr) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for &id in &under_replicated {
+            let partition = pending.partition(id);
+            let in_sync = rules::brokers_in_sync(partition.replicas.iter());
+            under_min_isr +=
+                u32::from(partition.leader.is_some() && in_sync < partition.min_isr.into());
+            by_danger.entry(in_sync).or_default().push(id);
+        }
         let poorly_spread = &pending.racks().poorly_spread;
         let as_requested = poorly_spread.iter().filter(|&&id| is_as_requested(pending, id)).count();
         let totals = Totals {
             topics: pending.cluster().topics().count() as u32,
             partitions: index.partitions,
             offline: pending.elections().len() as u32,
-            under_min_isr: under_replicated.iter().filter(is_under_min_isr).count() as u32,
+            under_min_isr,
             under_replicated: under_replicated.len() as u32,
             unprotected: index.unprotected,
             poorly_spread: (poorly_spread.len() - as_requested) as u32,
@@ -69,8 +73,7 @@ impl StatusSources<'_> {
             other_topic_defaults: Vec::new(),
             totals,
             brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
-            under_replicated: under_replicated
-                .iter()
+            under_replicated: (by_danger.values().flatten())
                 .take(LONGEST_LIST)
                 .map(|&id| self.describe_under_replicated(id))
                 .collect(),
