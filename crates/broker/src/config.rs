@@ -108,7 +108,7 @@ impl Default for Settings {
             replay_bytes: 1 << 20,
             backfill_chunk_bytes: 8 << 20,
             piece_entries: 8192,
-            slice_replicas: 1000,
+            slice_replicas: 250,
             coordinator: hawser_coordinator::Settings::default(),
         }
     }

@@ -97,7 +97,7 @@ impl Default for Settings {
             moves_per_broker: 48,
             copyset_peers: 14,
             snapshot_bytes: 1 << 20,
-            slice_partitions: 1000,
+            slice_partitions: 250,
         }
     }
 }

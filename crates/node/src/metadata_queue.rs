@@ -12,7 +12,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::FromController;
 
 /// A step takes no further change once it has this many records.
-const RECORDS_PER_STEP: usize = 1000;
+const RECORDS_PER_STEP: usize = 250;
 
 #[derive(Default)]
 pub struct MetadataQueue(VecDeque<Event>);

@@ -17,7 +17,7 @@ use crate::replicas::Hosted;
 use crate::waiter::Waiter;
 
 /// A step attaches no further disk once it has this many slices of replicas.
-const SLICES_ATTACHED: usize = 20;
+const SLICES_ATTACHED: usize = 80;
 
 impl ReplicaManager {
     /// After `DiskEvent::Opened`, the caller must try to attach the disk.

@@ -30,7 +30,7 @@ const TIME_PER_CANDIDATE: Duration = Duration::from_micros(10);
 /// New candidates are sent this many times sooner than the same ones are repeated.
 const HASTE_FOR_NEW_CANDIDATES: u32 = 5;
 /// How many slices of replicas have their sizes reported in one period, besides the busy ones.
-const SIZE_SLICES: usize = 20;
+const SIZE_SLICES: usize = 80;
 
 #[derive(Default)]
 pub struct Reports {

@@ -19,6 +19,8 @@ const RACKS: u32 = 10;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS_PER_HEARTBEAT: u64 = 10;
 const HEARTBEATS_PER_REPORT: u64 = 5;
+/// How many changes the leaders react to in a step, as real ones apply them in slices.
+const RECORDS_PER_STEP: usize = 2000;
 const DISK_BYTES: u64 = 4 << 40;
 const REPLICA_BYTES: u64 = 1 << 30;
 
@@ -200,7 +202,7 @@ impl Rig {
 
     fn proposals(&mut self) -> BTreeMap<NodeId, Vec<Proposal>> {
         let (cluster, mut proposals) = (self.controller.cluster(), BTreeMap::<_, Vec<_>>::new());
-        for id in std::mem::take(&mut self.changed) {
+        for id in std::iter::from_fn(|| self.changed.pop_first()).take(RECORDS_PER_STEP) {
             let partition = cluster.partition(id).expect("no topic is deleted");
             let outside = partition.replicas.iter().filter(|it| it.state != ReplicaState::InSync);
             let joiner = |replica: &Replica| Joiner {
