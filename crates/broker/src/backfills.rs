@@ -2,21 +2,23 @@
 //! replicas lack.
 //!
 //! A new replica, one that has been offline, and one with corrupt batches all fill their gaps this
-//! way. There is one job for each replica that has a gap, and it copies a chunk at a time.
+//! way. There is one job for each replica that has a gap. Each disk has a queue of jobs and a
+//! [window](Window) of its own, so all of a broker's disks are filled at once.
 //!
 //! # Invariant
 //!
-//! Each replica has at most one chunk being stored and one being fetched, and each disk has only a
-//! few, so memory use does not grow with the size of the gaps. The disk's own list of gaps is the
-//! only state that must survive a crash.
+//! Memory use is bounded by the windows, whatever the size and number of the gaps. The disk's own list
+//! of gaps is the only state that must survive a crash.
 
 mod fetching;
+mod intake;
 mod pacer;
 mod rates;
 mod serving;
 mod throttle;
+mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -25,6 +27,7 @@ use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::{BackfillReport, StaleSource};
 use hawser_protocol::peer::{Channel, Message};
 use hawser_replication::LocalReplica;
+use hawser_storage::Priority;
 
 use crate::disks::Disks;
 use crate::env::Env;
@@ -35,17 +38,43 @@ use fetching::{Job, Turn};
 use pacer::Direction;
 use rates::Rates;
 use serving::Server;
+use window::Window;
 
-const CHUNKS_PER_DISK: usize = 3;
+/// A disk's queue is left as it is once so many of its jobs have found their sources busy.
+const MOST_PUT_OFF: usize = 16;
 
 #[derive(Default)]
 pub struct Backfills {
     rates: Rates,
     server: Server,
     jobs: BTreeMap<ReplicaId, Job>,
-    /// The jobs that are ready to request their next chunk, served round robin.
-    queue: VecDeque<ReplicaId>,
+    /// The jobs that may have chunks in flight.
+    active: BTreeSet<ReplicaId>,
+    /// Each disk's jobs that may be able to request a chunk. The first queue has those of
+    /// under-replicated partitions, and goes first.
+    queues: BTreeMap<DiskSlot, [Queue; 2]>,
+    /// The disks take turns at going first, since they share the sources and the network.
+    last_served: Option<DiskSlot>,
     may_proceed: bool,
+}
+
+/// The jobs that have had a chunk take every second turn, and those that have not take the others.
+/// Otherwise a large replica would wait behind hundreds of small ones, and then be copied alone.
+#[derive(Default)]
+struct Queue {
+    lines: [VecDeque<ReplicaId>; 2],
+    turn: usize,
+}
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.lines.iter().all(VecDeque::is_empty)
+    }
+
+    fn pop(&mut self) -> Option<ReplicaId> {
+        self.turn = 1 - self.turn;
+        self.lines[self.turn].pop_front().or_else(|| self.lines[1 - self.turn].pop_front())
+    }
 }
 
 impl Backfills {
@@ -96,7 +125,7 @@ impl Backfills {
     }
 
     pub fn stale_sources(&self, replica_id: ReplicaId) -> Vec<StaleSource> {
-        self.jobs.get(&replica_id).map_or_else(Vec::new, |job| job.stale.clone())
+        self.jobs.get(&replica_id).map_or_else(Vec::new, |job| job.intake.stale.clone())
     }
 
     pub fn take_request(&mut self, from: NodeId, request: RangeRequest, now: Instant) {
@@ -115,34 +144,25 @@ impl Backfills {
         self.may_proceed = true;
     }
 
-    pub fn take_reply(
-        &mut self,
-        replicas: &mut Replicas,
-        disks: &mut Disks,
-        reply: RangeReply,
-        now: Instant,
-    ) {
+    pub fn take_reply(&mut self, replicas: &mut Replicas, disks: &mut Disks, reply: RangeReply) {
         let replica_id = reply.request.target;
         let Some(job) = self.jobs.get_mut(&replica_id) else { return };
-        if job.take_reply(replicas, disks, &mut self.rates, reply, now) {
-            self.enqueue(replica_id);
-        }
+        job.take_reply(replicas, disks, &mut self.rates, reply);
+        self.enqueue(replica_id);
     }
 
-    /// `stored` is the range that the disk has stored, or `None` if it could not.
+    /// `outcome` is the chunk's range, and whether the disk has stored it.
     pub fn finish_fill(
         &mut self,
         replicas: &mut Replicas,
         disks: &mut Disks,
         replica_id: ReplicaId,
-        stored: Option<Range<Offset>>,
+        outcome: (Range<Offset>, bool),
         now: Instant,
     ) {
         let Some(job) = self.jobs.get_mut(&replica_id) else { return };
-        self.may_proceed = true;
-        if job.finish_fill(replicas, disks, stored, now) {
-            self.enqueue(replica_id);
-        }
+        job.finish_fill(replicas, disks, outcome, now);
+        self.enqueue(replica_id);
     }
 
     pub fn end_pause(&mut self) {
@@ -163,11 +183,13 @@ impl Backfills {
             env.out.send(node, Message::Ping);
         }
         self.may_proceed = true;
-        for (&replica_id, job) in &mut self.jobs {
-            if job.tick(view) {
-                self.queue.push_back(replica_id);
-            }
-        }
+        let (window, is_paced) =
+            (self.window(view), self.rates.is_pausing() || self.rates.pacer.has_queue());
+        let woken = self
+            .jobs
+            .iter_mut()
+            .filter_map(|(&id, job)| job.tick(view, &window, is_paced).then_some(id));
+        Vec::from_iter(woken).into_iter().for_each(|id| self.enqueue(id));
     }
 
     /// Serves and requests as many chunks as the limits allow.
@@ -175,31 +197,71 @@ impl Backfills {
         if !std::mem::take(&mut self.may_proceed) {
             return;
         }
-        self.may_proceed = self.server.serve(env, replicas, disks, &mut self.rates);
-        let mut under_way = BTreeMap::<_, usize>::new();
-        for job in self.jobs.values().filter(|job| job.has_chunk_under_way()) {
-            *under_way.entry(job.slot).or_default() += 1;
+        let any_failed = self.server.serve(env, replicas, disks, &mut self.rates);
+        let (mut window, mut slots) =
+            (self.window(env.view), Vec::from_iter(self.queues.keys().copied()));
+        let first = slots.partition_point(|&it| Some(it) <= self.last_served);
+        slots.rotate_left(first);
+        for slot in slots {
+            self.request_for(slot, &mut window, env, replicas, disks);
         }
-        for replica_id in std::mem::take(&mut self.queue) {
-            let Some(job) = self.jobs.get_mut(&replica_id).filter(|job| job.is_queued()) else {
+        self.may_proceed = any_failed;
+    }
+
+    fn request_for(
+        &mut self,
+        slot: DiskSlot,
+        window: &mut Window,
+        env: &mut Env,
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+    ) {
+        let mut put_off = Vec::new();
+        while put_off.len() < MOST_PUT_OFF
+            && window.has_room_on(slot)
+            && let Some(queue) =
+                self.queues.get_mut(&slot).into_iter().flatten().find(|it| !it.is_empty())
+            && self.rates.is_turn_for(env, Direction::Fetching)
+            && let Some(replica_id) = queue.pop()
+        {
+            let Some(job) = self.jobs.get_mut(&replica_id).filter(|it| it.slot == slot) else {
                 continue;
             };
-            let on_its_disk = under_way.entry(job.slot).or_default();
-            if *on_its_disk >= CHUNKS_PER_DISK || !self.rates.is_turn_for(env, Direction::Fetching)
-            {
-                self.queue.push_back(replica_id);
-                continue;
-            }
-            match job.take_turn(env, replicas, disks, &mut self.rates) {
-                Turn::ChunkUnderWay => *on_its_disk += 1,
+            job.is_queued = false;
+            job.count_in(window, -1);
+            let turn = job.take_turn(env, replicas, disks, &mut self.rates, window);
+            job.count_in(window, 1);
+            match turn {
+                Turn::ChunkUnderWay => {
+                    self.last_served = Some(slot);
+                    self.active.insert(replica_id);
+                    self.enqueue(replica_id);
+                }
+                Turn::SourceIsBusy => put_off.push(replica_id),
                 Turn::Waiting => {}
                 Turn::Finished => self.forget(replica_id),
             }
         }
+        put_off.into_iter().for_each(|replica_id| self.enqueue(replica_id));
+    }
+
+    fn window(&mut self, view: &View) -> Window {
+        let mut window = Window::new(view, self.rates.pacer.has_queue());
+        self.active.retain(|id| {
+            let job = self.jobs.get(id).filter(|job| job.has_chunk_under_way());
+            job.inspect(|job| job.count_in(&mut window, 1)).is_some()
+        });
+        window
     }
 
     fn enqueue(&mut self, replica_id: ReplicaId) {
-        self.queue.push_back(replica_id);
         self.may_proceed = true;
+        if let Some(job) = self.jobs.get_mut(&replica_id)
+            && !std::mem::replace(&mut job.is_queued, true)
+        {
+            let queues = self.queues.entry(job.slot).or_default();
+            let queue = &mut queues[usize::from(job.priority != Priority::Repair)];
+            queue.lines[usize::from(job.has_begun())].push_back(replica_id);
+        }
     }
 }

@@ -106,7 +106,7 @@ impl Default for Settings {
             connection_producers: 200_000,
             producer_memory_bytes: 4 << 30,
             replay_bytes: 1 << 20,
-            backfill_chunk_bytes: 8 << 20,
+            backfill_chunk_bytes: 4 << 20,
             piece_entries: 8192,
             slice_replicas: 250,
             coordinator: hawser_coordinator::Settings::default(),

@@ -63,11 +63,13 @@ pub fn route(planned: &PlannedMove) -> String {
 }
 
 pub fn pace(moving: &MoveStatus) -> String {
-    match (&moving.stalled, moving.eta_seconds.map(Duration::from_secs)) {
-        (Some(reason), _) => format!("stalled: {reason}"),
+    let pace = match (&moving.stalled, moving.eta_seconds.map(Duration::from_secs)) {
+        (Some(reason), _) => return format!("stalled: {reason}"),
         (None, Some(eta)) => {
             format!("{}/s, {} left", bytes(moving.bytes_per_second), HumanDuration(eta))
         }
-        (None, None) => "starting".to_owned(),
-    }
+        (None, None) if moving.done_bytes == 0 => "starting".to_owned(),
+        (None, None) => "waiting".to_owned(),
+    };
+    moving.limited_by.iter().fold(pace, |pace, limit| format!("{pace}, limited by {limit}"))
 }

@@ -5,8 +5,9 @@
 //! A replica asks only for records that it knows to be committed, which are the same on every
 //! replica. A gap is fetched in windows, the newest first, because retention may delete the oldest
 //! records before their turn comes. Each window is fetched in offset order, so that it becomes one
-//! segment.
+//! segment. Several windows may be fetched at once, each from a source of its own.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use hawser_model::metadata::{Cluster, DiskState, OffsetSkip, Partition, Replica, ReplicaState};
@@ -23,88 +24,78 @@ const EMPTY_RUN_SHARE: u64 = 16;
 
 #[derive(Debug, Default)]
 pub struct Backfill {
-    /// Where the last chunk ended.
-    cursor: Option<Offset>,
-    /// The replica that served the last chunk.
-    source: Option<ReplicaId>,
-    /// The replicas that have failed to serve a request since the last chunk arrived.
-    failed: Vec<ReplicaId>,
     done_bytes: u64,
     done_offsets: u64,
+    done_batches: u64,
     /// How many offsets have been fetched since the last chunk that had a batch.
     empty_run: u64,
 }
 
+/// Which replicas have served one window, and which have failed to.
+#[derive(Debug, Default)]
+pub struct Sources {
+    /// The replica that served the last chunk, and so knows where on its disk the next begins.
+    pub last: Option<ReplicaId>,
+    /// The replicas that have failed to serve a request since the last chunk arrived.
+    failed: Vec<ReplicaId>,
+}
+
 impl Backfill {
-    pub fn next_range(
+    /// The newest window of the gaps, apart from the ranges that are `taken`.
+    pub fn next_window(
         &self,
         log: &Log,
         skips: &[OffsetSkip],
         window_bytes: u64,
+        mut taken: Vec<Range<Offset>>,
     ) -> Option<Range<Offset>> {
-        let mut gaps = fillable(log);
-        if let Some(begun) = gaps.clone().find(|gap| Some(gap.start) == self.cursor) {
-            return Some(begun);
-        }
-        let newest = gaps.next_back()?;
+        taken.retain(|it| !it.is_empty());
+        taken.sort_by_key(|it| Reverse(it.end));
+        let newest = fillable(log).rev().find_map(|mut gap| {
+            for range in &taken {
+                match range.end >= gap.end {
+                    true => gap.end = gap.end.min(range.start),
+                    false => gap.start = gap.start.max(range.end),
+                }
+            }
+            Some(gap).filter(|it| !it.is_empty())
+        })?;
         let filling_a_segment = (window_bytes / self.bytes_per_offset()).max(1);
         let window = filling_a_segment.max(self.empty_run / EMPTY_RUN_SHARE);
         Some(start_of_window(newest.end, window, skips).max(newest.start)..newest.end)
     }
 
-    /// The rest of the gap after the last chunk. `None` if the offset after that chunk is not
-    /// missing.
-    pub fn rest_of_window(&self, log: &Log) -> Option<Range<Offset>> {
-        let cursor = self.cursor?;
-        fillable(log).find(|gap| gap.contains(&cursor)).map(|gap| cursor..gap.end)
+    /// The front of a window, as far as it is missing. `None` if its first offset is not.
+    pub fn missing_front(log: &Log, window: &Range<Offset>) -> Option<Range<Offset>> {
+        let gap = fillable(log).find(|gap| gap.contains(&window.start))?;
+        Some(window.start..gap.end.min(window.end)).filter(|it| !it.is_empty())
     }
 
-    /// Chooses the replica that served the last chunk, or else an in-sync follower, which spares
-    /// the leader. Those on `unreachable` brokers come last. Returns `None` when every candidate has
-    /// failed; the next call tries them all again.
-    pub fn next_source(
-        &mut self,
-        own: ReplicaId,
-        partition: &Partition,
-        cluster: &Cluster,
-        unreachable: &[NodeId],
-    ) -> Option<Replica> {
-        let can_serve = |replica: &&Replica| {
-            cluster.is_up(replica.node)
-                && matches!(cluster.disk_state(replica), Some(DiskState::Online | DiskState::Full))
-        };
-        let untried = |replica: &&Replica| replica.id != own && !self.failed.contains(&replica.id);
-        let best =
-            partition.replicas.iter().filter(untried).filter(can_serve).min_by_key(|replica| {
-                let id = Some(replica.id);
-                let is_in_sync = replica.state == ReplicaState::InSync;
-                (
-                    unreachable.contains(&replica.node),
-                    id != self.source,
-                    !is_in_sync,
-                    id == partition.leader,
-                )
-            });
-        if best.is_none() {
-            self.failed.clear();
-        }
-        best.copied()
+    /// Where to cut a window in two, if each half has at least so many bytes.
+    pub fn middle(
+        &self,
+        window: &Range<Offset>,
+        skips: &[OffsetSkip],
+        least_bytes: u64,
+    ) -> Option<Offset> {
+        let half = self.bytes_in(window, skips) / 2;
+        (self.done_bytes > 0 && half >= least_bytes.max(self.bytes_per_offset()))
+            .then(|| start_of_window(window.end, half / self.bytes_per_offset(), skips))
     }
 
-    pub fn received(&mut self, source: ReplicaId, chunk: &Chunk) {
-        self.cursor = Some(chunk.range.end);
-        self.source = Some(source);
-        self.failed.clear();
+    pub fn received(&mut self, chunk: &Chunk) {
         self.done_bytes += chunk.size() as u64;
         let skips = chunk.batches.iter().filter(|batch| batch.is_skip());
         let skipped: u64 = skips.map(|batch| u64::from(batch.header.contents.span)).sum();
         let offsets = (chunk.range.end - chunk.range.start).saturating_sub(skipped);
         self.done_offsets += offsets;
+        self.done_batches += chunk.batches.len() as u64;
         self.empty_run = if chunk.batches.is_empty() { self.empty_run + offsets } else { 0 };
     }
 
-    pub fn failed_by(&mut self, source: ReplicaId) {
-        self.failed.push(source);
+    /// The mean size of the batches so far. No chunk has less than one, whatever was asked for.
+    pub fn batch_bytes(&self) -> u64 {
+        self.done_bytes.checked_div(self.done_batches).unwrap_or(0)
     }
 
     pub fn done_bytes(&self) -> u64 {
@@ -113,13 +104,61 @@ impl Backfill {
 
     /// Estimates the size of all gaps from the average size of the records fetched so far.
     pub fn remaining_bytes(&self, log: &Log, skips: &[OffsetSkip]) -> u64 {
-        let runs = log.gaps().iter().flat_map(|gap| unskipped(gap.clone(), skips));
-        let offsets: u64 = runs.map(|run| run.end - run.start).sum();
+        log.gaps().iter().map(|gap| self.bytes_in(gap, skips)).fold(0, u64::saturating_add)
+    }
+
+    pub fn bytes_in(&self, range: &Range<Offset>, skips: &[OffsetSkip]) -> u64 {
+        let offsets: u64 =
+            unskipped(range.clone(), skips).iter().map(|run| run.end - run.start).sum();
         offsets.saturating_mul(self.bytes_per_offset())
     }
 
     fn bytes_per_offset(&self) -> u64 {
         self.done_bytes.checked_div(self.done_offsets).unwrap_or(GUESSED_RECORD_BYTES).max(1)
+    }
+}
+
+impl Sources {
+    /// Chooses the replica that served the last chunk, or else the in-sync one with the least `load`.
+    /// Those on `unreachable` brokers come last. Returns `None` when every candidate has failed; the
+    /// next call tries them all again.
+    pub fn choose<Load: Ord>(
+        &mut self,
+        own: ReplicaId,
+        partition: &Partition,
+        cluster: &Cluster,
+        unreachable: &[NodeId],
+        load: impl Fn(&Replica) -> Load,
+    ) -> Option<Replica> {
+        let untried = |replica: &&Replica| replica.id != own && !self.failed.contains(&replica.id);
+        let candidates = partition.replicas.iter().filter(untried);
+        let best = candidates.filter(|it| Self::can_serve(cluster, it)).min_by_key(|replica| {
+            let is_in_sync = replica.state == ReplicaState::InSync;
+            (
+                unreachable.contains(&replica.node),
+                Some(replica.id) != self.last,
+                !is_in_sync,
+                load(replica),
+            )
+        });
+        if best.is_none() {
+            self.failed.clear();
+        }
+        best.copied()
+    }
+
+    pub fn can_serve(cluster: &Cluster, replica: &Replica) -> bool {
+        cluster.is_up(replica.node)
+            && matches!(cluster.disk_state(replica), Some(DiskState::Online | DiskState::Full))
+    }
+
+    pub fn served_by(&mut self, source: ReplicaId) {
+        self.last = Some(source);
+        self.failed.clear();
+    }
+
+    pub fn failed_by(&mut self, source: ReplicaId) {
+        self.failed.push(source);
     }
 }
 

@@ -21,7 +21,7 @@ mod replica;
 mod tail;
 mod uncommitted;
 
-pub use backfill::Backfill;
+pub use backfill::{Backfill, Sources};
 pub use compaction::{CompactionStep, TombstoneRetention};
 pub use exchange::Exchange;
 pub use follower::Follower;

@@ -1,19 +1,26 @@
-//! The receiving side of backfill: requests a chunk, validates it when it arrives, and stores it.
+//! The receiving side of backfill: decides which chunks of one replica to request, and from whom.
+//!
+//! A job has up to a few *lanes*. Each fetches one window of the gaps from one source, in order, and
+//! asks for the next chunk as soon as the last has arrived. A lane that finds no window left takes
+//! half of the largest, so a slow source ends up with little.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::{OffsetSkip, Replica};
-use hawser_model::{Instant, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId};
+use hawser_model::metadata::{OffsetSkip, Partition, Replica, Topic};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
-use hawser_protocol::peer::control::{BackfillReport, StaleSource};
-use hawser_replication::{Backfill, Log};
+use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
+use hawser_protocol::peer::control::{BackfillLimit, BackfillReport};
+use hawser_replication::{Backfill, LocalReplica, Log, Sources};
 use hawser_storage::{Command, Priority};
 
+use super::intake::{Intake, Verdict, is_untouched_by_compaction};
 use super::pacer::Direction;
 use super::rates::Rates;
 use super::throttle;
+use super::window::Window;
 use crate::disks::Disks;
 use crate::env::Env;
 use crate::event::DiskSlot;
@@ -25,118 +32,173 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const RETRY_WHILE_FULL_AFTER: Duration = Duration::from_secs(5);
 /// A source that is still reading a chunk says so well within this time.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each window costs a segment, so none is cut into halves of fewer chunks than this.
+const LEAST_CHUNKS_PER_HALF: u64 = 2;
 
-/// The backfill of one replica. A method that returns true has made the job ready for its next
-/// chunk, so that it must be queued.
+/// The backfill of one replica.
 pub struct Job {
     replica_id: ReplicaId,
     pub slot: DiskSlot,
+    pub is_queued: bool,
+    /// As of its last turn.
+    pub priority: Priority,
+    pub lacks_source: bool,
+    pub intake: Intake,
     plan: Backfill,
-    priority: Priority,
-    /// The progress of the next chunk.
-    stage: Stage,
-    /// When the previous chunk was handed to the disk, if it is not yet stored.
-    storing: Option<Instant>,
+    lanes: Vec<Lane>,
     /// When the disk last had no space for a chunk.
     refused_at: Option<Instant>,
-    pub lacks_source: bool,
-    /// The replicas whose last chunk was refused, since they are not compacted far enough.
-    pub stale: Vec<StaleSource>,
-    /// What the source last said of itself, while its records are replacing stale ones.
-    replacer: Option<Provenance>,
     reported_bytes: u64,
+    /// At how many ticks since the last report it has waited for each thing.
+    limits: BTreeMap<BackfillLimit, u32>,
 }
 
+#[derive(Default)]
+struct Lane {
+    /// What is left of its window.
+    window: Range<Offset>,
+    sources: Sources,
+    stage: Stage,
+}
+
+#[derive(Default)]
 enum Stage {
-    Queued,
+    #[default]
+    Idle,
     Asked {
-        node: NodeId,
+        source: Replica,
         request: RangeRequest,
+        /// What the reply is expected to hold, which the pacer has been charged.
+        expected_bytes: usize,
         at: Instant,
         /// When the source last said that it is still reading, or else `at`.
         heard_at: Instant,
     },
-    /// Waits until the previous chunk is stored. Holds the reply with the next chunk, or `None` if
-    /// the next chunk has not been requested yet.
-    AwaitingStore(Option<Box<RangeReply>>),
+    /// The intake holds its reply.
+    Answered,
     Paused {
         until: Instant,
+        is_throttled: bool,
     },
 }
 
 pub enum Turn {
     ChunkUnderWay,
-    /// There is nothing to request just now, no replica to request it from, or a throttle.
+    SourceIsBusy,
+    /// There is nothing to request until a reply, a fill or a tick has come.
     Waiting,
     Finished,
 }
 
+impl Lane {
+    fn pause(&mut self, until: Instant) -> Turn {
+        self.stage = Stage::Paused { until, is_throttled: false };
+        Turn::Waiting
+    }
+}
+
 impl Job {
     pub fn new(replica_id: ReplicaId, slot: DiskSlot) -> Self {
-        let (plan, stage) = (Backfill::default(), Stage::Queued);
         Self {
             replica_id,
             slot,
-            plan,
-            priority: Priority::Bulk,
-            stage,
-            storing: None,
-            refused_at: None,
+            is_queued: false,
+            priority: Priority::Repair,
             lacks_source: false,
-            stale: Vec::new(),
-            replacer: None,
+            intake: Intake::default(),
+            plan: Backfill::default(),
+            lanes: vec![Lane::default()],
+            refused_at: None,
             reported_bytes: 0,
+            limits: BTreeMap::new(),
         }
     }
 
-    pub fn is_queued(&self) -> bool {
-        matches!(self.stage, Stage::Queued)
+    /// The source of each chunk that has been asked for, and the most that it may hold.
+    fn requests(&self) -> impl Iterator<Item = (&Replica, usize)> {
+        self.lanes.iter().filter_map(|lane| match &lane.stage {
+            Stage::Asked { source, request, expected_bytes, .. } => {
+                Some((source, (request.max_bytes as usize).max(*expected_bytes)))
+            }
+            _ => None,
+        })
+    }
+
+    /// Adds its chunks to the window, or with a `sign` of -1 takes them away.
+    pub fn count_in(&self, window: &mut Window, sign: i64) {
+        window.count(self.slot, self.intake.sizes(), self.requests(), sign);
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.plan.done_bytes() > 0
     }
 
     pub fn has_chunk_under_way(&self) -> bool {
-        self.storing.is_some() || matches!(self.stage, Stage::Asked { .. })
+        self.intake.is_storing() || self.requests().next().is_some()
     }
 
     pub fn report(&mut self, log: &Log, skips: &[OffsetSkip], elapsed: Duration) -> BackfillReport {
         let done_bytes = self.plan.done_bytes();
         let lately = done_bytes - std::mem::replace(&mut self.reported_bytes, done_bytes);
+        let limits = std::mem::take(&mut self.limits).into_iter();
         BackfillReport {
             done_bytes,
             remaining_bytes: self.plan.remaining_bytes(log, skips),
             bytes_per_second: (lately as f64 / elapsed.as_secs_f64()) as u64,
             lacks_source: self.lacks_source,
+            limit: limits.max_by_key(|&(_, ticks)| ticks).map(|(limit, _)| limit),
         }
     }
 
-    pub fn tick(&mut self, view: &View) -> bool {
-        match &self.stage {
-            Stage::Paused { until } if *until <= view.now() => {}
-            Stage::Asked { node, request, heard_at, .. }
-                if view.now() - *heard_at > REPLY_TIMEOUT || !view.cluster.is_up(*node) =>
-            {
-                self.plan.failed_by(request.source);
-                self.replacer = None;
+    /// Returns true if a lane has become idle, so that the job must be queued.
+    pub fn tick(&mut self, view: &View, window: &Window, is_paced: bool) -> bool {
+        if let Some(limit) = self.limit(window, is_paced) {
+            *self.limits.entry(limit).or_default() += 1;
+        }
+        let mut has_woken = false;
+        for lane in &mut self.lanes {
+            match &lane.stage {
+                Stage::Paused { until, .. } if *until <= view.now() => {}
+                Stage::Asked { source, heard_at, .. }
+                    if view.now() - *heard_at > REPLY_TIMEOUT
+                        || !Sources::can_serve(&view.cluster, source) =>
+                {
+                    lane.sources.failed_by(source.id);
+                    self.intake.replacer = None;
+                }
+                _ => continue,
             }
-            _ => return false,
+            (lane.stage, has_woken) = (Stage::Idle, true);
         }
-        self.stage = Stage::Queued;
-        true
+        has_woken
     }
 
-    /// Requests the replica's next chunk.
+    fn limit(&self, window: &Window, is_paced: bool) -> Option<BackfillLimit> {
+        let is_throttled = |it: &Lane| matches!(it.stage, Stage::Paused { is_throttled: true, .. });
+        match self.requests().next() {
+            _ if self.lanes.iter().any(is_throttled) => Some(BackfillLimit::Throttle),
+            _ if is_paced && self.is_queued => Some(BackfillLimit::Network),
+            _ if window.waits_for_disk(self.slot) => Some(BackfillLimit::Disk),
+            Some((source, _)) => Some(BackfillLimit::Source(source.node)),
+            None => self.is_queued.then_some(BackfillLimit::OtherReplicas),
+        }
+    }
+
+    /// Requests one more chunk. `window` counts those of all other jobs.
     pub fn take_turn(
         &mut self,
         env: &mut Env,
         replicas: &mut Replicas,
         disks: &mut Disks,
         rates: &mut Rates,
+        window: &Window,
     ) -> Turn {
         let (view, now) = (env.view, env.view.now());
         let replica = &replicas.get(self.replica_id).expect("a job ends with its replica").replica;
         let (id, log) = (replica.partition, &replica.log);
         self.priority = rates.priority_of(view, id);
         if log.gaps().is_empty() {
-            return Turn::Finished;
+            return if self.intake.is_storing() { Turn::Waiting } else { Turn::Finished };
         }
         let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
         let partition = &topic.partitions[id.index as usize];
@@ -146,48 +208,110 @@ impl Job {
             && self.refused_at.is_none_or(|at| now - at >= RETRY_WHILE_FULL_AFTER);
         // Filling that gap lets compaction free the disk.
         let in_the_way = log.gap_in_the_way().filter(|_| may_free);
-        let stale = self.replacer.as_ref().and_then(|source| log.to_replace(source));
-        let range = match self.storing {
-            None if stale.is_some() => stale,
-            Some(_) if self.replacer.is_some() => None,
-            _ if in_the_way.is_some() => in_the_way.clone().filter(|_| self.storing.is_none()),
-            Some(_) => self.plan.rest_of_window(log),
-            None => {
-                self.plan.next_range(log, &partition.skips, topic.settings.retention.segment_bytes)
-            }
-        };
-        let Some(range) = range else {
-            // The job waits for the disk, which has yet to store either the last chunk of the
-            // current window or the jump that left the gap.
-            self.stage =
-                self.storing.map_or(Stage::Paused { until: now }, |_| Stage::AwaitingStore(None));
+        let stale = self.intake.replacer.as_ref().and_then(|source| log.to_replace(source));
+        let (may_store, pressing) = (!is_full || in_the_way.is_some(), stale.or(in_the_way));
+        let is_serial = is_full
+            || topic.settings.cleanup.compact
+            || !is_untouched_by_compaction(log)
+            || partition.written_off.is_some();
+        let lanes = if is_serial { None } else { Some(window.lanes_on(self.slot)) };
+        let Some((lane, range)) = self.next_range(view, (topic, partition), log, pressing, lanes)
+        else {
             return Turn::Waiting;
         };
+
+        let own = Vec::from_iter(self.requests().map(|(source, _)| source.id));
+        let load = |it: &Replica| {
+            // The leader's disk is the likeliest to be reading that stretch of its journal anyway.
+            let preference = (it.node != view.config.id, Some(it.id) != partition.leader);
+            let lanes = own.iter().filter(|&&id| id == it.id).count();
+            (!window.may_ask(it.node), lanes, window.load_on(it), preference)
+        };
+        let sources = &mut self.lanes[lane].sources;
         let source =
-            self.plan.next_source(self.replica_id, partition, &view.cluster, &view.unreachable);
-        if source.is_none()
-            && let Some(chunk) = self.write_off_gap(view, replicas, range.start)
-        {
-            self.stage = Stage::AwaitingStore(None);
-            self.store(
-                disks,
-                Command::Fill { replica_id: self.replica_id, chunk, priority: self.priority },
-                now,
-            );
-            return Turn::ChunkUnderWay;
-        }
-        if source.is_none() {
+            sources.choose(self.replica_id, partition, &view.cluster, &view.unreachable, load);
+        let Some(source) = source else {
+            self.lanes[lane].window = Range::default();
+            if let Some(chunk) = self.write_off_gap(view, replicas, range.start) {
+                self.lacks_source = false;
+                let (replica_id, priority) = (self.replica_id, self.priority);
+                self.store(disks, Command::Fill { replica_id, chunk, priority }, true);
+                return Turn::ChunkUnderWay;
+            }
             self.lacks_source = true;
             // A leader then prepares for an unclean election.
             replicas.touch(self.replica_id);
-        }
-        let Some(source) = source.filter(|_| !is_full || in_the_way.is_some()) else {
-            self.stage = Stage::Paused { until: now + RETRY_AFTER };
-            return Turn::Waiting;
+            return self.lanes[lane].pause(now + RETRY_AFTER);
         };
-        let first =
-            replicas.log(self.replica_id).and_then(|it| it.batch_ending_at(range.start + 1));
-        self.ask_within_caps(env, rates, id, source, range, first.map(|it| it.epoch))
+        if !may_store {
+            return self.lanes[lane].pause(now + RETRY_AFTER);
+        } else if !window.may_ask(source.node) {
+            return Turn::SourceIsBusy;
+        }
+        self.ask_within_caps(env, rates, replica, lane, source, range)
+    }
+
+    /// An idle lane, and what it should ask for. `pressing` must be fetched before anything else, and
+    /// by itself. Without a number of `lanes`, a new window waits until the last is stored.
+    fn next_range(
+        &mut self,
+        view: &View,
+        (topic, partition): (&Topic, &Partition),
+        log: &Log,
+        pressing: Option<Range<Offset>>,
+        lanes: Option<usize>,
+    ) -> Option<(usize, Range<Offset>)> {
+        let is_idle = |lane: &Lane| matches!(lane.stage, Stage::Idle);
+        let busy = self.lanes.iter().filter(|it| !is_idle(it)).count();
+        let is_exclusive = pressing.is_some() || self.intake.replacer.is_some();
+        if self.intake.is_holding()
+            || busy >= lanes.unwrap_or(1)
+            || is_exclusive && self.has_chunk_under_way()
+        {
+            return None;
+        } else if let Some(range) = pressing {
+            self.lanes.truncate(1);
+            self.lanes[0].window = range.clone();
+            return Some((0, range));
+        }
+        for (number, lane) in self.lanes.iter_mut().enumerate().filter(|it| is_idle(it.1)) {
+            lane.window = Backfill::missing_front(log, &lane.window).unwrap_or_default();
+            if !lane.window.is_empty() {
+                return Some((number, lane.window.clone()));
+            }
+        }
+        // The others wait with a lane that has found no source, or they would all ask for its window.
+        let is_paused = |lane: &Lane| matches!(lane.stage, Stage::Paused { .. });
+        if lanes.is_none() && self.intake.is_storing() || self.lanes.iter().any(is_paused) {
+            return None;
+        }
+        let (skips, segment_bytes) = (&partition.skips, topic.settings.retention.segment_bytes);
+        let taken = self.lanes.iter().map(|it| it.window.clone()).chain(self.intake.ranges());
+        let window =
+            self.plan.next_window(log, skips, segment_bytes, taken.collect()).or_else(|| {
+                let largest =
+                    self.lanes.iter_mut().max_by_key(|it| it.window.end - it.window.start)?;
+                let least_bytes =
+                    LEAST_CHUNKS_PER_HALF * u64::from(view.config.settings.backfill_chunk_bytes);
+                let middle = self.plan.middle(&largest.window, skips, least_bytes)?;
+                Some(middle..std::mem::replace(&mut largest.window.end, middle))
+            });
+        let Some(window) = window else {
+            // The disk has yet to store the jump that left the gap.
+            if !self.has_chunk_under_way() {
+                self.lanes[0].pause(view.now());
+            }
+            return None;
+        };
+        let number = self.lanes.iter().position(is_idle).unwrap_or_else(|| {
+            self.lanes.push(Lane::default());
+            self.lanes.len() - 1
+        });
+        let lane = &mut self.lanes[number];
+        lane.window = window.clone();
+        // Each source of a compacted log has marks of its own, so that keeps to one.
+        lane.sources.last.take_if(|_| lanes.is_some());
+        Some((number, window))
     }
 
     /// After an unclean election no replica has the records that the leader lacks, so the leader
@@ -197,7 +321,7 @@ impl Job {
         let replica_id = self.replica_id;
         let replica = &replicas.get(replica_id)?.replica;
         let partition = view.cluster.partition(replica.partition)?;
-        let may_write_off = replica.leader().is_some() && self.storing.is_none();
+        let may_write_off = replica.leader().is_some() && !self.has_chunk_under_way();
         let given_up = partition.written_off.as_ref().filter(|_| may_write_off)?;
         let unserved = given_up.gaps.iter().find(|gap| gap.contains(&asked)).cloned();
         let gaps = Vec::from_iter(unserved.into_iter().chain(given_up.gaps.iter().cloned()));
@@ -206,37 +330,46 @@ impl Job {
         Some(chunk)
     }
 
-    /// Sends the request for a chunk, unless an operator's throttle makes the job wait.
+    /// Sends the request for a chunk, unless an operator's throttle makes the lane wait.
     fn ask_within_caps(
         &mut self,
         env: &mut Env,
         rates: &mut Rates,
-        id: PartitionId,
+        replica: &LocalReplica,
+        lane: usize,
         source: Replica,
         range: Range<Offset>,
-        epoch: Option<LeaderEpoch>,
     ) -> Turn {
-        let (own, now, target) = (env.view.config.id, env.view.now(), self.replica_id);
-        let caps = throttle::caps(&env.view.cluster, id, source.node, (own, target));
+        let (view, id, target) = (env.view, replica.partition, self.replica_id);
+        let (own, now, lane) = (view.config.id, view.now(), &mut self.lanes[lane]);
+        let caps = throttle::caps(&view.cluster, id, source.node, (own, target));
         if let Some(until) = rates.meters.blocked_until(&caps, own).filter(|&at| at > now) {
-            self.stage = Stage::Paused { until };
+            lane.stage = Stage::Paused { until, is_throttled: true };
             return Turn::Waiting;
         }
-        let paced_bytes = rates.pacer.chunk_bytes(env.view.config.settings.backfill_chunk_bytes);
-        let max_bytes = throttle::chunk_bytes(&caps, paced_bytes);
+        // A small gap takes little of the disk's window, but its reply has at least one batch.
+        let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
+        let estimate = self.plan.bytes_in(&range, &topic.partitions[id.index as usize].skips);
+        let ample = estimate.saturating_mul(2).max(topic.settings.max_batch_bytes.into());
+        let most = ample.min(view.config.settings.backfill_chunk_bytes.into()) as u32;
+        let max_bytes = throttle::chunk_bytes(&caps, rates.pacer.chunk_bytes(most));
+        let expected_bytes = estimate.min(max_bytes.into()).max(self.plan.batch_bytes()) as usize;
         rates.meters.spend(&caps, own, max_bytes, now);
+        rates.pacer.charge(Direction::Fetching, expected_bytes, now);
+        let epoch = replica.log.batch_ending_at(range.start + 1).map(|it| it.epoch);
         let request = RangeRequest { source: source.id, target, range, max_bytes, epoch };
-        self.stage =
-            Stage::Asked { node: source.node, request: request.clone(), at: now, heard_at: now };
-        env.out.send(source.node, Message::RangeRequest(request));
+        env.out.send(source.node, Message::RangeRequest(request.clone()));
+        lane.stage = Stage::Asked { source, request, expected_bytes, at: now, heard_at: now };
         Turn::ChunkUnderWay
     }
 
     pub fn take_delay(&mut self, delayed: &RangeRequest, now: Instant) {
-        if let Stage::Asked { request, heard_at, .. } = &mut self.stage
-            && request == delayed
-        {
-            *heard_at = now;
+        for lane in &mut self.lanes {
+            if let Stage::Asked { request, heard_at, .. } = &mut lane.stage
+                && request == delayed
+            {
+                *heard_at = now;
+            }
         }
     }
 
@@ -246,87 +379,75 @@ impl Job {
         disks: &mut Disks,
         rates: &mut Rates,
         reply: RangeReply,
-        now: Instant,
-    ) -> bool {
-        let asked_at = match &self.stage {
-            Stage::Asked { request, at, .. } if *request == reply.request => *at,
-            _ => return false,
-        };
-        let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
-        rates.pacer.charge(Direction::Fetching, bytes, asked_at);
-        if self.storing.is_some() {
-            self.stage = Stage::AwaitingStore(Some(Box::new(reply)));
-            return false;
+    ) {
+        for (number, lane) in self.lanes.iter_mut().enumerate() {
+            if let Stage::Asked { request, expected_bytes, at, .. } = &lane.stage
+                && *request == reply.request
+            {
+                let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
+                if bytes > *expected_bytes {
+                    rates.pacer.charge(Direction::Fetching, bytes - expected_bytes, *at);
+                }
+                lane.stage = Stage::Answered;
+                self.intake.hold(number, reply);
+                return self.admit(self.log(replicas), disks);
+            }
         }
-        self.admit(self.log(replicas), disks, reply, now);
-        true
     }
 
     pub fn finish_fill(
         &mut self,
         replicas: &mut Replicas,
         disks: &mut Disks,
-        stored: Option<Range<Offset>>,
+        (range, is_stored): (Range<Offset>, bool),
         now: Instant,
-    ) -> bool {
-        self.storing = None;
+    ) {
+        self.intake.finish(&range);
         let log = self.log(replicas);
-        let Some(range) = stored else {
-            log.fill_refused();
-            self.refused_at = Some(now);
-            self.stage = Stage::Paused { until: now + RETRY_AFTER };
-            return false;
-        };
-        log.filled(range);
-        let Stage::AwaitingStore(reply) = &mut self.stage else { return false };
-        match reply.take() {
-            Some(reply) => self.admit(log, disks, *reply, now),
-            None => self.stage = Stage::Queued,
+        if is_stored {
+            log.filled(range);
+            return self.admit(log, disks);
         }
-        true
+        log.fill_refused();
+        self.refused_at = Some(now);
+        self.intake.drop_held();
+        self.lanes.truncate(1);
+        self.lanes[0].window = Range::default();
+        self.lanes[0].pause(now + RETRY_AFTER);
     }
 
-    fn admit(&mut self, log: &mut Log, disks: &mut Disks, reply: RangeReply, now: Instant) {
-        let (RangeReply { request, chunk, provenance }, replica_id) = (reply, self.replica_id);
-        self.stale.retain(|it| it.replica_id != request.source);
-        self.replacer = None;
-        match chunk {
-            Some(chunk) if let Some(marks) = log.admit_replacement(&chunk, &provenance) => {
-                self.replacer = Some(provenance);
-                self.plan.received(request.source, &chunk);
-                self.store(disks, Command::Replace { replica_id, chunk, marks }, now);
-            }
-            Some(chunk) if log.admit(&chunk, &provenance) => {
-                self.plan.received(request.source, &chunk);
-                self.store(
-                    disks,
-                    Command::Fill { replica_id, chunk, priority: self.priority },
-                    now,
-                );
-            }
-            Some(chunk) => {
-                let before = log.purged_beyond(&provenance);
-                match log.to_replace(&provenance) {
-                    Some(_) => self.replacer = Some(provenance),
-                    None => self.plan.failed_by(request.source),
+    /// Judges the replies that may be judged now.
+    fn admit(&mut self, log: &mut Log, disks: &mut Disks) {
+        while let Some((number, reply, is_alone)) = self.intake.next(log) {
+            let (lane, source) = (&mut self.lanes[number], reply.request.source);
+            lane.stage = Stage::Idle;
+            let command = match self.intake.judge(log, reply, self.priority) {
+                Verdict::Taken(command) => {
+                    if let Command::Fill { chunk, .. } | Command::Replace { chunk, .. } = &command {
+                        self.plan.received(chunk);
+                        lane.window.start = chunk.range.end.min(lane.window.end);
+                    }
+                    lane.sources.served_by(source);
+                    self.lacks_source = false;
+                    Some(command)
                 }
-                self.stale.extend(
-                    before.map(|before| StaleSource { replica_id: request.source, before }),
-                );
-                if let Some(batch) = chunk.batches.into_iter().next().filter(|it| log.may_mend(it))
-                {
-                    self.storing = Some(now);
-                    disks.command(self.slot, Command::Mend { replica_id: self.replica_id, batch });
+                Verdict::Deferred(mend) => {
+                    self.lanes[0].sources.last = Some(source);
+                    mend
                 }
-            }
-            None => self.plan.failed_by(request.source),
+                Verdict::Refused(mend) => {
+                    lane.sources.failed_by(source);
+                    // What is missing is clear only once the disk has answered.
+                    lane.window.end = mend.as_ref().map_or(lane.window.end, |_| lane.window.start);
+                    mend
+                }
+            };
+            command.into_iter().for_each(|command| self.store(disks, command, is_alone));
         }
-        self.stage = Stage::Queued;
     }
 
-    fn store(&mut self, disks: &mut Disks, command: Command, now: Instant) {
-        assert!(self.storing.is_none(), "a replica stores one chunk at a time");
-        (self.storing, self.lacks_source) = (Some(now), false);
+    fn store(&mut self, disks: &mut Disks, command: Command, is_alone: bool) {
+        self.intake.note_storing(&command, is_alone);
         disks.command(self.slot, command);
     }
 

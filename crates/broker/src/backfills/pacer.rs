@@ -138,12 +138,7 @@ impl Pacer {
     /// Returns the brokers to ping.
     pub fn tick(&mut self, now: Instant) -> Vec<NodeId> {
         self.now = now;
-        // One slow peer paces its own side.
-        let mut delays = Vec::from_iter(self.peers.values().map(Peer::delay));
-        delays.sort_unstable();
-        let middle = delays.get(delays.len().saturating_sub(1) / 2);
-        self.governor
-            .note_delay(middle.copied().unwrap_or_default().saturating_sub(self.unavoidable));
+        self.governor.note_delay(self.delay().saturating_sub(self.unavoidable));
         self.governor.tick(now);
         let is_live = self.governor.has_live_writes(now);
         self.peers.retain(|_, peer| is_live && now - peer.copied_at < FORGET_AFTER);
@@ -153,6 +148,21 @@ impl Pacer {
             node
         };
         answered.map(ping).collect()
+    }
+
+    /// Whether chunks queue on the link, or single batches do. Asking for several at once then only
+    /// takes bandwidth from live writes.
+    pub fn has_queue(&self) -> bool {
+        self.delay() > CHUNK_TIME
+            || !self.unavoidable.is_zero()
+                && self.peers.values().any(|it| it.jitter > CHUNK_TIME / 2)
+    }
+
+    /// The median, since one slow peer paces its own side.
+    fn delay(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.peers.values().map(Peer::delay));
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     fn class(&self) -> Class {

@@ -30,6 +30,10 @@ impl Rates {
         is_turn
     }
 
+    pub fn is_pausing(&self) -> bool {
+        self.is_pausing
+    }
+
     pub fn end_pause(&mut self) {
         self.is_pausing = false;
     }

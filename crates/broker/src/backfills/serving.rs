@@ -1,7 +1,11 @@
-//! The sending side of backfill: serves chunks to other replicas, as fast as this broker's
-//! link and disks allow.
+//! The sending side of backfill: serves chunks to other replicas.
+//!
+//! # Invariant
+//!
+//! Each disk reads a bounded number of bytes at a time, so a slow one holds up no other. A request that
+//! waits for its disk is never refused for that: its sender is told to go on waiting.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hawser_model::{CompactionMarks, Instant, NodeId, Offset};
@@ -13,37 +17,55 @@ use slab::Slab;
 use super::pacer::Direction;
 use super::rates::Rates;
 use super::throttle;
+use super::window::disk_bytes;
 use crate::clock::Every;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
+use crate::event::DiskSlot;
 use crate::outbox::Outbox;
 use crate::replicas::Replicas;
 use crate::view::View;
 use crate::waiter::ReplicaTask;
 
-const READS_AT_ONCE: usize = 8;
-/// A request that has been queued for this long is refused, and its sender tries another replica.
+/// A request that a throttle has held for this long is refused, and its sender tries another replica.
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const REPORT_DELAYS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Server {
     queue: VecDeque<Asked>,
-    /// The requests whose chunks are being read, each with the log's marks from before the read.
-    reading: Slab<(Asked, CompactionMarks)>,
+    reading: Slab<Reading>,
+    /// The most that those reads may return, for each disk.
+    reading_bytes: BTreeMap<DiskSlot, u64>,
     reporting_delays: Every,
 }
 
 struct Asked {
     by: NodeId,
     request: RangeRequest,
-    /// When the request arrived, and later when its read began.
+    arrived_at: Instant,
+}
+
+/// A request whose chunk is being read.
+struct Reading {
+    asked: Asked,
+    /// The log's, from before the read.
+    marks: CompactionMarks,
+    slot: DiskSlot,
+    /// The size that the chunk was expected to have.
+    charged_bytes: usize,
     since: Instant,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hold {
+    Disk,
+    Throttle,
+}
+
 impl Server {
-    pub fn enqueue(&mut self, by: NodeId, request: RangeRequest, since: Instant) {
-        self.queue.push_back(Asked { by, request, since });
+    pub fn enqueue(&mut self, by: NodeId, request: RangeRequest, arrived_at: Instant) {
+        self.queue.push_back(Asked { by, request, arrived_at });
     }
 
     /// Tells those whose chunks are slow to read that they should go on waiting. Otherwise they would
@@ -53,8 +75,8 @@ impl Server {
         if !self.reporting_delays.is_due(REPORT_DELAYS_EVERY, now) {
             return;
         }
-        for (_, (asked, _)) in &self.reading {
-            if now - asked.since >= REPORT_DELAYS_EVERY {
+        for asked in self.reading.iter().map(|(_, it)| &it.asked).chain(&self.queue) {
+            if now - asked.arrived_at >= REPORT_DELAYS_EVERY {
                 env.out.send(asked.by, Message::RangeDelayed(asked.request.clone()));
             }
         }
@@ -69,15 +91,16 @@ impl Server {
         rates: &mut Rates,
     ) -> bool {
         let (view, now, mut any_failed) = (env.view, env.view.now(), false);
-        while let Some(asked) = self.queue.pop_front_if(|it| now - it.since > LONGEST_QUEUE) {
-            asked.reply(env.out, None);
-        }
-        while self.reading.len() < READS_AT_ONCE
-            && !self.queue.is_empty()
-            && rates.is_turn_for(env, Direction::Serving)
-            && let Some(asked) = self.next_to_serve(view, replicas, rates)
-        {
-            let source = replicas.get(asked.request.source);
+        let mut place = 0;
+        while place < self.queue.len() && rates.is_turn_for(env, Direction::Serving) {
+            let hold = self.hold_on(&self.queue[place], view, replicas, disks, rates);
+            let is_overdue = now - self.queue[place].arrived_at > LONGEST_QUEUE;
+            if hold == Some(Hold::Disk) || hold == Some(Hold::Throttle) && !is_overdue {
+                place += 1;
+                continue;
+            }
+            let asked = self.queue.remove(place).expect("it was just looked at");
+            let source = replicas.get(asked.request.source).filter(|_| hold.is_none());
             let Some(hosted) =
                 source.filter(|it| !may_differ(view, &it.replica, asked.request.range.end))
             else {
@@ -102,7 +125,17 @@ impl Server {
             // The requester chooses the chunk's size, since it knows what its disk needs. This
             // broker chooses the pace.
             let query = Query::Batches { max_bytes: asked.request.max_bytes, priority };
-            let key = self.reading.insert((Asked { since: now, ..asked }, log.marks()));
+            *self.reading_bytes.entry(hosted.slot).or_default() +=
+                u64::from(asked.request.max_bytes);
+            // Charging only once it has been read would let a whole window onto the link at once.
+            let share = (range.end.max(range.start) - range.start) as f64
+                / (log.end() - log.start()).max(1) as f64;
+            let charged_bytes =
+                (hosted.bytes as f64 * share).min(asked.request.max_bytes.into()) as usize;
+            rates.pacer.charge(Direction::Serving, charged_bytes, now);
+            let (marks, slot) = (log.marks(), hosted.slot);
+            let key =
+                self.reading.insert(Reading { asked, marks, slot, charged_bytes, since: now });
             if disks.readable(view, Some(hosted), range.clone()).is_ok() {
                 disks.read(env, Some(hosted), range, query, ReplicaTask::ServeChunk { key }.into());
             } else {
@@ -121,34 +154,38 @@ impl Server {
         key: usize,
         chunk: Option<Chunk>,
     ) {
-        let (asked, earlier) = self.reading.remove(key);
-        rates.pacer.charge(Direction::Serving, chunk.as_ref().map_or(0, Chunk::size), asked.since);
-        let provenance = replicas.log(asked.request.source).map(|log| log.provenance(earlier));
+        let Reading { asked, marks, slot, charged_bytes, since } = self.reading.remove(key);
+        *self.reading_bytes.entry(slot).or_default() -= u64::from(asked.request.max_bytes);
+        let bytes = chunk.as_ref().map_or(0, Chunk::size);
+        rates.pacer.charge(Direction::Serving, bytes.saturating_sub(charged_bytes), since);
+        let provenance = replicas.log(asked.request.source).map(|log| log.provenance(marks));
         asked.reply(out, chunk.zip(provenance));
     }
 
-    /// Takes the oldest queued request that no throttle holds back.
-    fn next_to_serve(
-        &mut self,
+    /// What keeps a request from being served now. If nothing does, its throttles are charged.
+    fn hold_on(
+        &self,
+        Asked { by, request, .. }: &Asked,
         view: &View,
         replicas: &Replicas,
+        disks: &Disks,
         rates: &mut Rates,
-    ) -> Option<Asked> {
-        let (own, now) = (view.config.id, view.now());
-        let place = self.queue.iter().position(|Asked { by, request, .. }| {
+    ) -> Option<Hold> {
+        let (own, now, hosted) = (view.config.id, view.now(), replicas.get(request.source)?);
+        disks.readable(view, Some(hosted), request.range.clone()).ok()?;
+        if self.reading_bytes.get(&hosted.slot).is_some_and(|&it| it >= disk_bytes(view)) {
+            return Some(Hold::Disk);
+        } else if *by == own {
             // A move between two disks of this broker was already throttled on the requesting side.
-            let Some(hosted) = replicas.get(request.source).filter(|_| *by != own) else {
-                return true;
-            };
-            let partition = hosted.replica.partition;
-            let caps = throttle::caps(&view.cluster, partition, own, (*by, request.target));
-            let may_go = rates.meters.blocked_until(&caps, own) <= Some(now);
-            if may_go {
-                rates.meters.spend(&caps, own, request.max_bytes, now);
-            }
-            may_go
-        });
-        self.queue.remove(place?)
+            return None;
+        }
+        let partition = hosted.replica.partition;
+        let caps = throttle::caps(&view.cluster, partition, own, (*by, request.target));
+        if rates.meters.blocked_until(&caps, own) > Some(now) {
+            return Some(Hold::Throttle);
+        }
+        rates.meters.spend(&caps, own, request.max_bytes, now);
+        None
     }
 }
 

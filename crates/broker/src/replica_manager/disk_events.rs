@@ -60,8 +60,8 @@ impl ReplicaManager {
                 }
             }
             Completion::Filled { replica_id, range, stored } => {
-                let (replicas, stored) = (&mut self.replicas, stored.then_some(range));
-                self.backfills.finish_fill(replicas, &mut self.disks, replica_id, stored, now);
+                let (replicas, disks) = (&mut self.replicas, &mut self.disks);
+                self.backfills.finish_fill(replicas, disks, replica_id, (range, stored), now);
             }
             Completion::Corrupt { replica_id, range } => {
                 tracing::warn!(path, %replica_id, ?range, "found corruption; repairing from a peer");

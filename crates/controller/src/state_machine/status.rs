@@ -10,7 +10,7 @@ use hawser_protocol::peer::admin::{
 use hawser_protocol::peer::admin::{
     ClockStatus, FeatureStatus, Place, SetAsideRecords, SkippedOffsets, Status, Totals,
 };
-use hawser_protocol::peer::control::ReplicaReport;
+use hawser_protocol::peer::control::{BackfillLimit, ReplicaReport};
 
 use super::disks::Disks;
 use super::drain::removals;
@@ -253,6 +253,7 @@ impl StatusSources<'_> {
         let plan = describe_move(self.pending, id).expect("it is moving");
         let partition = self.pending.partition(id);
         let (mut done_bytes, mut remaining_bytes, mut bytes_per_second) = (0, 0, 0);
+        let mut limited_by = None;
         for replica in partition.replicas.iter().filter(|it| plan.joining.contains(&place(it))) {
             match self.progress.report(replica.id).and_then(|report| report.backfill) {
                 _ if replica.state == ReplicaState::InSync => done_bytes += plan.bytes,
@@ -260,6 +261,8 @@ impl StatusSources<'_> {
                     done_bytes += backfill.done_bytes;
                     remaining_bytes += backfill.remaining_bytes;
                     bytes_per_second += backfill.bytes_per_second;
+                    limited_by =
+                        limited_by.or(backfill.limit.map(|it| describe_limit(it, replica.node)));
                 }
                 None => remaining_bytes += plan.bytes,
             }
@@ -267,7 +270,25 @@ impl StatusSources<'_> {
         let stalled = self.progress.stall_reason(self.pending, partition);
         let eta_seconds = (stalled.is_none() && bytes_per_second > 0)
             .then(|| remaining_bytes.div_ceil(bytes_per_second));
-        MoveStatus { plan, done_bytes, remaining_bytes, bytes_per_second, eta_seconds, stalled }
+        MoveStatus {
+            plan,
+            done_bytes,
+            remaining_bytes,
+            bytes_per_second,
+            eta_seconds,
+            stalled,
+            limited_by,
+        }
+    }
+}
+
+fn describe_limit(limit: BackfillLimit, target: NodeId) -> String {
+    match limit {
+        BackfillLimit::Source(broker) => format!("reading from broker {broker}"),
+        BackfillLimit::Disk => format!("broker {target}'s disk"),
+        BackfillLimit::OtherReplicas => "other replicas for the same disk".to_owned(),
+        BackfillLimit::Network => format!("broker {target}'s network"),
+        BackfillLimit::Throttle => "a throttle".to_owned(),
     }
 }
 

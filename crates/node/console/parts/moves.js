@@ -30,7 +30,7 @@ export function moves({ moves, totals, places }) {
 }
 
 function item(move, places) {
-  const { plan, done_bytes, remaining_bytes, stalled } = move;
+  const { plan, done_bytes, remaining_bytes, stalled, limited_by } = move;
   const total = done_bytes + remaining_bytes;
   const name = h("b", `${plan.topic}-${plan.partition}`);
   return h(
@@ -42,6 +42,7 @@ function item(move, places) {
     ),
     bar(done_bytes / total, stalled ? "warn" : "move"),
     h("div.row.note", h("span", `${bytes(done_bytes)} of ${bytes(total)}`), h("span", pace(move))),
+    !stalled && Boolean(limited_by) && h("div.row.note", h("span", `Limited by ${limited_by}`)),
   );
 }
 
@@ -52,8 +53,8 @@ function route({ leaving, joining }, places) {
   return `broker ${isWithinBroker ? `${leaving[0]?.broker ?? ""}: ` : ""}${from} → ${to}`;
 }
 
-function pace({ stalled, eta_seconds, bytes_per_second }) {
+function pace({ stalled, eta_seconds, bytes_per_second, done_bytes }) {
   if (stalled) return `Stalled: ${stalled}`;
-  if (eta_seconds == null) return "starting";
+  if (eta_seconds == null) return done_bytes === 0 ? "starting" : "waiting";
   return `${rate(bytes_per_second)}, ${duration(eta_seconds)} left`;
 }

@@ -443,6 +443,21 @@ pub struct BackfillReport {
     pub bytes_per_second: u64,
     /// No other replica could serve the last range that was requested.
     pub lacks_source: bool,
+    /// What it has waited for most since the last report.
+    pub limit: Option<BackfillLimit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BackfillLimit {
+    /// A broker has yet to read a chunk, or to send it.
+    Source(NodeId),
+    /// Chunks have arrived, and wait to be stored.
+    Disk,
+    /// Other replicas have all the chunks that the disk may have in flight.
+    OtherReplicas,
+    /// Backfill has been slowed down to spare live traffic.
+    Network,
+    Throttle,
 }
 
 hawser_format::schema! {
@@ -569,5 +584,7 @@ hawser_format::schema! {
     struct StaleSource { 0 replica_id: ReplicaId, 1 before: Offset }
     struct BackfillReport {
         0 done_bytes: u64, 1 remaining_bytes: u64, 2 bytes_per_second: u64, 3 lacks_source: bool,
+        4 limit: Option<BackfillLimit> [optional],
     }
+    enum BackfillLimit { 0 Source(broker: NodeId), 1 Disk, 2 OtherReplicas, 3 Network, 4 Throttle }
 }

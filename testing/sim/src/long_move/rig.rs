@@ -1,6 +1,6 @@
 //! Four brokers and a controller, joined by queues. Nothing here fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +56,8 @@ pub struct Rig {
 struct Machine {
     broker: Broker,
     disk: Queue,
+    /// The reads and fills that wait for the disk, and their sizes.
+    chunks: VecDeque<(Completion, u64)>,
     inbound: Queue,
 }
 
@@ -67,6 +69,7 @@ impl Rig {
         let machine = |id| Machine {
             broker: Broker::new(setup.broker_config(id, Nonce::default()), Now::default()),
             disk: Queue::new(plan.disk_bytes_per_s),
+            chunks: VecDeque::new(),
             inbound: Queue::new(if id == D {
                 plan.target_link_bytes_per_s
             } else {
@@ -263,9 +266,35 @@ impl Rig {
 
     fn use_disk(&mut self, node: NodeId, command: Command) {
         let Some((completion, bytes)) = self.pattern.serve(command) else { return };
-        let now = self.now();
-        let done = self.machine(node).disk.pass(now, bytes) + DISK_LATENCY;
+        if !matches!(completion, Completion::Read { .. } | Completion::Filled { .. }) {
+            let now = self.now();
+            let done = self.machine(node).disk.pass(now, bytes);
+            return self.complete(node, done, completion, bytes);
+        }
+        self.machine(node).chunks.push_back((completion, bytes));
+        if self.machine(node).chunks.len() == 1 {
+            self.pass_piece(node, bytes);
+        }
+    }
+
+    /// Storage reads and stores chunks a piece at a time, so a live write waits for one piece at most.
+    fn pass_piece(&mut self, node: NodeId, left_bytes: u64) {
+        let (now, bytes) = (self.now(), left_bytes.min(BATCH_BYTES));
+        let done = self.machine(node).disk.pass(now, bytes);
         self.at(done, move |rig| {
+            if left_bytes > bytes {
+                return rig.pass_piece(node, left_bytes - bytes);
+            }
+            let (completion, bytes) = rig.machine(node).chunks.pop_front().expect("it has begun");
+            rig.complete(node, done, completion, bytes);
+            if let Some(&(_, bytes)) = rig.machine(node).chunks.front() {
+                rig.pass_piece(node, bytes);
+            }
+        });
+    }
+
+    fn complete(&mut self, node: NodeId, done: Time, completion: Completion, bytes: u64) {
+        self.at(done + DISK_LATENCY, move |rig| {
             match completion {
                 Completion::Read { .. } => rig.read_bytes += bytes,
                 Completion::Filled { .. } => rig.filled_bytes += bytes,

@@ -3,6 +3,7 @@
 
 mod absent_holders;
 mod aiokafka;
+mod backfill;
 mod blackouts;
 mod branches;
 mod clean_restarts;

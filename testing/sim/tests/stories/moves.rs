@@ -234,7 +234,7 @@ fn a_large_busy_replica_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
     const MB: u64 = 1_000_000;
     // Live writes take 50 MB/s of the link, and 100 MB/s of each disk. The history
     // has grown to 13 GB by the time that the move begins.
-    for (disk, link, most_seconds) in [(1000, 1250, 65), (1000, 60, 1600), (120, 1250, 900)] {
+    for (disk, link, most_seconds) in [(1000, 1250, 30), (1000, 60, 1600), (120, 1250, 900)] {
         let plan = LongMove {
             history_bytes: 10_000 * MB,
             live_bytes_per_s: 50 * MB,
@@ -245,7 +245,8 @@ fn a_large_busy_replica_arrives_even_with_a_fifth_of_the_bandwidth_to_spare() {
 
         assert!(report.took <= seconds(most_seconds), "{report}");
         assert_eq!((report.fewest_in_sync, report.refused_writes), (3, 0));
-        assert!(report.most_under_way_bytes <= 16 * MB);
+        // A disk's window of twelve chunks, and the one that fills it.
+        assert!(report.most_under_way_bytes <= 13 * (4 << 20), "{report}");
     }
 }
 

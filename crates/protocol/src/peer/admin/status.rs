@@ -221,6 +221,8 @@ pub struct MoveStatus {
     pub eta_seconds: Option<u64>,
     /// Why the move is making no progress, or `None` if it is advancing.
     pub stalled: Option<String>,
+    /// What keeps the move from going faster, in words for the operator.
+    pub limited_by: Option<String>,
 }
 
 hawser_format::schema! {
@@ -270,6 +272,6 @@ hawser_format::schema! {
     }
     struct MoveStatus {
         0 plan: PlannedMove, 1 done_bytes: u64, 2 remaining_bytes: u64, 3 bytes_per_second: u64,
-        4 eta_seconds: Option<u64>, 5 stalled: Option<String>,
+        4 eta_seconds: Option<u64>, 5 stalled: Option<String>, 6 limited_by: Option<String> [optional],
     }
 }
