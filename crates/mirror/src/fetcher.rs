@@ -92,6 +92,8 @@ struct Copying {
     /// `None` until a fetch has been answered.
     source_end: Option<Offset>,
     caught_up_at: Option<Timestamp>,
+    /// How many bytes it could use of a fetch, going by its last ones.
+    appetite: usize,
 }
 
 impl Copying {
@@ -142,6 +144,7 @@ impl Fetcher {
                     source_start,
                     source_end,
                     caught_up_at,
+                    appetite: 0,
                 }
             });
         }

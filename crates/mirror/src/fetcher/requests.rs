@@ -28,7 +28,11 @@ const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
 /// One fetch is appended while the next is on its way, so this also bounds what the mirror puts in front
 /// of clients' writes.
-const FETCH_BYTES: i32 = 4 << 20;
+const FETCH_BYTES: usize = 8 << 20;
+/// A Hawser source sets a partition's whole limit aside while it reads from disk. So each partition asks for
+/// little until it has shown that it has more, or a fetch would bring only one partition's history.
+const LEAST_PARTITION_BYTES: usize = 128 << 10;
+const APPETITE_GROWTH: usize = 3;
 /// A fetcher takes up new tasks only between two fetches.
 const FETCH_WAIT_MS: i32 = 250;
 
@@ -130,7 +134,9 @@ impl Fetcher {
                 .with_partition(index)
                 .with_current_leader_epoch(it.task.source_epoch.to_wire())
                 .with_fetch_offset(it.fetch_offset().to_wire())
-                .with_partition_max_bytes(FETCH_BYTES)
+                .with_partition_max_bytes(
+                    it.appetite.clamp(LEAST_PARTITION_BYTES, FETCH_BYTES) as i32
+                )
         });
         let topics = Vec::from_iter(topics.map(|((id, _), rows)| {
             FetchTopic::default().with_topic_id(id.into()).with_partitions(rows)
@@ -140,7 +146,7 @@ impl Fetcher {
             if topics.is_empty() && epoch == 0 { return None } else { epoch % i32::MAX + 1 };
         let request = FetchRequest::default().with_session_id(id).with_session_epoch(epoch);
         let request = request.with_max_wait_ms(FETCH_WAIT_MS).with_min_bytes(1);
-        Some(request.with_max_bytes(FETCH_BYTES).with_topics(topics))
+        Some(request.with_max_bytes(FETCH_BYTES as i32).with_topics(topics))
     }
 
     /// Takes the answer of the cluster `source` to the fetch that was sent at `sent_at`, and returns what
@@ -217,6 +223,9 @@ impl Fetcher {
             it.caught_up_at(self.fetched_at).filter(|_| !it.is_blank).or(Some(sent_at));
         let is_late =
             it.task.tombstone_age.zip(it.caught_up_at).is_some_and(|(age, at)| now - at > age);
+        if !records.is_empty() {
+            it.appetite = (APPETITE_GROWTH * records.len()).max(it.appetite / 2);
+        }
         let last = it.log.last.take_if(|_| !records.is_empty()).map(|last| last.likeness);
         let passes_deletion = it.source_start > from;
         let copied = match (it.is_blank || passes_deletion) && records.is_empty() && start == end {
