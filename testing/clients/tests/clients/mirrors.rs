@@ -227,3 +227,78 @@ fn a_kafka_that_loses_expires_or_re_creates_a_topic_stops_only_that_one() -> Res
         .try_for_each(|topic| Ledger::read(&new, topic)?.check_holds_exactly(0..10))?;
     new.finish()
 }
+
+#[test]
+fn a_mirror_logs_in_to_kafka_and_needs_only_the_rights_that_the_runbook_lists() -> Result<()> {
+    const MODULE: &str = "org.apache.kafka.common.security.plain.PlainLoginModule required";
+    let admin = format!("{MODULE} username=\"admin\" password=\"hush\"");
+    let jaas = format!(
+        "listener.name.plaintext.plain.sasl.jaas.config={admin} user_admin=\"hush\" user_reader=\"psst\";"
+    );
+    let settings = [
+        "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:SASL_PLAINTEXT",
+        "inter.broker.listener.name=PLAINTEXT",
+        "sasl.enabled.mechanisms=PLAIN",
+        "sasl.mechanism.inter.broker.protocol=PLAIN",
+        "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+        "super.users=User:admin;User:ANONYMOUS",
+        &jaas,
+    ];
+    let (old, new) = (Subject::kafka_with(1, &settings)?, Subject::hawser(1)?);
+    let (from, config) = (old.bootstrap(), tempfile::NamedTempFile::new()?);
+    std::fs::write(
+        &config,
+        format!(
+            "security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.jaas.config={admin};"
+        ),
+    )?;
+    let as_admin = |class: &str, words: &str| {
+        let mut java = tool(&format!("org.apache.kafka.tools.{class}"))?;
+        run(java
+            .args(words.split(' '))
+            .args(["--bootstrap-server", &from, "--command-config"])
+            .arg(config.path()))
+    };
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args([
+        "-P",
+        "-b",
+        &from,
+        "-t",
+        "scans",
+        "-Xsecurity.protocol=sasl_plaintext",
+        "-Xsasl.mechanism=PLAIN",
+    ]);
+    Program::run(kcat.args(["-Xsasl.username=admin", "-Xsasl.password=hush"]), &(scan(0) + "\n"))?;
+    as_admin(
+        "consumer.group.ConsumerGroupCommand",
+        "--reset-offsets --group billing --topic scans --to-latest --execute",
+    )?;
+    for rights in ["Read --operation DescribeConfigs --topic *", "Describe --group *"] {
+        as_admin(
+            "AclCommand",
+            &format!("--add --allow-principal User:reader --operation {rights}"),
+        )?;
+    }
+
+    let mut create = Command::new(binary()?);
+    create.args([
+        "mirror",
+        "create",
+        "old",
+        "-b",
+        &new.bootstrap(),
+        "--from",
+        &from,
+        "--from-user",
+        "reader",
+    ]);
+    create.env("HAWSER_FROM_PASSWORD", "psst");
+    assert!(format!("{:#}", run(&mut create).unwrap_err()).contains("give --from-sasl PLAIN"));
+    run(create.args(["--from-sasl", "PLAIN"]))?;
+    mirror(&new, "promote old --wait 3m")?;
+
+    Ledger::read(&new, "scans")?.check_holds_exactly(0..1)?;
+    assert_eq!(new.admin().committed_offsets("billing")?, [1]);
+    new.finish()
+}
