@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::survey::{Survey, SurveyedTopic};
 
+pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that matches; --topics is a \
+                            regular expression, such as 'scans|bills'";
 const RECENTLY: Duration = Duration::from_secs(5);
 
 /// What one broker knows of a mirror. It has none of the secrets.
@@ -97,6 +99,9 @@ impl Progress {
                 Some(_) => continue,
             };
             progress.faults.push(format!("{name}: stopped, because {fault}"));
+        }
+        if progress.topics.is_empty() && progress.faults.is_empty() {
+            progress.problems.push(NO_TOPIC.to_owned());
         }
         progress.add_groups(surveys, reports);
         let is_running =

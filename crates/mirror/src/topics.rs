@@ -39,11 +39,22 @@ impl Selector {
         })
     }
 
-    pub fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
+    fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
         !listed.is_internal
             && !Topic::is_internal_name(name)
             && self.topics.is_match(name)
             && !self.excluded_topics.is_match(name)
+    }
+
+    /// A copy stays in its mirror, also if that has been created anew with other patterns.
+    pub fn covers(
+        &self,
+        (cluster, mirror): (&Cluster, &str),
+        name: &str,
+        listed: &ListedTopic,
+    ) -> bool {
+        let origin = cluster.topic_named(name).and_then(Topic::mirrored);
+        self.takes_topic(name, listed) || origin.is_some_and(|it| it.mirror == mirror)
     }
 
     pub fn takes_group(&self, name: &str) -> bool {

@@ -6,7 +6,7 @@ use hawser_protocol::kafka::ErrorCode;
 
 use super::group::Group;
 use super::key::TopicPartition;
-use super::offsets::{Commit, Committed, Committer, Offsets, Stored};
+use super::offsets::{Commit, Committed, Offsets, Stored};
 use super::{Groups, check_group_id};
 use crate::{Context, Entry};
 
@@ -22,7 +22,7 @@ pub struct Position<'a> {
 
 impl Groups {
     pub fn commit(&mut self, context: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
-        let is_copied = matches!(commit.by, Committer::Mirror);
+        let is_copied = commit.is_copied();
         // An offset whose topic has been deleted while the request waited is of no use to anyone.
         let offsets = Vec::from_iter(commit.offsets.iter().filter_map(|(partition, committed)| {
             let key = TopicPartition::of(*partition, context.cluster)?;

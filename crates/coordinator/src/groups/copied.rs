@@ -2,9 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A copied offset replaces only another copied one, and never while the group has members here. So a
+//! A copied offset replaces only another copied one, and never while a member here reads its topic. So a
 //! group that has moved to this cluster is not taken back to where it left the other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::PartitionId;
@@ -28,8 +29,11 @@ impl Groups {
         group: &str,
         offsets: Vec<(PartitionId, Committed)>,
     ) -> Result<Vec<PartitionId>, ErrorCode> {
+        let read = match self.groups.get(group).is_some_and(|it| it.membership().count() > 0) {
+            true => self.with_group(context, group, |group, scope| group.topics_read(scope))?,
+            false => BTreeSet::new(),
+        };
         let known = self.groups.get(group);
-        let has_members = known.is_some_and(|it| it.membership().count() > 0);
         let (mut own, mut changed) = (Vec::new(), Vec::new());
         for (partition, new) in offsets {
             let key = TopicPartition::of(partition, context.cluster);
@@ -38,7 +42,8 @@ impl Groups {
             let old = old.filter(|it| it.topic == partition.topic);
             let is_pending =
                 here.as_ref().is_some_and(|(it, key)| it.pending(key).next().is_some());
-            if has_members || is_pending || old.is_some_and(|it| !it.is_copied) {
+            if read.contains(&partition.topic) || is_pending || old.is_some_and(|it| !it.is_copied)
+            {
                 own.push(partition);
             } else if old.map(|it| &it.committed).is_none_or(|old| {
                 (old.offset, &old.metadata) != (new.offset, &new.metadata)

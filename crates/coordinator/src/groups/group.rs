@@ -7,10 +7,10 @@
 
 mod member_requests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{Instant, PartitionId, ProducerId};
+use hawser_model::{Instant, PartitionId, ProducerId, TopicId};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 
@@ -134,7 +134,7 @@ impl Group {
             return Err(ErrorCode::InvalidCommitOffsetSize);
         }
         // A producer from before KIP-447 cannot say which member it works for.
-        let unchecked = commit.is_transactional() && commit.is_anonymous();
+        let unchecked = commit.is_transactional() && commit.is_anonymous() || commit.is_copied();
         match self.is_blank() {
             _ if unchecked || commit.generation < 0 && self.membership.count() == 0 => {}
             true if commit.knows_member_epochs() => return Err(ErrorCode::GroupIdNotFound),
@@ -157,6 +157,13 @@ impl Group {
         self.offsets.resolve(key, by, outcome);
     }
 
+    pub fn topics_read(&mut self, scope: &mut Scope) -> Result<BTreeSet<TopicId>, ErrorCode> {
+        self.membership.topics_read(scope).ok_or(match self.membership {
+            Membership::Classic(_) => ErrorCode::NonEmptyGroup,
+            Membership::Consumer(_) => BUSY,
+        })
+    }
+
     pub fn delete_offsets(
         &mut self,
         scope: &mut Scope,
@@ -166,10 +173,7 @@ impl Group {
             return Err(ErrorCode::GroupIdNotFound);
         }
         self.admit_work(scope, self.work() + partitions.len() * (GROUP_BYTES + scope.group.len()))?;
-        let read = self.membership.topics_read(scope).ok_or(match self.membership {
-            Membership::Classic(_) => ErrorCode::NonEmptyGroup,
-            Membership::Consumer(_) => BUSY,
-        })?;
+        let read = self.topics_read(scope)?;
         let delete = |partition: &PartitionId| {
             if read.contains(&partition.topic) {
                 return Err(ErrorCode::GroupSubscribedToTopic);

@@ -83,6 +83,10 @@ impl Commit<'_> {
         if let Committer::Transaction(producer) = self.by { Some(producer) } else { None }
     }
 
+    pub(super) fn is_copied(&self) -> bool {
+        matches!(self.by, Committer::Mirror)
+    }
+
     pub(super) fn is_transactional(&self) -> bool {
         self.producer().is_some()
     }

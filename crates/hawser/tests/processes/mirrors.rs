@@ -15,6 +15,7 @@ use hawser_protocol::kafka::messages::delete_records_request::{
 use hawser_protocol::kafka::messages::{
     AddPartitionsToTxnRequest, DeleteRecordsRequest, TopicName,
 };
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::client::{self, Connection};
 use crate::shell::{ask, command, feed, numbers, say};
@@ -263,4 +264,49 @@ fn a_site_that_is_lost_fails_over_and_comes_back_with_its_offsets() -> Result<()
     write(&first, 20..25)?;
     assert_eq!((values(&first)?, position(&first, "billing")?), (numbers(0..25), "8".to_owned()));
     first.finish().and(second.finish())
+}
+
+#[test]
+fn a_group_with_a_member_here_still_follows_the_source_in_the_topics_that_it_does_not_read()
+-> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "topic create bills --partitions 1")?;
+    say(&source, "group reset billing --topic scans --to 2")?;
+    catch_up(&copy)?;
+    let mut member = hawser_stock::kcat()?;
+    let mut member =
+        member.args(["-q", "-b", copy.bootstrap(), "-G", "billing", "bills"]).spawn()?;
+    let outcome = wait_until("the member", || {
+        say(&copy, "group describe billing").is_ok_and(|it| it.contains("Stable"))
+    })
+    .and_then(|()| say(&source, "group reset billing --topic scans --to 9"))
+    .and_then(|_| say(&copy, "mirror promote old"));
+    // It leaves the group when it is told to stop.
+    kill_process(Pid::from_child(&member), Signal::TERM)?;
+    member.wait()?;
+
+    outcome?;
+    assert_eq!(retry_for(PATIENCE, || position(&copy, "billing"))?, "9");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_mirror_of_nothing_has_not_caught_up_and_a_narrower_one_keeps_its_copies() -> Result<()> {
+    let (source, copy) = pair()?;
+    let create = |name: &str| {
+        say(&copy, &format!("mirror create {name} --from {} --topics a,b", source.bootstrap()))
+    };
+    assert!(create("typo")?.contains("no topic that matches"));
+    assert!(say(&copy, "mirror status typo").is_err());
+    assert!(
+        complaint_of(&mut command(&copy, "mirror promote typo --wait 1s"))
+            .contains("no topic that matches")
+    );
+
+    say(&copy, "mirror delete old")?;
+    create("old")?;
+    write(&source, 10..20)?;
+    say(&copy, "mirror promote old")?;
+    assert_eq!(values(&copy)?, numbers(0..20));
+    copy.finish().and(source.finish())
 }

@@ -42,7 +42,7 @@ pub fn cluster_id(connection: &mut Connection) -> Result<String> {
     };
     ensure!(
         serves(ApiKey::Metadata, METADATA_VERSION) && serves(ApiKey::Fetch, Remote::FETCH_VERSION),
-        "that cluster cannot fetch by topic id, which takes Kafka 3.1 or later"
+        "that is not the port of a broker of Kafka 3.1 or later, which can fetch by topic id"
     );
     let metadata = connection.call(&metadata_request(Some(&[])), METADATA_VERSION)?;
     let name = metadata.cluster_id.context("that broker names no cluster")?;

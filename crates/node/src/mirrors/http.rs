@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hawser_access::Rights;
-use hawser_mirror::progress::{About, Report};
+use hawser_mirror::progress::{About, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::metadata::{Cluster, Mirror, MirrorState};
@@ -53,7 +53,10 @@ impl Mirrors {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
             let (mut source, selector) = reach(mirror)?;
-            source.survey(|name, it| selector.takes_topic(name, it), |it| selector.takes_group(it))
+            source.survey(
+                |topic, it| selector.covers((cluster, &name), topic, it),
+                |it| selector.takes_group(it),
+            )
         })
         .await
     }
@@ -108,12 +111,15 @@ fn plan(
     mirror: &str,
 ) -> Result<MirrorPlan> {
     let mut catalog = source.catalog(None)?;
-    catalog.retain(|name, it| selector.takes_topic(name, it));
+    catalog.retain(|name, it| selector.covers((cluster, mirror), name, it));
     let (groups, failure) = source.group_offsets(|it| selector.takes_group(it))?;
     let mut plan = MirrorPlan::default();
     let mut remark = |what: String, topic: Option<&String>| {
         plan.remarks.entry(what).or_default().extend(topic.cloned());
     };
+    if catalog.is_empty() {
+        remark(NO_TOPIC.to_owned(), None);
+    }
     catalog.retain(|name, it| {
         let is_free = cluster.topic_named(name).is_none()
             || topics::copy_of(cluster, mirror, name, it).is_some();

@@ -38,7 +38,7 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let mut catalog = source.catalog(None)?;
         // The status names those that are in the way.
         catalog.retain(|topic, it| {
-            selector.takes_topic(topic, it)
+            selector.covers((cluster, name), topic, it)
                 && (cluster.topic_named(topic).is_none()
                     || topics::copy_of(cluster, name, topic, it).is_some())
         });
