@@ -364,6 +364,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn more_pieces_than_one_system_call_takes_are_all_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = RealFileSystem::new(folder.path());
+        let bytes = Vec::from_iter((0..50_000_u32).map(|n| (n % 251) as u8));
+        let pieces = Vec::from_iter(bytes.chunks(7).flat_map(|it| [&[][..], it]));
+
+        files.create("file", Access::Buffered).unwrap().write_pieces_at(3, &pieces).unwrap();
+
+        assert_eq!(files.read("file").unwrap()[3..], bytes);
+    }
+
+    #[test]
     fn a_listing_that_is_under_way_does_not_keep_a_folder_locked() {
         let folder = tempfile::tempdir().unwrap();
         let files = RealFileSystem::new(folder.path());
