@@ -78,8 +78,8 @@ struct Pass {
 }
 
 pub enum Job {
-    /// Brings a piece of a journal file into the page cache.
-    Read { file: JournalId, bytes: Range<u64> },
+    /// Brings a piece of a journal file into the page cache, unless the file `is_cached` already.
+    Read { file: JournalId, bytes: Range<u64>, end: u64, is_cached: bool },
     /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
     Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
 }
@@ -187,6 +187,9 @@ impl Sorter {
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, cx: &mut Context) {
+        if let (Job::Read { file, is_cached: true, .. }, Some(pass)) = (&job, &mut self.pass) {
+            pass.to_read.retain(|(other, _)| other != file);
+        }
         let Job::Copy { segment, mut walk, sorted, .. } = job else { return };
         if !had_space {
             // The next pass knows that space is short, and takes fewer files.
@@ -236,7 +239,7 @@ impl Pass {
     fn next_read(&mut self, piece_bytes: u64) -> Option<Job> {
         let (file, rest) = self.to_read.front_mut()?;
         let piece = rest.start..rest.end.min(rest.start + piece_bytes);
-        let job = Job::Read { file: *file, bytes: piece.clone() };
+        let job = Job::Read { file: *file, bytes: piece.clone(), end: rest.end, is_cached: false };
         rest.start = piece.end;
         self.to_read.pop_front_if(|(_, rest)| rest.is_empty());
         Some(job)
@@ -273,10 +276,13 @@ impl Pass {
 impl Job {
     pub fn run(&mut self, files: &Files, grant: Grant) -> io::Result<Cost> {
         match self {
-            Self::Read { file: id, bytes } => {
+            Self::Read { file: id, bytes, end, is_cached } => {
                 let mut scanner =
                     Scanner::open(&files.folder, Name::Journal(*id), Access::Buffered, bytes.end)?;
-                if scanner.file.as_ref().is_some_and(|file| file.is_cached(bytes.end - 1)) {
+                let has = |position| scanner.file.as_ref().is_some_and(|it| it.is_cached(position));
+                // What a file lacks between those ends is the large runs that were released.
+                *is_cached = bytes.start == 0 && has(0) && has(*end - 1);
+                if *is_cached || has(bytes.end - 1) {
                     return Ok(Cost::default());
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
