@@ -52,6 +52,8 @@ const DRAFT: &str = "journal.draft";
 /// itself, for those that follow. For a larger one the bytes would cost more than the operations.
 const SMALL_COMMIT_BYTES: u64 = 32 << 10;
 static ZEROS_AHEAD: [u8; 256 << 10] = [0; _];
+/// Large group commits leave megabytes of a file unused, and such a file may be kept for long.
+const MOST_ERASED_BYTES: u64 = 1 << 20;
 
 /// Writes that must precede the next group commit. They are repeated until they have found space.
 type Repair = Arc<dyn Fn(&Folder) -> io::Result<()> + Send + Sync>;
@@ -128,7 +130,7 @@ impl OpenFile {
             return Ok(());
         };
         let rest = file.size()?.saturating_sub(end.byte);
-        unless_full(match rest > end.byte / 16 {
+        unless_full(match rest > MOST_ERASED_BYTES.min(end.byte / 16) {
             true => file.resize(end.byte),
             false => file.write_at(end.byte, &vec![0; rest as usize]),
         })?;
