@@ -105,6 +105,8 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [A group commit keeps two fsyncs, on blocks that exist](two-fsyncs.md)
 - [Nothing starts without its space](space-grants.md)
 - [What the machines allow, and where an event's time goes](ceiling.md)
+- [One keyed hash for a batch's fingerprint](one-hash.md)
+- [A slimmer step, the sleeps, and why a dense broker needs shards](slim-step.md)
 
 ## Seeing
 

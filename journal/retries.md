@@ -1,6 +1,6 @@
 # Which batch is a retry, and whose producer it is
 
-Date: 2027-01-05. Status: current. It replaces the parts of [what a sequence number proves](producer-sequences.md) about timestamps,
+Date: 2027-01-05. Status: current, but for [the hash](one-hash.md). It replaces the parts of [what a sequence number proves](producer-sequences.md) about timestamps,
 old retries and expired producers.
 
 ## A keyed fingerprint

@@ -9,7 +9,7 @@
 //! the secret has hashed it again.
 //!
 //! A producer id has one kind of digest for life. An id that may have written at feature level 2 or
-//! 3, or that Hawser has not issued, has those levels' SHA-256 and XXH64, which take five times as long.
+//! 3, or that Hawser has not issued, has those levels' SHA-256 and XXH64, which take three times as long.
 
 use std::hash::Hasher;
 
