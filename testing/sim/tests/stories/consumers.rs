@@ -212,3 +212,17 @@ fn no_aborted_transaction_is_listed_at_a_batch_that_compaction_has_emptied() {
     let aborted = response.unwrap().responses.remove(0).partitions.remove(0).aborted_transactions;
     assert_eq!(Vec::from_iter(aborted.unwrap().iter().map(|it| it.first_offset)), [1, 2]);
 }
+
+#[test]
+fn a_follower_keeps_committed_batches_in_memory_only_once_a_consumer_reads_from_it() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let disk_reads = [0, 1].map(|offset| {
+        sim.write(&truck.pack("parcel"));
+        sim.run_for(seconds(1));
+        let before = sim.coverage().times("disk: history read");
+        assert_eq!(sim.fetch_at(B, scans, offset).unwrap().len(), 1);
+        sim.coverage().times("disk: history read") - before
+    });
+
+    assert_eq!(disk_reads, [1, 0]);
+}
