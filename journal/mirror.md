@@ -33,10 +33,12 @@ A fetcher keeps nothing. After any error it reads the last batch of the local lo
 - **That equal end offsets allow a promotion.** A diverged partition can have the same end for the seconds before its halt is recorded. So every leader must also have fetched since the source fell quiet.
 - **That any deletion beyond the copy's end must halt it.** Kafka Streams purges its repartition topics every 30 s, up to a moment ago, so any failover could have halted them. They are known by
   their names and their lack of retention. Lack of retention alone would have hidden an operator's DeleteRecords.
+- **That a group with a member here has moved.** It may read other topics at the source, whose offsets then stood still unnoticed.
 - **That a marker needs no guard.** A transaction that only names a read-only partition would have had its marker take an offset there.
 
-The rule on tombstones is strict: a hole in a compacted topic halts a copy that has been behind for longer than `delete.retention.ms`. A floor under that time would be a guess. A new leader
-counts from when the last batch was copied, which is too kind if the copy was already far behind.
+The rule on tombstones is strict: a hole in a compacted topic halts a copy that has been behind for longer than `delete.retention.ms`. A floor under that time would be a guess. Each batch keeps, beside
+the source's epoch, how much of that time was left, and only catching up renews it. At first a new leader counted from the last append, and `resume` from the latest setting. Either brought a deleted key back.
+This halt also outlasts `resume`. Still unseen is a setting that is lowered and raised again while the mirror is paused, or with no append and a change of leader in between.
 
 ## Speed
 
@@ -49,6 +51,8 @@ counts from when the last batch was copied, which is too kind if the copy was al
 | Hawser, 20,000 partitions, 1 GB, 50,000 events/s | 911; 775; 790 | 234; 227; 217 | 17; 24; 28 | 111; 166; 199 | 2.4; 2.7; 3.5 |
 
 The history's time runs from `create` to a successful `status`, so it includes creating the topics. The lag is that of the twelve busiest partitions. The consumer's rate is the roofline.
+
+Those runs asked for 4 MiB of each partition, which a Hawser source sets aside whole, so a fetch brought one partition's history. Each partition's share now follows what it last brought. That has not been measured.
 
 ## Not built
 

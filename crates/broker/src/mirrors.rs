@@ -166,7 +166,12 @@ fn locate(
 
 fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {
     let age = view.clock.cluster_now().latest - header.appended_at;
-    LastBatch { source_epoch: header.source_epoch(), age, likeness: Likeness::of(batch) }
+    LastBatch {
+        source_epoch: header.source_epoch(),
+        age,
+        grace: header.grace(),
+        likeness: Likeness::of(batch),
+    }
 }
 
 fn append(

@@ -65,6 +65,8 @@ pub struct LastBatch {
     pub source_epoch: Option<LeaderEpoch>,
     /// How long ago it was copied.
     pub age: Duration,
+    /// See [`hawser_protocol::batch::BatchHeader::grace`].
+    pub grace: Duration,
     pub likeness: Likeness,
 }
 

@@ -3,10 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
-use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResourceResult;
+use hawser_protocol::kafka::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
 use hawser_protocol::peer::admin::SourceTopic;
 use regex_lite::Regex;
 
@@ -94,15 +97,19 @@ pub fn tasks(
     cluster: &Cluster,
     mirror: &str,
     own: NodeId,
-    source: &Catalog,
+    (source, described): (&Catalog, &[DescribeConfigsResult]),
 ) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
+    let described = described.iter().filter(|it| it.error_code == 0);
+    let ages = BTreeMap::from_iter(
+        described.map(|it| (it.resource_name.as_str(), tombstone_age(&it.configs))),
+    );
     let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
         let listed = source.get(&topic.name).filter(|it| it.id == id);
         if let Some((leader, source_epoch)) =
             listed.and_then(|it| *it.leaders.get(index as usize)?)
+            && let Some(&tombstone_age) = ages.get(topic.name.as_str())
         {
-            let tombstone_age = topic.settings.effective_compaction().map(|it| it.tombstone_age);
             let task = Task {
                 led,
                 topic: Arc::from(topic.name.as_str()),
@@ -114,6 +121,13 @@ pub fn tasks(
         }
     }
     tasks
+}
+
+/// From the source's own configs, since the copy's are out of date after a pause.
+fn tombstone_age(described: &[DescribeConfigsResourceResult]) -> Option<Duration> {
+    let value = |name| described.iter().find(|it| it.name.as_str() == name)?.value.as_deref();
+    let millis = value("delete.retention.ms").and_then(|it| it.trim().parse().ok());
+    value("cleanup.policy")?.contains("compact").then(|| Duration::from_millis(millis.unwrap_or(0)))
 }
 
 /// Kafka Streams deletes the records of its repartition topics a moment after it has read them. Nothing else

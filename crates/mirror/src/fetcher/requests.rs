@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
@@ -21,7 +22,7 @@ use hawser_protocol::kafka::messages::{
     OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse, TopicName,
 };
 
-use super::{Copying, Fetcher, Key, REPEAT_AFTER};
+use super::{Copying, Fetcher, Key, NEVER, REPEAT_AFTER};
 use crate::calls::Run;
 
 const CONSUMER: BrokerId = BrokerId(-1);
@@ -219,10 +220,12 @@ impl Fetcher {
         };
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
-        it.caught_up_at =
-            it.caught_up_at(self.fetched_at).filter(|_| !it.is_blank).or(Some(sent_at));
-        let is_late =
-            it.task.tombstone_age.zip(it.caught_up_at).is_some_and(|(age, at)| now - at > age);
+        if it.is_blank || it.caught_up_at.is_none() {
+            (it.caught_up_at, it.safe_until, it.source_end) = (Some(sent_at), NEVER, None);
+        }
+        (it.caught_up_at, it.safe_until) = it.times(self.fetched_at);
+        let is_late = now > it.safe_until;
+        let grace = if it.safe_until == NEVER { Duration::MAX } else { it.safe_until - now };
         if !records.is_empty() {
             it.appetite = (APPETITE_GROWTH * records.len()).max(it.appetite / 2);
         }
@@ -236,7 +239,8 @@ impl Fetcher {
             Ok(copied) if copied.has_holes && is_late && !it.is_blank => HaltCause::Compacted,
             Err(Uncopyable::Differs(base)) => HaltCause::Truncated(base),
             Err(Uncopyable::Invalid(_)) => HaltCause::Unreadable,
-            Ok(Copied { batches, end: copied_end, source_epoch, .. }) => {
+            Ok(Copied { mut batches, end: copied_end, source_epoch, .. }) => {
+                batches.iter_mut().for_each(|it| it.header.set_grace(grace));
                 (it.log.end, it.source_end) = (copied_end, Some(end));
                 it.last_epoch = source_epoch.or(it.last_epoch);
                 it.is_blank &= batches.is_empty();

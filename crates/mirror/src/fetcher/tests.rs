@@ -37,7 +37,12 @@ fn batch(base: u64, epoch: u32) -> Batch {
 /// A copy whose last record, at offset 9, the source wrote in epoch 3.
 fn copy() -> CopiedLog {
     let likeness = Likeness::of(&batch(9, 3));
-    let last = LastBatch { source_epoch: Some(LeaderEpoch::new(3)), age: Duration::ZERO, likeness };
+    let last = LastBatch {
+        source_epoch: Some(LeaderEpoch::new(3)),
+        age: Duration::ZERO,
+        grace: MINUTE,
+        likeness,
+    };
     CopiedLog { end: Offset::new(10), last: Some(last), ..CopiedLog::default() }
 }
 
@@ -231,4 +236,19 @@ fn a_hole_halts_a_compacted_copy_only_if_it_has_been_behind_for_longer_than_tomb
 fn a_copy_that_has_lost_records_here_is_not_continued() {
     let rig = Rig::new(5, CopiedLog { has_loss: true, ..copy() });
     assert_eq!(rig.halt(), Some(HaltCause::LostHere));
+}
+
+/// The next leader has only the log to go by. It may also have been told of a longer `delete.retention.ms`.
+#[test]
+fn a_copy_that_is_too_far_behind_stays_so_for_a_new_leader_however_recently_it_was_appended_to() {
+    let mut rig = Rig::confirmed();
+    rig.now = rig.now + 2 * MINUTE;
+    let grace = rig.serve(0..20, &[9, 10]).1.unwrap().batches[0].header.grace();
+
+    let last = copy().last.map(|last| LastBatch { grace, ..last });
+    let mut rig = Rig::new(5, CopiedLog { last, ..copy() });
+    rig.confirm(3, 10);
+    rig.now = rig.now + REPEAT_AFTER;
+    rig.serve(0..20, &[9, 19]);
+    assert_eq!(rig.halt(), Some(HaltCause::Compacted));
 }

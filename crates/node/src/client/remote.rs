@@ -8,8 +8,10 @@
 mod survey;
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use hawser_mirror::survey::{Catalog, catalog_of};
 use hawser_model::NodeId;
 use hawser_protocol::kafka::StrBytes;
@@ -18,8 +20,10 @@ use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{ApiKey, ApiVersionsRequest, MetadataRequest};
 
 use super::{Connection, Credentials, Resource, address_of};
+use crate::threads;
 
 const METADATA_VERSION: i16 = 12;
+const HEAD_START: Duration = Duration::from_millis(200);
 
 pub struct Remote {
     bootstrap: Vec<String>,
@@ -76,8 +80,7 @@ impl Remote {
 
     /// The cluster of the first address that answers.
     pub fn find(bootstrap: Vec<String>, credentials: Credentials) -> Result<Self> {
-        let ask = |address: &str| cluster_id(&mut Connection::open(address, &credentials)?);
-        let (_, cluster) = first_to_answer(bootstrap.clone(), ask)?;
+        let (.., cluster) = first_to_answer(&bootstrap, &credentials, None)?;
         Ok(Self::new(bootstrap, credentials, cluster))
     }
 
@@ -110,12 +113,19 @@ impl Remote {
     }
 
     pub fn call_any<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+        if let Some(address) = self.lister.clone().filter(|it| self.open.contains_key(it)) {
+            match self.call_at(&address, request, version) {
+                Ok(answer) => return Ok(answer),
+                Err(_) => self.doubt_listing(),
+            }
+        }
         let known = self.lister.iter().chain(self.addresses.values());
         let addresses = Vec::from_iter(known.chain(&self.bootstrap).cloned());
-        let (address, answer) =
-            first_to_answer(addresses, |it| self.call_at(it, request, version))?;
-        self.lister = Some(address);
-        Ok(answer)
+        let (address, connection, _) =
+            first_to_answer(&addresses, &self.credentials, Some(&self.cluster))?;
+        self.open.insert(address.clone(), connection);
+        self.lister = Some(address.clone());
+        self.call_at(&address, request, version)
     }
 
     pub fn call<C: Call>(
@@ -137,37 +147,61 @@ impl Remote {
     ) -> Result<C::Response> {
         let mut connection = match self.open.remove(address) {
             Some(connection) => connection,
-            None => self.connect(address)?,
+            None => connect(address, &self.credentials, Some(&self.cluster))?.0,
         };
         let answer = connection.call(request, version)?;
         self.open.insert(address.to_owned(), connection);
         Ok(answer)
     }
-
-    fn connect(&self, address: &str) -> Result<Connection> {
-        let mut connection = Connection::open(address, &self.credentials)?;
-        let (found, wanted) = (cluster_id(&mut connection)?, &self.cluster);
-        ensure!(
-            found == *wanted,
-            "the broker at {address} is of the cluster {found:?}, and not of {wanted:?}"
-        );
-        Ok(connection)
-    }
 }
 
-/// Tries each address once. If none answers, the error is that of the first.
-fn first_to_answer<T>(
-    addresses: Vec<String>,
-    mut ask: impl FnMut(&str) -> Result<T>,
-) -> Result<(String, T)> {
-    let mut failure = None;
-    for (place, address) in addresses.iter().enumerate() {
-        if !addresses[..place].contains(address) {
-            match ask(address) {
-                Ok(answer) => return Ok((address.clone(), answer)),
-                Err(error) => _ = failure.get_or_insert(error),
+/// Returns the cluster's id too, which must be the `wanted` one if there is one.
+fn connect(
+    address: &str,
+    credentials: &Credentials,
+    wanted: Option<&str>,
+) -> Result<(Connection, String)> {
+    let mut connection = Connection::open(address, credentials)?;
+    let found = cluster_id(&mut connection)?;
+    let wanted = wanted.unwrap_or(&found);
+    ensure!(
+        found == wanted,
+        "the broker at {address} is of the cluster {found:?}, and not of {wanted:?}"
+    );
+    Ok((connection, found))
+}
+
+/// Tries each address in turn, but gives none more than a head start, so that a silent broker holds nothing up.
+fn first_to_answer(
+    addresses: &[String],
+    credentials: &Credentials,
+    wanted: Option<&str>,
+) -> Result<(String, Connection, String)> {
+    let ((sender, outcomes), mut failure) = (mpsc::channel(), None);
+    let mut untried =
+        addresses.iter().enumerate().filter(|(place, it)| !addresses[..*place].contains(it));
+    let mut sender = Some(sender);
+    loop {
+        match untried.next().zip(sender.clone()) {
+            Some(((_, address), sender)) => {
+                let (address, credentials, wanted) =
+                    (address.clone(), credentials.clone(), wanted.map(str::to_owned));
+                threads::spawn_small("connect".to_owned(), move || {
+                    let outcome = connect(&address, &credentials, wanted.as_deref());
+                    // Another address may have answered sooner.
+                    _ = sender
+                        .send(outcome.map(|(connection, cluster)| (address, connection, cluster)));
+                })?;
+            }
+            None => sender = None,
+        }
+        match outcomes.recv_timeout(HEAD_START) {
+            Ok(Ok(answered)) => return Ok(answered),
+            Ok(Err(error)) => _ = failure.get_or_insert(error),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => {
+                return Err(failure.context("give the address of a broker")?);
             }
         }
     }
-    Err(failure.unwrap_or_else(|| anyhow!("give the address of a broker")))
 }

@@ -67,9 +67,10 @@ fn reassign(
         fetchers.clear();
         return Ok(());
     }
-    let catalog = source.catalog(Some(&Vec::from_iter(names)))?;
+    let names = Vec::from_iter(names);
+    let (catalog, configs) = (source.catalog(Some(&names))?, source.topic_configs(&names)?);
     let mut earlier = std::mem::take(fetchers);
-    for (leader, tasks) in topics::tasks(cluster, name, own, &catalog) {
+    for (leader, tasks) in topics::tasks(cluster, name, own, (&catalog, &configs)) {
         let Some(address) = source.addresses().get(&leader) else { continue };
         let (old, sender) = earlier.remove(address).unwrap_or_else(|| {
             let ((sender, orders), address) = (mpsc::channel(), address.clone());

@@ -79,7 +79,10 @@ pub fn survey_source(target: &Target, name: &str) -> Result<Survey> {
 
 pub fn survey_source_within(target: &Target, name: &str, timeout: Duration) -> Result<Survey> {
     let path = api::MIRROR_SOURCE.replace("{name}", name);
-    target.get(&target.any_http_port()?, &path, timeout).context("cannot ask the source")
+    let (port, began) = (target.any_http_port()?, Instant::now());
+    let answer = target.get(&port, &path, timeout);
+    ensure!(answer.is_ok() || began.elapsed() < timeout, "the source was silent for {timeout:?}");
+    answer.context("cannot ask the source")
 }
 
 /// Surveys this cluster, for the topics and groups that `source` has.
@@ -122,6 +125,7 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
             Ok(look) => (reports, progress) = (look.reports, look.progress),
             Err(why) if why.is::<Unknown>() => return Err(why),
             Err(why) => {
+                reports = self::reports(target, name).unwrap_or(reports);
                 progress = Progress { problems: vec![format!("{why:#}")], ..Progress::default() }
             }
         }

@@ -191,7 +191,7 @@ fn holes_are_copied_as_holes_but_not_by_a_mirror_that_may_have_missed_a_tombston
     say(&source, COMPACTED)?;
     feed(&mut command(&source, "produce scans --key-separator ="), "a=old\n")?;
     write_until_compacted(&source, "b=old\nc=kept\na=new\nb=new\n", |it| it.ends_with("old"))?;
-    let copy = mirror_of(&source)?;
+    let mut copy = mirror_of(&source)?;
     let keyed = |cluster| {
         Result::<_>::Ok(Vec::from_iter(
             records(cluster, "scans")?.into_iter().filter(|it| !it.contains("filler")),
@@ -207,5 +207,13 @@ fn holes_are_copied_as_holes_but_not_by_a_mirror_that_may_have_missed_a_tombston
     say(&copy, "mirror resume old")?;
 
     expect_status(&copy, "may have compacted away tombstones")?;
+
+    // Neither a longer retention nor a new start brings that tombstone back.
+    say(&source, "topic settings scans --set delete.retention.ms=86400000")?;
+    wait_until("the configs", || settings(&copy) == settings(&source))?;
+    copy.kill(1)?;
+    copy.restart(1)?;
+    say(&copy, "mirror resume old")?;
+    assert!(complaint_of(&mut command(&copy, "mirror promote old")).contains("tombstones"));
     copy.finish().and(source.finish())
 }
