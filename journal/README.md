@@ -87,6 +87,8 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [What the redesigns of feature level 4 cost in speed](cost-of-level-4.md)
 - [Where a topic's codec is applied](topic-compression.md)
 - [The controller with 1,000 brokers](controller-at-scale.md)
+- [A failover in slices](failover-in-slices.md)
+- [Runs on 150 and 500 machines](many-machines.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)

@@ -6,7 +6,7 @@ The command lines behind its figures were not recorded.
 **The problem.** The first attempt overloaded 149 two-core VMs, and even six brokers missed a p99 of 100 ms.
 A broker among 148 seemed to cost several times as much for each event as one among 24.
 
-All figures are single runs, on VMs whose network is tunnelled in user space. [Scale](../docs/scale.md) has the results.
+All figures are single runs, on VMs whose network is tunnelled in user space. [Another entry](many-machines.md) has the results.
 
 ## The generator's machine was the first limit
 
@@ -79,4 +79,4 @@ The generator now keeps the story of its slowest event. In the next run on 150 m
 ## The second run on 150 machines
 
 We had planned on three minutes for the VMs to start, and they took nine. So we stopped the five-minute run just after it began, which
-left no figures, emptied the disks, and ran 45 s and the restart in the time that remained. [Scale](../docs/scale.md#the-later-run) has the results.
+left no figures, emptied the disks, and ran 45 s and the restart in the time that remained. [Another entry](many-machines.md#the-later-run) has the results.

@@ -53,4 +53,4 @@ what an operator placed, unless the disk is 85% full.
 ## On real brokers
 
 Random placement doubled the messages between 150 brokers at the full rate, and their VMs could not carry that. We had expected it
-to cost CPU as well, and it did not. [Scale](../docs/scale.md#copysets-against-random-placement) has the figures.
+to cost CPU as well, and it did not. [Another entry](many-machines.md#copysets-against-random-placement) has the figures.
