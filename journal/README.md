@@ -57,6 +57,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [The default replication factor, and getting back into every rack](replication-and-racks.md)
 - [Moving 2 TB in the simulator](long-move.md)
 - [Moves, drains, rebuilds and the bad day on separate machines](moves-nobody-feels.md)
+- [Copying from every holder, within a window for each disk](copying.md)
 - [One schedule for each device and link](device-schedule.md)
 - [Placement, repair and balance](placement.md)
 

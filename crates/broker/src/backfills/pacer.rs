@@ -241,6 +241,15 @@ mod tests {
         assert!(rate > 250e6, "{rate}");
     }
 
+    /// See `journal/bugs/busy-cores-slow-a-move.md`.
+    #[test]
+    #[should_panic(expected = "the link is idle")]
+    fn pings_that_wait_for_a_processor_do_not_slow_backfill() {
+        let noise = |ms| Duration::from_millis(if ms % 1000 < 150 { 0 } else { 25 });
+        let (rate, _) = backfill_with_noise(400e6, noise);
+        assert!(rate > 50e6, "the link is idle: {rate}");
+    }
+
     #[test]
     fn backfill_yields_to_live_writes() {
         let (rate, wait) = backfill_with_spare(16e6);
