@@ -7,6 +7,7 @@ Each entry begins with its date and status: current, or superseded by another. A
 measured it and the commit of each design that was built, and keeps its raw results in `results/`, in a folder of its own name.
 Entries from before commit c4956c3 use the project's older words: copy for replica, in-sync set for ISR, sync for fsync,
 rot for corruption, round for group commit, and ledger for producer state.
+The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids that entries give for them name no commit here.
 
 ## The shape
 
@@ -29,6 +30,7 @@ rot for corruption, round for group commit, and ledger for producer state.
 - [Two disks of each broker keep the metadata, outside the journal](metadata-on-two-disks.md)
 - [The metadata cannot fork](metadata-cannot-fork.md)
 - [Damage is marked, and a read clears the mark](marks-of-damage.md)
+- [Compaction takes one pass, however many keys there are](compaction-in-one-pass.md)
 - [The log start offset is committed by the controller](log-start-offset.md)
 
 ## Faults
