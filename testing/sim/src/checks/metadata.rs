@@ -435,6 +435,10 @@ impl Checks {
                     && after.leader == Some(replica.id)
                     && after.replicas.len() < before.replicas.len();
                 assert!(!has_ended_move, "a stand-in has ended a move: {}", change());
+                let leads = before.leader == Some(replica.id) && after.leader == before.leader;
+                let is_released = |it: &Replica| !is_kept(it) && after.replica(it.id).is_some();
+                let has_released = leads && before.holders().any(is_released);
+                assert!(!has_released, "a stand-in has released a holder: {}", change());
                 assert!(
                     was_holder || end >= Some(committed) && before.holders().all(is_kept),
                     "a stand-in lacks the last commit, or has replaced a holder: {}",
