@@ -122,6 +122,7 @@ impl Losses {
         {
             return;
         }
+        empty_a_removed_controller_that_has_another_log(sim);
         recover_if_told_to(sim, self.dead);
         for broker in sim.brokers_of_a_second_cluster() {
             sim.coverage().count("operator: emptied a broker of a second cluster");
@@ -150,7 +151,10 @@ impl Losses {
 /// is gone, for changes of which nobody has a copy, or to give up a second cluster.
 fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait() else { return };
-    let is_gone = |&node: &NodeId| dead.is_some_and(|bay| bay.node() == node);
+    // Only an emptied broker joins a second cluster, so what the first had on it is gone too.
+    let emptied = sim.brokers_of_a_second_cluster();
+    let is_gone =
+        |node: &NodeId| dead.is_some_and(|bay| bay.node() == *node) || emptied.contains(node);
     let first_log = sim.cluster().metadata_log_id();
     let of_the_first = wait.histories.iter().filter(|it| Some(it.1.metadata_log_id) == first_log);
     if let Some(&(broker, _)) = of_the_first.max_by_key(|it| it.1.position) {
@@ -173,6 +177,17 @@ fn empty_a_joiner_that_has_another_log(sim: &mut Sim) {
         let mut listed = sim.cluster().controllers().iter();
         if listed.any(|it| it.id == node && it.state == ControllerState::Joining) {
             sim.coverage().count("operator: emptied a joining controller");
+            sim.kill(node, Death::Crash);
+            sim.wipe(Bay::Store(node));
+        }
+    }
+}
+
+/// It runs a second cluster by itself, which an emptied broker may join again and again.
+fn empty_a_removed_controller_that_has_another_log(sim: &mut Sim) {
+    for node in sim.controllers_of_a_second_cluster() {
+        if !listed_controllers(sim).contains(&node) {
+            sim.coverage().count("operator: emptied a removed controller");
             sim.kill(node, Death::Crash);
             sim.wipe(Bay::Store(node));
         }
