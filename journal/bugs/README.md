@@ -478,4 +478,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
+- [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
