@@ -2,6 +2,7 @@
 
 mod access;
 mod hazards;
+mod open_bugs;
 
 use std::ops::Range;
 

@@ -114,7 +114,7 @@ fn a_topic_of_this_clusters_own_is_never_written_and_holds_up_the_promotion() ->
 }
 
 /// Makes the nodes' folders in `to` like those in `from`.
-fn copy_nodes(cluster: &Cluster, from: &Path, to: &Path) -> Result<()> {
+pub(super) fn copy_nodes(cluster: &Cluster, from: &Path, to: &Path) -> Result<()> {
     for disk in cluster.nodes().iter().flat_map(|it| &it.disks) {
         let [from, to] = [from, to].map(|it| it.join(disk.strip_prefix(cluster.dir()).unwrap()));
         _ = std::fs::remove_dir_all(&to);
@@ -164,11 +164,11 @@ fn another_cluster_at_the_sources_address_is_not_read() -> Result<()> {
     copy.finish().and(source.finish())
 }
 
-const COMPACTED: &str = "topic create scans --partitions 1 --set cleanup.policy=compact --set segment.ms=100 \
+pub(super) const COMPACTED: &str = "topic create scans --partitions 1 --set cleanup.policy=compact --set segment.ms=100 \
                          --set min.cleanable.dirty.ratio=0 --set max.compaction.lag.ms=100";
 
 /// Writes these lines, and then others until the log has no record of which `is_unwanted` holds.
-fn write_until_compacted(
+pub(super) fn write_until_compacted(
     source: &Cluster,
     lines: &str,
     is_unwanted: impl Fn(&str) -> bool,
