@@ -64,9 +64,10 @@ impl Scene {
         let doubted = number_after("from offset ", &told).context("it names no end")?;
         let end = number_after("up to offset ", &told).unwrap_or(doubted);
         let resumed = number_after("resumes at offset ", &told).context("it names no skip")?;
-        let gaps = number_after("between offsets ", &told).map_or(0..0, |from| {
-            from..number_after(&format!("offsets {from} and "), &told).unwrap_or_default()
-        });
+        // A backfill that was cut short leaves a gap for each range that it was fetching.
+        let gap = |text: &str| Some(number_after("", text)?..number_after(" and ", text)?);
+        let gaps: Option<Vec<_>> = told.split("between offsets ").skip(1).map(gap).collect();
+        let gaps = gaps.context("a gap has no bounds")?;
         let lost_in_gaps = number_after(", and ", &told).unwrap_or_default();
 
         self.hawser("status --wait=2m")?;
@@ -77,7 +78,7 @@ impl Scene {
         assert_eq!(kept[kept.partition_point(|&it| it < end)..], [resumed], "{told}");
         // Saying that they are lost does not excuse losing records that the survivor had.
         assert!(kept.iter().copied().take(SHARED.count()).eq(SHARED), "{told}");
-        assert!(lost.iter().all(|offset| gaps.contains(offset)), "{told}");
+        assert!(lost.iter().all(|offset| gaps.iter().any(|gap| gap.contains(offset))), "{told}");
         assert_eq!(lost.len() as u64, lost_in_gaps, "{told}");
         retry_for(PATIENCE, || self.hawser("verify"))?;
         self.0.finish()
