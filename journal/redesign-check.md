@@ -1,6 +1,6 @@
 # The redesign of recovery, checked from outside
 
-2027-01-08. Current.
+2027-01-08. [A later check](speed-work-check.md) has the latest result.
 
 Elections, the controllers' recovery, the lease, the journal, space grants, transactions after a loss and the produce path were all redesigned after `5c5b1b09`.
 A model that wrote none of that code ran [the outside checker and the reproductions](../docs/verification.md#the-outside-checker) on it, and added faults. The causes below are model-labelled, from the logs.
