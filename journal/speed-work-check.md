@@ -39,6 +39,7 @@ The binaries were release builds, and the disks' images were in memory. The runs
 | The new `holes-old-disks` on `10668fd8` | **Invalid** | It restored one image twice, which left the disks empty. Corrected, it passed on `9977027f` |
 | The new `mirror_under_faults` from Kafka, on `10668fd8` | 50 acknowledged records were not at their offsets in the copy, and 8 rows that were read differed from their acknowledgements | Outside the compacted topic the copy equalled Kafka's log, which so contradicted the same acknowledgements. Not traced further. With Kafka as the source, the script now judges by that log, and counts the others: 1 and 7 in the next two runs, which Kafka's log had at no offset |
 
+On `f2528b53`, with twelve cores to themselves, `disk-moves-under-fire`, `journal-recycled` and `cold-history` passed with seed 2929792. An author ran those.
 A second model read the changes to those two reproductions. They change only the setups, and each still asserts that its setup has taken effect.
 
 ## The changed tests and checks

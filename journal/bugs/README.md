@@ -226,6 +226,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A lagging consumer hung if two partitions' next batches were larger than it asked for](oversized-batches-hang-a-lagging-consumer.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
 - [A second cluster told the operator to start a broker that was running](second-cluster-awaits-a-running-broker.md)

@@ -37,3 +37,12 @@ Not traced, since they do not replay on `3b39e540`: seeds 1000000990006256, in w
 and 1000000880006506, in which the check found a fork: a change without records, which two controllers lost 1 ms after it was published.
 
 **Test.** None fails today.
+
+**On `f2528b53`,** 3 of 3,500 reckless seeds failed, and 2 of 3,000 ordinary ones. One of those was [a hung consumer](oversized-batches-hang-a-lagging-consumer.md), which is fixed. These were not traced:
+
+| seed | how it shows |
+|---|---|
+| 770001902 | A topic was said to be created, and the check does not have it. The controllers were being set back just then, and two brokers had been given the change to store. So the check's own view may be at fault, but a wrong answer is not ruled out |
+| 1000003300000318 | A broker never serves again |
+| 1000003300002401 | A partition stays offline after a salvage, in the middle of a repair |
+| 1000003300003154 | No write in a siege |

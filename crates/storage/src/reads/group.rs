@@ -3,9 +3,9 @@
 //!
 //! # Invariant
 //!
-//! A Fetch passes a read over only once another has found something. It ends when it has its bytes, or
-//! has taken a turn's time. A read for backfill is never passed over: it stays on from sweep to sweep,
-//! so that its target gets large chunks.
+//! A Fetch passes a read over only once another has found something, and its first only for a batch that
+//! can be served. It ends when it has its bytes, or has taken a turn's time. A read for backfill is never
+//! passed over: it stays on from sweep to sweep, so that its target gets large chunks.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +17,7 @@ use super::read::{Cursors, Read, Wanted};
 use super::read_ahead::ReadAhead;
 use super::sweep::{self, Fate, Reach, Reading};
 use crate::catalog::Catalog;
-use crate::command::{Completion, FetchPart, Priority};
+use crate::command::{Completion, FetchPart, Priority, ReadId};
 use crate::files::Files;
 use crate::turn;
 
@@ -36,6 +36,8 @@ struct Allowance {
     spent: Duration,
     /// The most that one of its reads has returned. Zero until one has made progress.
     largest_bytes: u64,
+    /// Its first read, until another has found a batch that can be served.
+    owed: Option<ReadId>,
 }
 
 pub struct Round {
@@ -54,8 +56,8 @@ impl Group {
             let wanted = Wanted::Batches { max_bytes, priority: Priority::Client };
             Read::new(id, replica_id, range, wanted)
         };
-        let allowance =
-            Allowance { bytes_left: max_bytes.into(), spent: Duration::ZERO, largest_bytes: 0 };
+        let (bytes_left, owed) = (max_bytes.into(), parts.first().map(|it| it.id));
+        let allowance = Allowance { bytes_left, spent: Duration::ZERO, largest_bytes: 0, owed };
         Self { reads: parts.into_iter().map(read).collect(), allowance: Some(allowance) }
     }
 
@@ -122,6 +124,12 @@ impl Group {
         out: &mut Vec<Completion>,
     ) {
         let (answered, mut last) = (out.len(), Vec::new());
+        let owed = self.allowance.as_mut().and_then(|allowance| {
+            allowance
+                .owed
+                .take_if(|_| round.readings.iter().any(|it| it.read.has_a_batch_that_fits()));
+            allowance.owed
+        });
         for Reading { mut read, mut walk, fate } in round.readings {
             walk.report_corruption(catalog);
             let found_bytes = walk.bytes - read.bytes;
@@ -137,6 +145,10 @@ impl Group {
             let is_done = fate == Fate::Walked && !is_cut_short || !stays_on;
             match fate {
                 _ if is_done && read.has_progressed() => out.push(read.answer(catalog, cursors)),
+                Fate::HeldBack if Some(read.id) == owed => {
+                    read.is_solitary = true;
+                    self.reads.push_front(read);
+                }
                 Fate::HeldBack if self.allowance.is_some() => out.push(read.pass_over(cursors)),
                 Fate::Untouched | Fate::Solitary => self.reads.push_back(read),
                 // If it has nothing, its turn ended before its first batch, or that has moved or is corrupt.
@@ -147,7 +159,14 @@ impl Group {
         if let Some(allowance) = &mut self.allowance {
             allowance.spent += took;
             if self.reads.front().is_some_and(|next| allowance.ends_before(next)) {
-                out.extend(self.reads.drain(..).map(|read| read.pass_over(cursors)));
+                for mut read in std::mem::take(&mut self.reads) {
+                    if Some(read.id) == owed {
+                        read.is_solitary = true;
+                        self.reads.push_back(read);
+                    } else {
+                        out.push(read.pass_over(cursors));
+                    }
+                }
             }
         }
         if out.len() == answered {

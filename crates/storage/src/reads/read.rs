@@ -20,7 +20,7 @@ const MOST_CURSORS: usize = 16_384;
 const BYTES_PER_READ_OF_HEADERS: u64 = 4 << 20;
 
 pub struct Read {
-    id: ReadId,
+    pub(super) id: ReadId,
     pub(super) replica_id: ReplicaId,
     range: Range<Offset>,
     wanted: Wanted,
@@ -84,6 +84,11 @@ impl Read {
 
     pub(super) fn reached(&self) -> Offset {
         self.reached
+    }
+
+    /// Only a Fetch's first partition may be served a batch that is larger than it asked for.
+    pub(super) fn has_a_batch_that_fits(&self) -> bool {
+        self.batches.first().is_some_and(|it| it.size() as u64 <= self.max_bytes())
     }
 
     pub(super) fn has_progressed(&self) -> bool {

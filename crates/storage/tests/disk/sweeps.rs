@@ -129,6 +129,20 @@ fn a_consumer_that_keeps_going_back_in_one_partition_still_gets_all_of_the_other
 }
 
 #[test]
+fn a_fetch_serves_its_first_partition_if_every_other_batch_is_too_large_to_be_served() {
+    for (max_bytes, lead) in [(1, 1), (1, 100), (16 << 20, 1), (16 << 20, 100)] {
+        let (mut rig, mut next) = (fleet(), BTreeMap::from([(3, lead), (6, 0)]));
+
+        for fetches in 1..=10 {
+            fetch(&mut rig, &mut next, [1, max_bytes]);
+            // The broker drops that batch, so the consumer asks for it again.
+            next.insert(6, 0);
+            assert!(next[&3] >= lead + fetches, "{next:?}");
+        }
+    }
+}
+
+#[test]
 fn a_member_with_only_quiet_replicas_takes_short_turns_once_another_is_falling_behind() {
     let (mut rig, mut busy) = (fleet(), BTreeMap::from([(BUSY.0, 0)]));
     let mut quiet = BTreeMap::from([(3, COMMITS / 3)]);
