@@ -85,6 +85,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark.md)
+- [Speed against the targets](speed-against-the-targets.md)
+- [Past performance](past-performance.md)
 - [What closing the holes cost in speed](cost-of-the-fixes.md)
 - [What the fixes of feature level 3 cost in speed](cost-of-level-3.md)
 - [What the redesigns of feature level 4 cost in speed](cost-of-level-4.md)

@@ -36,7 +36,7 @@ at 90,000, and the device slows after so many gigabytes whoever writes them. Beg
 
 ## On separate machines
 
-Added on 2027-01-05. Everything above kept seconds of data on one shared device, and so measured that device. [The figures](../docs/performance.md) now come from
+Added on 2027-01-05. Everything above kept seconds of data on one shared device, and so measured that device. [The figures](past-performance.md) now come from
 a machine and a device for each broker, with nothing deleted. The raw ones are `results/log-structured/final-*.csv`, where the column `machines` names the set of VMs.
 
 **Several generators, one topic.** A topic for each generator would have been simpler, but it changes the load: the standard load's batches would be four times

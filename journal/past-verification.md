@@ -499,7 +499,7 @@ An idempotent librdkafka producer wrote before each recipe, and during most that
 | [migration.md](../docs/runbooks/migration.md) | "Without copying", from Kafka 4.4: each of 1,000 records was read once. Both of its warnings | **"With MirrorMaker 2", which nobody has tried** |
 | [README](../README.md) | `demo`, `cluster up` and its four commands, with a binary that was already built. The benchmark's command, shortened to 2 s and 2 s of warm-up: it ran to its end and gave figures | `cargo xtask test` |
 
-Every figure of the README's table and of [performance.md](../docs/performance.md) was held against `journal/results`. All agree but one, below. These have no raw result there, and so could not be checked: the tables of stalls and of groups, the run on a
+Every figure of the README's table and of [performance.md](past-performance.md) was held against `journal/results`. All agree but one, below. These have no raw result there, and so could not be checked: the tables of stalls and of groups, the run on a
 journalled ext4, Depot's slow first 12 s, and the order of the runs on the second set of machines. These were false or missing, and have been corrected:
 
 - `performance.md` paired two backfills with each other's p99 from before they began. It said that it shows every run, and it does not. It said that the coordinator's failover was measured once.

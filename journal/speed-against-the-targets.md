@@ -1,0 +1,114 @@
+# Speed against the targets
+
+2027-01-08. Current. *Now* is `bf444413`, *before* is `5c5b1b09`, and Kafka is 4.4.0. **Most targets are missed, or were not measured.** The tables are the only record of these runs.
+
+## Method
+
+One VM with 32 AMD EPYC cores and 128 GiB ran nothing else; `breadth` and `backfill` had a second one. The systems took turns, three times, and every run is shown, in order. Waits are in ms.
+Runs were short, all uncapped disks shared one device, and the host had other tenants: in the third turn of `speed` and the first of the others, the VM waited 62 to 162 CPU seconds for it in each run.
+
+    hawser-bench speed fleet --retention 86400 --seconds 15 --rate 60000      # and 200000
+    hawser-bench speed fleet --device cloud --data /dev/shm/b --seconds 25 --rate 170000      # and 190000
+    hawser-bench speed firehose --seconds 10
+    hawser-bench breadth move,compaction,requests,catch-up,singles --turns 1 --scale 0.5
+    hawser-bench backfill rebuild --device cloud --data /dev/shm/b --calm 20 --seconds 30
+
+Hawser had `--systems hawser`, with `--warm-up 5` for `speed`. Its present code had `--set broker.tail_bytes=16MiB` for `breadth`, so that reads reach storage.
+Kafka's brokers had pre-touched heaps of 6 GB, `num.io.threads=4`, one replica fetcher and socket buffers of -1. They were warmed up for 40 s under the fleet and 10 s under the firehose.
+A wrapper around `java` set the heap, since the harness's own `-Xmx2g` overrides `JDK_JAVA_OPTIONS`. All had `vm.dirty_expire_centisecs=3000`.
+
+## The runs
+
+| | now | before | Kafka |
+|---|---|---|---|
+| fleet at 60,000: p50 | 15.2, 14.3, 14.5 | 15.3, 15.7, 14.7 | 10.4, 9.2, 15.1 |
+| p99 | 42, 50, 24 | 70, 56, 75 | 34, 19, 72 |
+| p99.9 | 70, 95, 35 | 103, 73, 111 | 94, 32, 106 |
+| worst stall | 107, 130, 44 | 132, 93, 127 | 111, 51, 77 |
+| cores | 7.0, 6.4, 6.6 | 7.7, 6.7, 6.7 | 22.9, 23.0, 20.9 |
+| a node's MB | 207, 208, 189 | 228, 217, 225 | 7051, 7059, 7061 |
+| the generator's lag | 1.1, 1.1, 1.1 | 1.2, 1.1, 1.1 | 1.8, 1.4, 3.2 |
+| fleet at 200,000: thousands acknowledged | 176, 175, 174 | 172, 200, 169 | not run |
+| p50 | 29, 27, 30 | 50, 39, 41 | |
+| p99 | never, three times | never, 4358, never | |
+| cores | 9.9, 8.5, 10.3 | 11.1, 9.3, 8.7 | |
+| firehose: MB/s | 324, 323, 309 | 322, 344, 325 | 738, 551, 547 |
+| cores | 1.9, 1.7, 1.7 | 2.5, 2.3, 2.0 | 7.3, 7.1, 6.3 |
+
+At 60,000 all answered about 39,500 requests and 61 MB a second. At 200,000 the device is the likely limit, for it is asked for over 600 MB/s, but its counters were not read.
+
+| now, on cloud volumes | 170,000 | 190,000 |
+|---|---|---|
+| p50 | 17.0, 17.3, 17.9 | 18.2, 18.0, 22.3 |
+| p99 | 66, 91, 59 | 74, 112, 82 |
+| p99.9 | 79, 152, 85 | 88, 172, 124 |
+| read p99 | 70, 94, 63 | 78, 116, 86 |
+| worst stall | 89, 116, 101 | 97, 157, 107 |
+| CPU for an event, µs | 55, 54, 61 | 54, 53, 62 |
+| device bytes for a byte | 1.40, 1.37, 1.34 | 1.28, 1.29, 1.29 |
+| the busiest volume's MB/s | 124, 125, 120 | 127, 129, 129 |
+| most unsorted MB, **growing in all** | 2947, 2880, 2946 | 3281, 3281, 3292 |
+
+`breadth` follows. CPU is in seconds a GB, or µs a step. For lack of time, *before* ran three families, twice.
+
+| | now | Kafka | before | CPU now | Kafka | before |
+|---|---|---|---|---|---|---|
+| move of a cold replica, MB/s | 390, 386, 420 | 496, 352, 761 | 360, 350 | 3.1, 3.1, 2.3 | 3.1, 4.3, 1.9 | 3.3, 3.3 |
+| compaction, 1 KiB, few keys, MB/s | 202, 104, 103 | 338, 359, 460 | 104, 105 | 4.1, 4.9, 3.4 | 10, 8.7, 6.5 | 5.3, 5.3 |
+| compaction, 100 B, many keys, MB/s | 88, 88, 89 | 120, 112, 153 | 58, 58 | 17, 17, 10 | 33, 38, 24 | 30, 31 |
+| one client's writes a second | 622, 598, 789 | 410, 441, 639 | 294, 560 | 1585, 1648, 1283 | 5130, 4842, 2830 | 1765, 1665 |
+| 100 pausing clients' writes | 1812, 1799, 1827 | 1733, 1784, 1820 | 1758, 1805 | 938, 953, 823 | 3433, 3571, 2194 | 865, 933 |
+| one client's transactions | 145, 146, 200 | 13, 13, 15 | 78, 130 | 8995, 8682, 6279 | 120000, 80000, 83478 | 8898, 9439 |
+| 32 clients' transactions | 2943, 2521, 3442 | 436, 561, 628 | 1909, 2509 | 1029, 1119, 914 | 26569, 23585, 16534 | 1172, 1143 |
+| one client's offset commits | 591, 587, 772 | 396, 473, 761 | 328, 608 | 1742, 1816, 1355 | 4723, 3390, 2224 | 1809, 1707 |
+| 64 clients' offset commits | 19602, 19408, 25367 | 4445, 12741, 15999 | 13536, 18938 | 144, 157, 122 | 1813, 1153, 1025 | 158, 148 |
+| large batches: produce, MB/s | 408, 401, 559 | 160, 355, 536 |  | 6.0, 6.7, 4.3 | 25, 10, 7.2 |  |
+| the 7.5 s after that |  |  |  | 1.5, 1.5, 1.5 | 3.5, 4.0, 2.8 |  |
+| large batches: cached read, MB/s | 590, 647, 660 | 576, 583, 1057 |  | 1.4, 1.4, 0.91 | 1.1, 1.2, 0.98 |  |
+| large batches: 8 readers, MB/s | 2717, 2759, 3634 | 2803, 3057, 4547 |  | 1.3, 1.3, 1.1 | 0.90, 0.82, 0.76 |  |
+| large batches: cold read, MB/s | 605, 665, 996 | 618, 536, 1159 |  | 1.8, 1.6, 1.4 | 1.1, 1.0, 0.85 |  |
+| one-record batches: produce, MB/s | 39, 63, 65 | 13, 17, 20 |  | 64, 59, 59 | 556, 487, 401 |  |
+| the 7.5 s after that |  |  |  | 6.3, 5.0, 4.4 | 24, 20, 14 |  |
+| one-record batches: cached read, MB/s | 365, 455, 584 | 437, 427, 772 |  | 3.3, 2.2, 2.0 | 1.2, 1.6, 1.0 |  |
+| one-record batches: 8 readers, MB/s | 1309, 1793, 1931 | 715, 956, 1184 |  | 2.9, 2.0, 2.0 | 0.98, 0.93, 0.57 |  |
+| one-record batches: cold read, MB/s | 309, 494, 585 | 569, 485, 1026 |  | 6.5, 2.3, 1.7 | 1.0, 0.78, 0.39 |  |
+
+One client's write had a p50 of 1.5, 1.6, 1.2 and a p99 of 3.3, 3.4, 1.8. Kafka's were 2.1, 1.9, 1.2 and 8.2, 8.4, 7.7; before, 3.3, 1.7 and 7.3, 4.6.
+The compactions lasted one to three seconds, and Hawser's rates fall on whole seconds, so they probably time a wait for the next pass as well.
+
+A dead broker's 1.3 GB was rebuilt on cloud volumes, under 100,000 events a second, twice. It took 24.3 and 23.5 s: 54 and 56 MB/s, of 278 and 261 to spare.
+The fleet's p99 went from 43 to 90, and from 35 to 43. No ISR shrank.
+
+### An earlier pair, and a regression
+
+| three turns | `3b39e540` | `1094fdf1` |
+|---|---|---|
+| fleet at 60,000: p50 | 17.0, 15.4, 14.3 | 13.6, 13.4, 14.1 |
+| p99 | 49.9, 73.2, 60.4 | 21.8, 45.8, 23.6 |
+| cores | 8.9, 7.0, 6.8 | 6.8, 6.7, 6.9 |
+| cloud volumes at 130,000, 25 s: p50 | 25.6, 16.6, 17.5 | 17.8, 17.5, 18.0 |
+| p99 | 43.5, 25.6, 29.6 | **65.3, 64.5, 60.9** |
+| MB/s written | 97, 103, 105 | 114, 115, 112 |
+
+The unsorted journal grew in all of those on cloud volumes. The doubled p99 is [a regression from sorting more](bugs/sorting-delays-writes-on-capped-volumes.md).
+
+## The targets
+
+Ratios are of medians.
+
+| | target | result |
+|---|---|---|
+| fleet at 60,000: CPU | 0.125 of Kafka's | **missed**: 0.29, or 110 µs an event. Before is the same within the noise |
+| p50; p99 | Kafka's; half of it | **missed**: 1.4 and 1.2 times. The p99 is better than before in every run |
+| highest rate on fast disks | 6 times Kafka's, or 85% of the device | not measured. 200,000 overloads this device |
+| cloud volumes | about 200,000 for five minutes | **not shown**: 170,000 three times and 190,000 twice in three, for 25 s, with unsorted history growing. Its replay was not measured here |
+| firehose | Kafka's rate, or 90% of the device; 2.8 CPU s/GB | **missed**: 0.59 of Kafka's, and no faster than before; 5.5 s/GB, from 6.7. The device's own rate was not measured |
+| a lone write | twice the roofline; recovers from a hiccup | not measured against either. Its p50 is at most about Kafka's |
+| other rows of `breadth` | Kafka's rate and CPU | **met** for requests and producing. **Missed** for all six reads, at 1.2 to 3 times the CPU; two are also slower, by a tenth. Four families were not run |
+| compaction | twice Kafka's; linear to 50 million keys | **missed**: 0.29 and 0.73. Linearity was not measured here |
+| twice the load | keeps 90% | not measured |
+| moving 10 GB that takes writes | twice Kafka's rate | not measured. An idle 0.5 GB moved at 0.79 of Kafka's rate, a **miss** |
+| rebuild, drain, fill | 80% of the spare bandwidth | **missed**: 19 and 21% for a broker on cloud volumes. The rest was not measured here |
+| the others meanwhile | p99 within 1.25 times; no ISR shrinks | **missed** in one run of two: 2.07 and 1.23 times. None shrank |
+| a returned broker | leads within 10 s; no stall over 100 ms | not measured here; [5.1 s on a busy machine](copying.md) |
+| the bad day | 80% of the calm rate | not measured |
