@@ -72,7 +72,9 @@ func produce(brokers []string, config *sarama.Config, topic, codec string, trans
 func consume(brokers []string, config *sarama.Config, topic, groupID string) {
 	config.Consumer.Offsets.Initial = sarama.OffsetOldest
 	config.Consumer.IsolationLevel = sarama.ReadCommitted
-	group, err := sarama.NewConsumerGroup(brokers, groupID, config)
+	client, err := sarama.NewClient(brokers, config)
+	check(err)
+	group, err := sarama.NewConsumerGroupFromClient(groupID, client)
 	check(err)
 
 	ctx, stop := context.WithCancel(context.Background())
@@ -83,7 +85,10 @@ func consume(brokers []string, config *sarama.Config, topic, groupID string) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+	// sarama asks to leave only once, of the coordinator that it last knew.
+	check(client.RefreshCoordinator(groupID))
 	check(group.Close())
+	check(client.Close())
 }
 
 type printer struct{}
