@@ -18,6 +18,7 @@ mod record;
 mod reused_names;
 mod secret;
 mod throttles;
+mod tier;
 
 pub use access::{
     Access, AccessChange, AccessVersion, Account, Credential, CredentialForm, SaltForm, ScramHash,
@@ -42,3 +43,4 @@ pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;
 pub use secret::ClusterSecret;
 pub use throttles::{Flow, Throttle, Throttles};
+pub use tier::{ManifestName, Tiered, TopicFolder, Uploaded};

@@ -1,0 +1,69 @@
+//! What the metadata knows of tiered storage: for each partition, one pointer of a fixed size to a
+//! *manifest*, the list of its objects, which lies in the object store itself.
+//!
+//! # Invariant
+//!
+//! A record is *uploaded* once a committed pointer covers it, and not before, whatever the store has.
+//! No replica gives up its copy of a retained record at or after [`Tiered::local_start`].
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaderEpoch, MetadataLogId, Nonce, Offset, TopicId};
+
+/// The folder in the object store that has a topic's objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TopicFolder {
+    pub cluster: MetadataLogId,
+    pub topic: TopicId,
+    /// How often the topic's tiering had been turned off before.
+    pub generation: u32,
+}
+
+/// Names a manifest, and the object that was written with it. No name is used twice. Within a
+/// partition's folder, the greatest is the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ManifestName {
+    pub folder: TopicFolder,
+    pub partition: u32,
+    /// The epoch of the leader that wrote it.
+    pub epoch: LeaderEpoch,
+    /// Rises with each attempt of that leader's.
+    pub serial: u64,
+    /// Identifies the leader's process, since restored controllers may give out an epoch again.
+    pub boot: Nonce,
+}
+
+/// A manifest, and what it lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uploaded {
+    pub manifest: ManifestName,
+    /// The log start offset when the manifest was written. Its objects cover all from here to `end`.
+    pub start: Offset,
+    pub end: Offset,
+    /// The size of the batches in those objects, in Kafka's format.
+    pub bytes: u64,
+    /// The leader epoch at `start`.
+    pub first_epoch: LeaderEpoch,
+    /// The leader epoch of the last offset before `end`.
+    pub last_epoch: LeaderEpoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tiered {
+    pub uploaded: Uploaded,
+    /// The local log start offset: no replica needs to have the records before it. It is beyond the
+    /// uploaded end only if an unclean election has given up the offsets in between.
+    pub local_start: Offset,
+}
+
+hawser_format::schema! {
+    fixed TopicFolder { cluster: MetadataLogId, topic: TopicId, generation: u32 }
+    fixed ManifestName {
+        folder: TopicFolder, partition: u32, epoch: LeaderEpoch, serial: u64, boot: Nonce,
+    }
+    struct Uploaded {
+        0 manifest: ManifestName, 1 start: Offset, 2 end: Offset, 3 bytes: u64,
+        4 first_epoch: LeaderEpoch, 5 last_epoch: LeaderEpoch,
+    }
+    struct Tiered { 0 uploaded: Uploaded, 1 local_start: Offset }
+}
