@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaderEpoch, MetadataLogId, Nonce, Offset, TopicId};
+use crate::{LeaderEpoch, MetadataLogId, Offset, TopicId};
 
 /// The folder in the object store that has a topic's objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,12 +25,14 @@ pub struct TopicFolder {
 pub struct ManifestName {
     pub folder: TopicFolder,
     pub partition: u32,
-    /// The epoch of the leader that wrote it.
-    pub epoch: LeaderEpoch,
-    /// Rises with each attempt of that leader's.
-    pub serial: u64,
-    /// Identifies the leader's process, since restored controllers may give out an epoch again.
-    pub boot: Nonce,
+    /// Where its last object ends.
+    pub end: Offset,
+    /// The log start offset when it was written.
+    pub start: Offset,
+    /// The size of its object's head, which holds the manifest.
+    pub head_bytes: u32,
+    /// The checksum of that head, which has the checksums of all that it lists.
+    pub checksum: u64,
 }
 
 /// A manifest, and what it lists.
@@ -59,7 +61,8 @@ pub struct Tiered {
 hawser_format::schema! {
     fixed TopicFolder { cluster: MetadataLogId, topic: TopicId, generation: u32 }
     fixed ManifestName {
-        folder: TopicFolder, partition: u32, epoch: LeaderEpoch, serial: u64, boot: Nonce,
+        folder: TopicFolder, partition: u32, end: Offset, start: Offset, head_bytes: u32,
+        checksum: u64,
     }
     struct Uploaded {
         0 manifest: ManifestName, 1 start: Offset, 2 end: Offset, 3 bytes: u64,

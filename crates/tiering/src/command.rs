@@ -1,0 +1,153 @@
+//! What a broker asks of tiered storage, and the replies.
+//!
+//! # Invariant
+//!
+//! A command is one attempt, and gets exactly one reply or failure, in any order. Every command may
+//! be repeated. Only [`Command::Sweep`] and [`Command::Purge`] delete anything.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
+use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::{TimeMatch, TimeQuery};
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Write(Box<Write>),
+    /// Reads from the batch that contains `range.start`, or the next: at least one batch, then as
+    /// many as fit in `max_bytes` and begin before `range.end`. It may stop early, and returns no
+    /// batch if it covers only unused offsets.
+    Read {
+        manifest: ManifestName,
+        range: Range<Offset>,
+        max_bytes: u32,
+    },
+    /// Searches the records within the range by timestamp.
+    FindTime {
+        manifest: ManifestName,
+        range: Range<Offset>,
+        query: TimeQuery,
+    },
+    /// Finds the latest leader epoch that is not after `epoch`, and where the next begins.
+    FindEpoch {
+        manifest: ManifestName,
+        epoch: LeaderEpoch,
+    },
+    /// Lists the oldest objects: at most `most`, perhaps fewer, but one if there is any.
+    List {
+        manifest: ManifestName,
+        most: u32,
+    },
+    /// Deletes the partition's objects that lie wholly before the start of this committed manifest.
+    /// Those that failed attempts have left go with the others.
+    Sweep {
+        manifest: ManifestName,
+    },
+    /// Finds the partition's intact manifest that reaches furthest, by listing the store.
+    Discover {
+        folder: TopicFolder,
+        partition: u32,
+    },
+    /// Deletes all in the folder of a topic that was deleted, or whose tiering was turned off.
+    Purge {
+        folder: TopicFolder,
+    },
+    /// Reads the whole object that has the offset `at`, from the store and not from the cache.
+    Verify {
+        manifest: ManifestName,
+        at: Offset,
+    },
+    /// Lists the topics that have objects, of every cluster.
+    Topics,
+}
+
+/// Writes a manifest that lists what `base` has from `start` on, and the new object if there is
+/// one. It succeeds once all has been read back.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub folder: TopicFolder,
+    pub partition: u32,
+    pub base: Option<ManifestName>,
+    /// The committed log start offset. It may lie within a batch, or beyond the end of `base`.
+    pub start: Offset,
+    pub object: Option<NewObject>,
+    pub topic: TopicDescription,
+}
+
+/// What a restore needs in order to create the topic again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TopicDescription {
+    pub name: String,
+    pub partitions: u32,
+    pub configs: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NewObject {
+    /// Begins at the end of the base, or at the log start offset if that is later.
+    pub range: Range<Offset>,
+    /// Every batch of the range, ascending.
+    pub chunks: Vec<Chunk>,
+    /// Every aborted transaction that reaches into the range. None that does may still be open.
+    pub aborted: Vec<Aborted>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Aborted {
+    pub producer: ProducerId,
+    pub first: Offset,
+    pub marker: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ObjectSummary {
+    pub end: Offset,
+    /// The size of its batches in Kafka's format.
+    pub bytes: u64,
+    pub last_appended_at: Timestamp,
+    pub greatest_time: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Written(Uploaded),
+    /// With the aborted transactions that reach into the chunk.
+    Read {
+        chunk: Chunk,
+        aborted: Vec<Aborted>,
+    },
+    FoundTime(Option<TimeMatch>),
+    FoundEpoch {
+        epoch: Option<LeaderEpoch>,
+        end: Offset,
+    },
+    Listed(Vec<ObjectSummary>),
+    Discovered(Option<Uploaded>),
+    Verified {
+        object: ObjectSummary,
+        damage: Option<String>,
+    },
+    Topics(Vec<(TopicFolder, TopicDescription)>),
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The store answers that the command's own manifest, or its base, does not exist.
+    #[error("the object store lacks the partition's newest object")]
+    NoManifest,
+    #[error("the object store failed: {0}")]
+    Unavailable(String),
+    /// An object is missing, or is not as it was written.
+    #[error("{0}")]
+    Corrupt(String),
+}
+
+hawser_format::schema! {
+    struct TopicDescription {
+        0 name: String, 1 partitions: u32, 2 configs: BTreeMap<String, String>,
+    }
+    fixed Aborted { producer: ProducerId, first: Offset, marker: Offset }
+}

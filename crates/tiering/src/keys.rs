@@ -1,0 +1,41 @@
+//! Objects' keys: `CLUSTER/TOPIC-GENERATION/PARTITION/END-START-HEAD_BYTES-CHECKSUM`.
+//!
+//! # Invariant
+//!
+//! A key and a [`ManifestName`] each give the other, and a partition's keys sort by end offset.
+
+use hawser_model::metadata::{ManifestName, TopicFolder};
+use hawser_model::{MetadataLogId, Offset, TopicId};
+
+pub fn topic_folder(TopicFolder { cluster, topic, generation }: TopicFolder) -> String {
+    format!("{cluster}/{topic}-{generation}/")
+}
+
+pub fn partition_folder(folder: TopicFolder, partition: u32) -> String {
+    format!("{}{partition}/", topic_folder(folder))
+}
+
+pub fn object_key(name: ManifestName) -> String {
+    let ManifestName { folder, partition, end, start, head_bytes, checksum } = name;
+    let folder = partition_folder(folder, partition);
+    format!("{folder}{:020}-{:020}-{head_bytes}-{checksum:016x}", end.get(), start.get())
+}
+
+/// `None` for a key that Hawser did not make.
+pub fn parse(key: &str) -> Option<ManifestName> {
+    let mut parts = key.split(['/', '-']);
+    let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
+    let name = ManifestName {
+        folder: TopicFolder {
+            cluster: MetadataLogId::new(next(16)?),
+            topic: TopicId::new(next(10)? as u32),
+            generation: next(10)? as u32,
+        },
+        partition: next(10)? as u32,
+        end: Offset::new(next(10)?),
+        start: Offset::new(next(10)?),
+        head_bytes: next(10)? as u32,
+        checksum: next(16)?,
+    };
+    (name.head_bytes > 0 && object_key(name) == key).then_some(name)
+}

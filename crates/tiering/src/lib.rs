@@ -1,0 +1,37 @@
+//! Tiered storage's objects, and the operations on them.
+//!
+//! An object holds whole batches of one partition, and is never changed. Its head carries the
+//! partition's *manifest*, which leads to every earlier object, so the name of the newest object
+//! stands for the whole history.
+//!
+//! [`Tiering`] takes a [`Command`], makes [`Request`]s of a store, and returns a [`Reply`]. It does
+//! no I/O and has no clock or thread, so the server and the simulator run the same code.
+//!
+//! # Invariant
+//!
+//! A name has the checksum of its object's head, and the head has those of its blocks and of earlier
+//! heads. Nothing that the store returns is used before it has passed that chain.
+
+mod cache;
+mod command;
+mod engine;
+mod keys;
+mod listing;
+mod manifest;
+mod object;
+mod objects;
+mod port;
+mod read;
+mod read_ahead;
+mod search;
+mod store;
+mod verify;
+mod write;
+
+pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
+pub use command::{TopicDescription, Write};
+pub use engine::{Job, Output, Tiering};
+pub use keys::object_key;
+pub use object::Head;
+pub use objects::Limits;
+pub use store::{Call, MemoryStore, Request, Response, StoreError};

@@ -1,0 +1,145 @@
+//! The operations that list the store: deleting objects, and finding a manifest without a pointer.
+//!
+//! # Invariant
+//!
+//! An object is deleted only because its own name puts it before a committed log start offset, or in
+//! a folder that was given up. That no manifest lists it is never a reason. A key that Hawser did not
+//! make is left alone.
+
+use std::rc::Rc;
+
+use futures::future::try_join_all;
+use hawser_model::Offset;
+use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
+
+use crate::command::{Failure, TopicDescription};
+use crate::keys::{object_key, parse, partition_folder, topic_folder};
+use crate::object::Head;
+use crate::objects::Objects;
+use crate::store::{Request, Response};
+use crate::verify::verify;
+use crate::write::uploaded;
+
+/// The most that S3 lists, or deletes, in one request.
+const PAGE_KEYS: usize = 1000;
+
+/// The names in a folder, a page at a time, in the order of their keys.
+struct Pages {
+    folder: String,
+    /// `None` after the last page.
+    after: Option<String>,
+}
+
+async fn keys(objects: &Objects, request: Request) -> Result<Vec<String>, Failure> {
+    match objects.port.call(request).await? {
+        Response::Keys(keys) => Ok(keys),
+        _ => Err(Failure::Unavailable("it answered a listing with no list".into())),
+    }
+}
+
+impl Pages {
+    fn of(folder: String) -> Self {
+        Self { folder, after: Some(String::new()) }
+    }
+
+    async fn next(&mut self, objects: &Objects) -> Result<Option<Vec<ManifestName>>, Failure> {
+        let Some(after) = self.after.take() else { return Ok(None) };
+        let request = Request::List { folder: self.folder.clone(), after, most: PAGE_KEYS };
+        let keys = keys(objects, request).await?;
+        self.after = keys.get(PAGE_KEYS - 1).cloned();
+        let within = keys.iter().filter(|key| key.starts_with(&self.folder));
+        Ok(Some(within.filter_map(|key| parse(key)).collect()))
+    }
+}
+
+async fn delete(objects: &Objects, names: Vec<ManifestName>) -> Result<(), Failure> {
+    if !names.is_empty() {
+        let keys = names.into_iter().map(object_key).collect();
+        objects.port.call(Request::Delete { keys }).await?;
+    }
+    Ok(())
+}
+
+pub async fn sweep(objects: &Objects, manifest: ManifestName) -> Result<(), Failure> {
+    let mut pages = Pages::of(partition_folder(manifest.folder, manifest.partition));
+    while let Some(mut names) = pages.next(objects).await? {
+        if names.iter().any(|it| it.end > manifest.start) {
+            pages.after = None;
+        }
+        // Once all has expired, the manifest itself ends at its start, and must stay.
+        names.retain(|it| it.end <= manifest.start && it.start < manifest.start);
+        delete(objects, names).await?;
+    }
+    Ok(())
+}
+
+pub async fn purge(objects: &Objects, folder: TopicFolder) -> Result<(), Failure> {
+    let mut pages = Pages::of(topic_folder(folder));
+    while let Some(names) = pages.next(objects).await? {
+        delete(objects, names).await?;
+    }
+    Ok(())
+}
+
+pub async fn discover(
+    objects: &Objects,
+    folder: TopicFolder,
+    partition: u32,
+) -> Result<Option<Uploaded>, Failure> {
+    let (newest, start) = newest_names(objects, partition_folder(folder, partition)).await?;
+    let mut outcome = Ok(None);
+    for name in newest.into_iter().filter(|it| it.end >= start) {
+        match verify(objects, name).await {
+            Ok(head) => {
+                let mut emptied = head.start;
+                (emptied.offset, emptied.expired_bytes) = (start, head.own.bytes.end);
+                let start = objects.start_at(name, start).await?.unwrap_or(emptied);
+                return Ok(Some(uploaded(name, &head, start)));
+            }
+            // A write that failed its check leaves such an object.
+            Err(failure @ Failure::Corrupt(_)) => outcome = outcome.and(Err(failure)),
+            Err(failure) => return Err(failure),
+        }
+    }
+    outcome
+}
+
+/// Each topic is described as it was at its latest upload.
+pub async fn topics(objects: &Objects) -> Result<Vec<(TopicFolder, TopicDescription)>, Failure> {
+    let within = |folder| keys(objects, Request::Folders { folder });
+    let mut topics = Vec::new();
+    for cluster in within(String::new()).await? {
+        for topic in within(cluster).await? {
+            let partitions = within(topic).await?.into_iter();
+            let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
+            let heads = heads.into_iter().flatten();
+            let latest = heads.max_by_key(|it| (it.topic.partitions, it.own.last_appended_at));
+            topics.extend(latest.map(|it| (it.folder, it.topic.clone())));
+        }
+    }
+    Ok(topics)
+}
+
+async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head>>, Failure> {
+    for name in newest_names(objects, folder).await?.0 {
+        match objects.head(name).await {
+            Err(Failure::Corrupt(_)) => {}
+            outcome => return outcome.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// A page of a partition's names, newest first, and the latest start of any. Every name's start was
+/// committed, so what lies before it may have been swept.
+async fn newest_names(
+    objects: &Objects,
+    folder: String,
+) -> Result<(Vec<ManifestName>, Offset), Failure> {
+    let (mut pages, mut newest, mut start) = (Pages::of(folder), Vec::new(), Offset::ZERO);
+    while let Some(names) = pages.next(objects).await? {
+        start = names.iter().map(|it| it.start).fold(start, Offset::max);
+        newest = names.into_iter().rev().chain(newest).take(PAGE_KEYS).collect();
+    }
+    Ok((newest, start))
+}

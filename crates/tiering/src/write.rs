@@ -1,0 +1,118 @@
+//! Uploads an object, with the manifest in its head.
+//!
+//! # Invariant
+//!
+//! A write succeeds only once the store has returned every byte as it was sent. It changes no
+//! existing object, so a failed or late write harms nothing.
+
+use bytes::Bytes;
+use hawser_model::metadata::{ManifestName, Uploaded};
+use hawser_model::{LeaderEpoch, Offset, Timestamp};
+
+use crate::cache::Key;
+use crate::command::{Failure, NewObject, Write};
+use crate::keys::object_key;
+use crate::manifest::{Summary, carry};
+use crate::object::{Block, Head, Start, corrupt};
+use crate::objects::{Objects, fetch, head_memory_bytes};
+use crate::store::Request;
+
+pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
+    let Write { folder, partition, base, start, object, topic } = write;
+    let start = base.map_or(start, |base| base.start.max(start));
+    let from = base.map_or(start, |base| base.end.max(start));
+    let (mut earlier, mut epochs, mut bytes, mut kept_start) = (Vec::new(), Vec::new(), 0, None);
+    if let Some(base) = base {
+        assert_eq!((base.folder, base.partition), (folder, partition));
+        let head = objects.root(base).await?;
+        earlier.extend(head.entries(base).filter(|it| it.summary.range.end > start));
+        carry(&mut earlier, objects.limits.fanout);
+        epochs.extend(head.epochs.last());
+        bytes = head.own.bytes.end;
+        kept_start = objects.start_at(base, start).await?;
+    }
+
+    objects.attempt.update(|(boot, count)| (boot, count + 1));
+    let mut head = Head {
+        folder,
+        partition,
+        topic,
+        attempt: objects.attempt.get(),
+        start: Start { offset: start, epoch: LeaderEpoch::default(), expired_bytes: bytes },
+        earlier,
+        own: Summary {
+            range: from..from,
+            bytes: bytes..bytes,
+            last_appended_at: Timestamp::MIN,
+            greatest_time: Timestamp::MIN,
+            last_epoch: LeaderEpoch::default(),
+        },
+        blocks: Vec::new(),
+        aborted: Vec::new(),
+        epochs,
+    };
+    let blocks = object.map(|it| fill(&mut head, it, objects.limits.block_bytes));
+    head.own.last_epoch = head.epoch_at(Offset::MAX);
+    head.start = kept_start.unwrap_or(Start { epoch: head.epoch_at(start), ..head.start });
+
+    let (name, encoded) = head.encode();
+    put(objects, name, [vec![encoded], blocks.unwrap_or_default()].concat()).await?;
+    let head =
+        objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
+    Ok(uploaded(name, &head, head.start))
+}
+
+pub fn uploaded(manifest: ManifestName, head: &Head, start: Start) -> Uploaded {
+    Uploaded {
+        manifest,
+        start: start.offset,
+        end: manifest.end,
+        bytes: head.own.bytes.end.saturating_sub(start.expired_bytes),
+        first_epoch: start.epoch,
+        last_epoch: head.own.last_epoch,
+    }
+}
+
+/// Encodes the object's blocks, and describes them in a head that has none yet.
+fn fill(head: &mut Head, object: NewObject, block_bytes: usize) -> Vec<Bytes> {
+    let NewObject { range, chunks, aborted } = object;
+    let batches = Vec::from_iter(chunks.iter().flat_map(|it| &it.batches));
+    assert!(range.start == head.own.range.start && !range.is_empty(), "objects must adjoin");
+    assert!(batches.is_sorted_by(|a, b| a.header.end() <= b.header.base), "batches must ascend");
+    (head.own.range.end, head.aborted) = (range.end, aborted);
+    for batch in &batches {
+        let (header, own) = (batch.header, &mut head.own);
+        assert!(range.start < header.end() && header.end() <= range.end, "a batch lies outside");
+        own.bytes.end = own.bytes.end.saturating_add(batch.size() as u64);
+        own.last_appended_at = own.last_appended_at.max(header.appended_at);
+        own.greatest_time = own.greatest_time.max(header.contents.max_timestamp);
+        if head.epochs.last().is_none_or(|&(last, _)| last < header.epoch) {
+            head.epochs.push((header.epoch, header.base));
+        }
+    }
+
+    let (mut rest, mut position, mut parts) = (&batches[..], 0, Vec::new());
+    while !rest.is_empty() || parts.is_empty() {
+        let mut size = 0;
+        let over = rest.iter().position(|it| {
+            size += it.size();
+            size > block_bytes
+        });
+        let batches;
+        (batches, rest) = rest.split_at(over.map_or(rest.len(), |it| it.max(1)));
+        let end = rest.first().map_or(range.end, |next| next.header.base);
+        let (block, encoded) = Block::encode(batches, end, position);
+        position += block.bytes;
+        head.blocks.push(block);
+        parts.push(encoded);
+    }
+    parts
+}
+
+async fn put(objects: &Objects, name: ManifestName, parts: Vec<Bytes>) -> Result<(), Failure> {
+    objects.port.call(Request::Put { key: object_key(name), parts: parts.clone() }).await?;
+    let size = parts.iter().map(|it| it.len() as u64).sum();
+    let mut stored = fetch(&objects.port, name, 0..size).await?;
+    let is_same = parts.iter().all(|part| stored.split_to(part.len()) == part);
+    if is_same { Ok(()) } else { Err(corrupt(name, "was read back with other contents")) }
+}

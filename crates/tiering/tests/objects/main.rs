@@ -1,0 +1,7 @@
+//! Tiered storage's operations over a store in memory, beside a plain list of the same batches.
+
+mod costs;
+mod faults;
+mod formats;
+mod rig;
+mod twin;
