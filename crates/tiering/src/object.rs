@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hawser_format::{FeatureLevel, Format};
+use hawser_format::{FeatureLevel, Format, Reader};
 use hawser_model::metadata::{ManifestName, TopicFolder};
 use hawser_model::{LeaderEpoch, Nonce, Offset, Timestamp};
 use hawser_protocol::batch::Batch;
@@ -98,7 +98,7 @@ impl Head {
     }
 
     /// Its object's name, given the size and the checksum of its encoding.
-    pub fn name(&self, head_bytes: u32, checksum: u64) -> ManifestName {
+    fn name(&self, head_bytes: u32, checksum: u64) -> ManifestName {
         let Self { folder, partition, .. } = *self;
         let (start, end) = (self.start.offset, self.own.range.end);
         ManifestName { folder, partition, end, start, head_bytes, checksum }
@@ -172,4 +172,25 @@ impl Block {
     pub fn memory_bytes(&self) -> usize {
         self.bytes as usize + self.batches as usize * size_of::<Batch>()
     }
+}
+
+/// Makes an object's checksums agree with its contents and with the `earlier` objects, so that a fuzzer
+/// reaches the code behind them.
+pub fn reseal(object: &[u8], earlier: &[ManifestName]) -> Option<(ManifestName, Bytes)> {
+    let mut from = Reader::new(object);
+    FeatureLevel::read(&mut from).ok()?;
+    let (mut head, blocks) = (Head::read(&mut from).ok()?, from.rest());
+    for block in &mut head.blocks {
+        let bytes = blocks.get(block.position as usize..)?.get(..block.bytes as usize)?;
+        block.checksum = long_checksum(bytes);
+    }
+    for entry in &mut head.earlier {
+        if let Some(&name) = earlier.iter().rfind(|it| it.end == entry.summary.range.end) {
+            let height = entry.height;
+            *entry = Entry::of_object(name, entry.summary.clone());
+            entry.height = height;
+        }
+    }
+    let (name, head) = head.encode();
+    Some((name, [&head, blocks].concat().into()))
 }

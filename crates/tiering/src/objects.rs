@@ -46,7 +46,12 @@ impl From<StoreError> for Failure {
     }
 }
 
-pub fn missing(name: ManifestName) -> Failure {
+/// Tells the loss of the head that a command names from that of any other.
+pub fn blame_root(failure: Failure, root: ManifestName) -> Failure {
+    if failure == missing(root) { Failure::NoManifest } else { failure }
+}
+
+fn missing(name: ManifestName) -> Failure {
     corrupt(name, "is missing")
 }
 
@@ -88,8 +93,7 @@ impl Objects {
 
     /// The head that a command names.
     pub async fn root(&self, name: ManifestName) -> Result<Rc<Head>, Failure> {
-        let head = self.head(name).await;
-        head.map_err(|it| if it == missing(name) { Failure::NoManifest } else { it })
+        self.head(name).await.map_err(|it| blame_root(it, name))
     }
 
     pub async fn block(&self, name: ManifestName, it: &Block) -> Result<Rc<Vec<Batch>>, Failure> {

@@ -50,10 +50,7 @@ impl Port {
     pub fn next_call(&self) -> Option<(Call, Request)> {
         let mut state = (!self.is_full()).then(|| self.state.borrow_mut())?;
         let (request, caller) = state.waiting.pop_front()?;
-        let bytes = match &request {
-            Request::Get { range, .. } => range.end - range.start,
-            _ => 0,
-        };
+        let bytes = if matches!(request, Request::Get { .. }) { request.bytes() } else { 0 };
         let call = Call(state.calls);
         state.calls += 1;
         state.given_bytes += bytes;

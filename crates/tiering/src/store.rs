@@ -24,6 +24,17 @@ pub enum Request {
     Delete { keys: Vec<String> },
 }
 
+impl Request {
+    /// How much of an object it writes or reads.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Put { parts, .. } => parts.iter().map(|it| it.len() as u64).sum(),
+            Self::Get { range, .. } => range.end - range.start,
+            Self::List { .. } | Self::Folders { .. } | Self::Delete { .. } => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
     Done,

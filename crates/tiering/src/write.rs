@@ -14,7 +14,7 @@ use crate::command::{Failure, NewObject, Write};
 use crate::keys::object_key;
 use crate::manifest::{Summary, carry};
 use crate::object::{Block, Head, Start, corrupt};
-use crate::objects::{Objects, fetch, head_memory_bytes};
+use crate::objects::{Objects, blame_root, fetch, fetch_head, head_memory_bytes};
 use crate::store::Request;
 
 pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
@@ -22,9 +22,10 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     let start = base.map_or(start, |base| base.start.max(start));
     let from = base.map_or(start, |base| base.end.max(start));
     let (mut earlier, mut epochs, mut bytes, mut kept_start) = (Vec::new(), Vec::new(), 0, None);
-    if let Some(base) = base {
+    if let Some(base) = base
+        && let Some(head) = base_head(objects, base, start).await?
+    {
         assert_eq!((base.folder, base.partition), (folder, partition));
-        let head = objects.root(base).await?;
         earlier.extend(head.entries(base).filter(|it| it.summary.range.end > start));
         carry(&mut earlier, objects.limits.fanout);
         epochs.extend(head.epochs.last());
@@ -60,6 +61,19 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
     Ok(uploaded(name, &head, head.start))
+}
+
+/// Asks the store and not the cache, so that nothing is uploaded to a store that lacks the history, such
+/// as the empty mount point of a shared folder. `None` if the base is lost, but has expired too.
+async fn base_head(
+    objects: &Objects,
+    base: ManifestName,
+    start: Offset,
+) -> Result<Option<Head>, Failure> {
+    match fetch_head(objects.port.clone(), base).await {
+        Err(Failure::Corrupt(_)) if start >= base.end => Ok(None),
+        outcome => outcome.map(Some).map_err(|it| blame_root(it, base)),
+    }
 }
 
 pub fn uploaded(manifest: ManifestName, head: &Head, start: Start) -> Uploaded {

@@ -17,6 +17,7 @@ mod golden;
 mod hostile;
 mod logins;
 mod mirrors;
+mod objects;
 mod peers;
 mod requests;
 mod stored;
@@ -43,6 +44,7 @@ pub const TARGETS: &[Target] = &[
     stored::CONTROLLER_METADATA,
     stored::PRODUCER_STATE,
     disk::BROKER_DISK,
+    objects::TIERED_OBJECTS,
     coordinators::COORDINATOR_RECORDS,
     conversation::SERVED_REQUESTS,
     admin::SERVED_ADMIN,

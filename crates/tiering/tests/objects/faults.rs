@@ -119,3 +119,17 @@ fn verifying_finds_damage_that_the_cache_would_hide() {
     rig.store.objects.values_mut().for_each(|it| it.truncate(it.len() - 1));
     assert!(matches!(rig.run(verify), Ok(Reply::Verified { damage: Some(_), .. })));
 }
+
+#[test]
+fn nothing_is_uploaded_to_a_store_that_lacks_the_history_until_that_has_expired() {
+    let mut rig = Rig::new(7, SMALL);
+    rig.upload(5);
+    rig.store.objects.clear();
+    let write = Command::Write(rig.draft(5).into());
+    assert_eq!(rig.run(write), Err(Failure::NoManifest));
+    assert!(rig.store.objects.is_empty());
+
+    rig.start = rig.end();
+    rig.upload(5);
+    rig.replay().unwrap();
+}
