@@ -181,7 +181,7 @@ impl Cluster {
             self.manifest.nodes.iter_mut().find(|node| node.id == id).context("no such node")?;
         let log = fs::File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).process_group(0);
+        command.args(&node.command[1..]).envs(self.shape.environment.clone()).process_group(0);
         adjust(&mut command);
         let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
         node.pid = child.id();

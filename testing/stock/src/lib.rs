@@ -123,10 +123,28 @@ pub fn go_programs() -> Result<PathBuf> {
     })
 }
 
+/// MinIO comes from conda-forge, and Debian has no package of its client.
+pub fn can_install_minio() -> bool {
+    debian::is_on_path("micromamba")
+}
+
+/// MinIO's server, which speaks S3's protocol.
+pub fn minio() -> Result<PathBuf> {
+    let packages = sources("s3").join("conda.txt");
+    let folder = install_once("s3", &[&packages], |folder| {
+        let mut create = Command::new("micromamba");
+        create.args(["create", "--yes", "--quiet", "--channel", "conda-forge", "--file"]);
+        run(create.arg(&packages).arg("--prefix").arg(folder.join("minio")))
+            .context("the tests' S3 server comes from conda-forge, through `micromamba`")
+    })?;
+    Ok(folder.join("minio/bin/minio"))
+}
+
 /// Installs everything.
 pub fn install() -> Result<()> {
     kcat()?;
     chromium_environment()?;
+    can_install_minio().then(minio).transpose()?;
     let parts = [java_programs, python_path, aiokafka_path, node_path, go_programs];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));

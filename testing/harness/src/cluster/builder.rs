@@ -16,6 +16,7 @@ pub struct Builder {
     controllers: u16,
     racks: Option<u16>,
     settings: Vec<String>,
+    pub(super) environment: Vec<(String, String)>,
     pub(super) binary: Option<PathBuf>,
     pub(super) dir: Option<PathBuf>,
 }
@@ -28,6 +29,7 @@ impl Default for Builder {
             controllers: 3,
             racks: None,
             settings: Vec::new(),
+            environment: Vec::new(),
             binary: None,
             dir: None,
         }
@@ -57,6 +59,12 @@ impl Builder {
         self
     }
 
+    /// Gives every node an environment variable, at each of its starts.
+    pub fn env(mut self, name: &str, value: impl Display) -> Self {
+        self.environment.push((name.to_owned(), value.to_string()));
+        self
+    }
+
     pub fn binary(self, path: impl Into<PathBuf>) -> Self {
         Self { binary: Some(path.into()), ..self }
     }
@@ -78,6 +86,7 @@ impl Builder {
     pub(super) fn up_command(&self, binary: &Path, dir: &Path, base_port: u16) -> Command {
         let mut command = Command::new(binary);
         command.args(["cluster", "up", "--detach", "--dir"]).arg(dir);
+        command.envs(self.environment.clone());
         command.arg(format!("--brokers={}", self.brokers));
         command.arg(format!("--disks={}", self.disks));
         command.arg(format!("--controllers={}", self.controllers));
