@@ -57,6 +57,8 @@ pub enum Command {
     Transaction(transaction::Arguments),
     /// Copy topics from Kafka or from another Hawser, at the same offsets
     Mirror(mirror::Arguments),
+    /// Bring a topic back from the object store, at its offsets
+    Restore(mirror::restore::Arguments),
     /// List, set or delete users and their passwords
     User(user::Arguments),
     /// List, add or remove ACLs
@@ -101,6 +103,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Group(arguments) => group::run(&arguments)?,
         Command::Transaction(arguments) => transaction::run(arguments)?,
         Command::Mirror(arguments) => return mirror::run(arguments),
+        Command::Restore(arguments) => mirror::restore::run(arguments)?,
         Command::User(arguments) => user::run(arguments)?,
         Command::Acl(arguments) => acl::run(arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,

@@ -30,6 +30,10 @@ pub const MIRRORS: &str = "/api/mirrors";
 pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
 /// POST a [`NewMirror`] to a broker, for a [`MirrorPlan`].
 pub const NEW_MIRROR: &str = "/mirrors";
+/// GET from a broker: a [`StoredTopic`] for each topic in its object store.
+pub const STORED_TOPICS: &str = "/api/stored-topics";
+/// GET from a broker: the range of offsets that the store has of a partition of a [`StoredTopic::id`].
+pub const STORED_OFFSETS: &str = "/api/stored-offsets/{cluster}/{topic}/{partition}";
 /// POST an [`Injection`].
 pub const FAULT: &str = "/fault";
 /// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
@@ -39,6 +43,22 @@ pub const POWER_CUT: &str = "/fault/power-cut";
 /// meant for. Any other node refuses it, also one of a release that knows no such path.
 pub fn meant_for(path: &str, boot: &str) -> String {
     format!("{path}/{boot}")
+}
+
+/// A path with these values for the parameters at its end.
+pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
+    let fixed = path.split_once("/{").map_or(path, |(fixed, _)| fixed);
+    values.iter().fold(fixed.to_owned(), |path, value| format!("{path}/{value}"))
+}
+
+/// A topic that has objects, as it was at its latest upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredTopic {
+    pub folder: String,
+    pub id: hawser_model::metadata::SourceTopicId,
+    pub name: String,
+    pub partitions: u32,
+    pub configs: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

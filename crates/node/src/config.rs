@@ -9,6 +9,7 @@ mod keys;
 mod security;
 mod source;
 mod super_users;
+mod tiering;
 mod value;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use hawser_model::metadata::{Address, Controller};
 
 pub use security::Security;
 pub use source::{Override, Source};
+pub use tiering::{Cloud, StoreLocation, TieringSettings};
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -43,6 +45,7 @@ pub struct Config {
     pub broker: hawser_broker::Settings,
     pub controller: hawser_controller::Settings,
     pub storage: hawser_storage::Options,
+    pub tiering: TieringSettings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

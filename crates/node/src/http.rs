@@ -5,6 +5,7 @@ mod guard;
 mod listener;
 mod login;
 mod mirrors;
+mod objects;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ use crate::mirrors::Mirrors;
 use crate::process;
 use crate::relay::Relay;
 use crate::status_query::StatusCollector;
+use crate::tiering::Tiering;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// The content type of the metrics for a browser or an old scraper.
@@ -52,6 +54,7 @@ pub struct Http {
     pub mirrors: Option<Arc<Mirrors>>,
     pub status_collector: Arc<StatusCollector>,
     pub helpers: Handle,
+    pub tiering: Tiering,
 }
 
 type Node = State<Arc<Http>>;
@@ -78,6 +81,7 @@ impl Http {
             .route(api::FAULT, post(inject))
             .route(api::POWER_CUT, post(cut_power))
             .merge(mirrors::routes())
+            .merge(objects::routes())
             .with_state(Arc::new(self))
     }
 

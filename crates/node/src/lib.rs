@@ -15,6 +15,7 @@
 //! | `helper` | the hashing of passwords, the lookup of host names, snapshots of the metadata, and other rare work that blocks |
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
+//! | `tiering` | requests to the object store, if there is one |
 //! | `mirror-*` | a mirror's requests to its source, if the cluster has one |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
@@ -52,6 +53,7 @@ mod shortage;
 mod socket;
 mod status_query;
 mod threads;
+mod tiering;
 mod tls;
 
 pub use disks::folders::CONTROLLER_FOLDER;

@@ -109,6 +109,24 @@ metrics! {
     /// Times that a disk of this node failed or could not be opened. The log has the I/O error. A
     /// failed disk stays offline until it is opened again.
     disk_failures: Counter,
+    /// Requests to the object store of tiered storage, for each of which a cloud charges.
+    object_store_requests: Counter,
+    /// Requests to the object store that failed or timed out. If it rises, uploads and reads of old
+    /// records are delayed, and the log has the store's answer.
+    object_store_failures: Counter,
+    /// Times that an object was missing or failed its checksum. No such bytes are served. If it keeps
+    /// rising, `hawser verify` names the objects.
+    object_store_corruptions: Counter,
+    /// Microseconds for which requests to the object store have lasted. Divided by the number of
+    /// requests, it shows how slow the store is.
+    object_store_request_microseconds: Counter,
+    /// Bytes uploaded to the object store.
+    object_store_sent_bytes: Counter,
+    /// Bytes read from the object store, for consumers and to verify each upload.
+    object_store_received_bytes: Counter,
+    /// Bytes of memory that hold what was read from the object store. The limit is
+    /// tiering.cache_bytes.
+    object_store_cache_bytes: Gauge,
     /// Times that the node had to wait for a file descriptor, a thread or kernel memory. If it
     /// rises, raise the process's limits, above all the one on open files.
     resource_shortages: Counter,

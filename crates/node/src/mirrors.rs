@@ -7,6 +7,7 @@
 //! | `mirror-fetch` | one for each of those leaders: fetches, checks and hands on the batches |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
+//! | `mirror-restore` | in place of all those, if the source is the object store |
 //!
 //! # Invariant
 //!
@@ -15,6 +16,7 @@
 mod fetching;
 mod groups;
 mod http;
+mod restoring;
 mod topics;
 mod worker;
 
@@ -40,6 +42,7 @@ use crate::client::{self, Credentials, Options};
 use crate::mailbox::Mailbox;
 use crate::relay::Relay;
 use crate::status_query::StatusCollector;
+use crate::tiering::Tiering;
 use crate::tls::pem_files;
 
 const MOST_QUESTIONS: usize = 8;
@@ -59,6 +62,7 @@ pub struct Home {
     status: Arc<StatusCollector>,
     /// For work that blocks.
     helpers: Handle,
+    tiering: Tiering,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
 }
@@ -69,10 +73,11 @@ impl Mirrors {
         (events, relay): (Mailbox<Event>, Arc<Relay>),
         status: Arc<StatusCollector>,
         helpers: Handle,
+        tiering: Tiering,
     ) -> Arc<Self> {
         let (next_id, waiting, workers) = Default::default();
         Arc::new(Self {
-            home: Home { id, events, relay, status, helpers, next_id, waiting }.into(),
+            home: Home { id, events, relay, status, helpers, tiering, next_id, waiting }.into(),
             workers,
             turns: Semaphore::new(MOST_QUESTIONS).into(),
         })
@@ -85,6 +90,10 @@ impl Mirrors {
         for mirror in cluster.mirrors().filter(|it| it.state != MirrorState::Promoted) {
             workers.entry(mirror.name.clone()).or_insert_with(|| {
                 let worker = Arc::new(Worker::new(Arc::clone(&self.home), mirror, cluster));
+                if mirror.source.bootstrap.is_empty() {
+                    restoring::start(&worker);
+                    return worker;
+                }
                 worker.spawn("mirror-leaders", fetching::assign);
                 worker.spawn("mirror-topics", topics::follow);
                 worker.spawn("mirror-groups", groups::copy);

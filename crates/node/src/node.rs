@@ -36,6 +36,7 @@ use crate::peers::{self, Peers, Roles};
 use crate::process::StopSignals;
 use crate::socket::Port;
 use crate::status_query::{Machines, StatusCollector};
+use crate::tiering::Tiering;
 use crate::tls::Tls;
 use crate::{log, process, secrets, threads};
 
@@ -75,6 +76,7 @@ struct Node<'a> {
     tls: Option<Arc<Tls>>,
     authenticator: Option<Arc<Authenticator>>,
     helpers: Handle,
+    tiering: Tiering,
     lifecycle: Lifecycle,
     metrics: Arc<Metrics>,
 }
@@ -139,6 +141,7 @@ impl<'a> Node<'a> {
         };
         Ok(Self {
             config,
+            tiering: Tiering::start(config, Arc::clone(&metrics))?,
             store: roles.controller.is_some().then(store),
             owner,
             folders,
@@ -185,6 +188,7 @@ impl<'a> Node<'a> {
             mirrors,
             status_collector,
             helpers: self.helpers.clone(),
+            tiering: self.tiering.clone(),
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
         let routes = guard.around(http.routes().merge(console));

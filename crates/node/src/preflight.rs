@@ -34,6 +34,9 @@ pub fn check(config: &Config) -> Result<()> {
         Port::check(address, setting)?;
     }
     check_disks(config)?;
+    if config.has_role(Role::Broker) {
+        crate::tiering::check(&config.tiering)?;
+    }
     if config.has_role(Role::Controller) { check_for_a_second_store(config) } else { Ok(()) }
 }
 

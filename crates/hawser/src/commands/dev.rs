@@ -42,7 +42,7 @@ pub fn run(&Arguments { ref dir, port, listen, ref set }: &Arguments) -> Result<
     source.set("broker.heartbeat_interval", "25ms");
     source.apply(set);
     let config = source.to_config(&std::path::absolute(dir)?)?;
-    for disk in &config.disks {
+    for disk in config.disks.iter().chain(&config.tiering.folder()) {
         std::fs::create_dir_all(disk).with_context(|| format!("cannot make {}", disk.display()))?;
     }
     let (kafka, http) = (config.advertised_kafka(), config.listen.http.port);

@@ -2,6 +2,7 @@
 
 mod create;
 mod promote;
+pub mod restore;
 mod status;
 
 use std::process::ExitCode;

@@ -180,7 +180,7 @@ fn grow(target: &Target, name: &str, total: u32) -> Result<()> {
 }
 
 /// Sends a request about one topic to the controller.
-fn change(target: &Target, request: &Request) -> Result<()> {
+pub fn change(target: &Target, request: &Request) -> Result<()> {
     match target.ask(request)? {
         Reply::Each(mut results) if results.len() == 1 => {
             results.remove(0).map_err(|rejection| anyhow!(rejection.message))

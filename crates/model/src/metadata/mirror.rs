@@ -12,7 +12,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Offset, SettingValue, TopicSetting};
+use super::TopicFolder;
+use crate::{MetadataLogId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -35,6 +36,7 @@ pub enum MirrorState {
 /// How to reach the other cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
+    /// Empty for a restore, whose source is the object store.
     pub bootstrap: Vec<String>,
     pub login: Option<SourceLogin>,
     pub tls: Option<SourceTls>,
@@ -67,7 +69,7 @@ impl fmt::Debug for Concealed {
 }
 
 /// Regular expressions, each of which must match a whole name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub topics: String,
     pub excluded_topics: String,
@@ -77,6 +79,20 @@ pub struct Selection {
 /// The id that a topic has at the source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceTopicId(pub (u64, u64));
+
+/// A restore knows its source by the folder of its objects.
+impl From<TopicFolder> for SourceTopicId {
+    fn from(TopicFolder { cluster, topic, generation }: TopicFolder) -> Self {
+        Self((cluster.get(), u64::from(generation) << 32 | u64::from(topic.get())))
+    }
+}
+
+impl From<SourceTopicId> for TopicFolder {
+    fn from(SourceTopicId((cluster, rest)): SourceTopicId) -> Self {
+        let (topic, generation) = (TopicId::new(rest as u32), (rest >> 32) as u32);
+        Self { cluster: MetadataLogId::new(cluster), topic, generation }
+    }
+}
 
 /// Where a topic's records were copied from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ pub fn whole(config: &Config) -> Checked {
     limits(config)?;
     times(config)?;
     coordinator(config)?;
+    config.tiering.location()?;
     config.controller.check().map_err(|advice| BadSetting::new("controller", advice))
 }
 

@@ -107,6 +107,8 @@ keys! {
     storage.scrub_bytes_per_second,
     storage.scrub_period,
     storage.scrub_pause,
+    tiering.url,
+    tiering.cache_bytes,
 }
 
 pub fn assign(config: &mut Config, name: &str, value: &toml::Value) -> Result<(), BadSetting> {

@@ -69,7 +69,13 @@ impl Node<'_> {
         let awaits_operator = Arc::new(Notify::new());
         let relay = Relay::new(events.clone());
         let to_broker = (events.clone(), Arc::clone(&relay));
-        let mirrors = Mirrors::new(self.config.id, to_broker, status, self.helpers.clone());
+        let mirrors = Mirrors::new(
+            self.config.id,
+            to_broker,
+            status,
+            self.helpers.clone(),
+            self.tiering.clone(),
+        );
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay,

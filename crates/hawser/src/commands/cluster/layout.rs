@@ -76,7 +76,10 @@ pub fn lay_out(
         }
         fit_replication(&mut source, &manifest, before);
         source.apply(&options.set);
-        source.to_config(dir)?;
+        if let Some(folder) = source.to_config(dir)?.tiering.folder() {
+            std::fs::create_dir_all(&folder)
+                .with_context(|| format!("cannot make {}", folder.display()))?;
+        }
         sources.push(source);
     }
     for (node, source) in manifest.nodes.iter().zip(sources) {

@@ -1,0 +1,148 @@
+//! `hawser restore`: brings a topic back from its objects, through a mirror that has them as its source.
+//!
+//! # Invariant
+//!
+//! The topic takes no writes until every partition has all that the store had. The command may be killed
+//! and run again, and the copy goes on meanwhile.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use hawser_model::Offset;
+use hawser_model::metadata::{Mirror, MirrorState, Origin, SourceTopicId};
+use hawser_model::text::escape_line;
+use hawser_node::api::{self, StoredTopic};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, MirrorChange, Request, SourceTopic};
+use indicatif::ProgressBar;
+use serde_json::json;
+
+use super::{change, status};
+use crate::commands::pair::parse_pair;
+use crate::commands::topic;
+use crate::remote::{self, Brokers, Target};
+use crate::show;
+
+/// A broker lists every object for its answer.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    /// The topic's name, or its folder if several have that name [default: list them]
+    topic: Option<String>,
+    /// Give it another name here
+    #[arg(long = "as", value_name = "NAME", requires = "topic")]
+    name: Option<String>,
+    /// Change one of its configs, such as retention.ms=-1 for records that would expire at once
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair, requires = "topic")]
+    set: Vec<(String, String)>,
+}
+
+pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
+    let mut all: Vec<StoredTopic> =
+        target.get(&target.any_http_port()?, api::STORED_TOPICS, PATIENCE)?;
+    let Some(wanted) = topic else {
+        target.print(&all, |it| list(it));
+        return Ok(());
+    };
+    all.retain(|it| it.name == wanted || it.folder == wanted);
+    ensure!(
+        all.len() < 2,
+        "several topics have that name; give one's folder instead:\n{}",
+        list(&all)
+    );
+    let Some(mut topic) = all.pop() else {
+        bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
+    };
+    topic.name = name.unwrap_or(topic.name);
+    topic.configs.extend(set);
+    let stored = stored_offsets(&target, &topic)?;
+
+    let mirror = format!("restore-{:.200}", topic.name);
+    begin(&target, &mirror, &topic)?;
+    wait(&target, &mirror, &topic.name, &stored)?;
+    change(&target, &mirror, MirrorChange::Promote)?;
+    // Each broker hears of the promotion before it reports, and only then takes writes.
+    _ = status::reports(&target, &mirror);
+    change(&target, &mirror, MirrorChange::Delete)?;
+
+    target.print(&json!({ "topic": topic.name, "partitions": stored }), |_| {
+        let rows = (0..).zip(&stored).map(|(index, it)| [index, it.start.get(), it.end.get()].map(|it| it.to_string()));
+        format!(
+            "{}\nThe topic '{}' is restored, and takes writes. It lacks what had not been uploaded, and its groups' offsets.",
+            show::table(["PARTITION", "START", "END"], rows),
+            topic.name
+        )
+    });
+    Ok(())
+}
+
+fn list(topics: &[StoredTopic]) -> String {
+    let rows =
+        topics.iter().map(|it| [it.name.clone(), it.partitions.to_string(), it.folder.clone()]);
+    show::table(["TOPIC", "PARTITIONS", "FOLDER"], rows)
+}
+
+fn stored_offsets(target: &Target, topic: &StoredTopic) -> Result<Vec<Range<Offset>>> {
+    let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
+    let path = |index| api::filled(api::STORED_OFFSETS, &[&cluster, &id, &index]);
+    (0..topic.partitions).map(|index| target.get(&port, &path(index), PATIENCE)).collect()
+}
+
+fn begin(target: &Target, mirror: &str, stored: &StoredTopic) -> Result<()> {
+    let StoredTopic { folder, id, name, partitions, configs } = stored.clone();
+    // An earlier run may have left its mirror.
+    let reports = status::reports(target, mirror).unwrap_or_default();
+    let is_left = reports.iter().filter_map(|it| it.about.as_ref()).any(|it| it.from.is_empty());
+    if is_left {
+        change(target, mirror, MirrorChange::Delete)?;
+    }
+    let new = Mirror {
+        name: mirror.to_owned(),
+        source: Default::default(),
+        source_cluster: folder,
+        selection: Default::default(),
+        state: MirrorState::Running,
+    };
+    change(target, mirror, MirrorChange::Create(new.into()))?;
+
+    let copy = SourceTopic { name: name.clone(), id, partitions, configs: configs.clone() };
+    // Each request creates only so many partitions.
+    let topic = loop {
+        let followed = change(target, mirror, MirrorChange::Follow(vec![copy.clone()]));
+        followed.inspect_err(|_| _ = change(target, mirror, MirrorChange::Delete))?;
+        let topic = Brokers::of(target)?.retry(|_| target.topic(&name))?;
+        if topic.partitions.len() >= partitions as usize {
+            break remote::id_of(&topic);
+        }
+    };
+    let own = configs.into_iter().filter(|(key, _)| !Origin::dictates(key));
+    let edits = own.map(|(key, value)| (key, Edit::Set(value))).collect();
+    let topics = vec![ConfigChange { topic, replace_all: false, edits }];
+    topic::change(target, &Request::AlterTopics { topics, validate_only: false })
+}
+
+fn wait(target: &Target, mirror: &str, topic: &str, stored: &[Range<Offset>]) -> Result<()> {
+    let (bar, mut told) = (ProgressBar::new(stored.len() as u64), BTreeSet::new());
+    let mut brokers = Brokers::of(target)?;
+    for (index, stored) in (0..).zip(stored) {
+        let is_whole = |it: Range<Offset>| it.start >= stored.start && it.end >= stored.end;
+        while !brokers.bounds(topic, index).is_ok_and(is_whole) {
+            std::thread::sleep(Duration::from_secs(1));
+            let reports = status::reports(target, mirror)?;
+            status::ensure_running(mirror, &reports)?;
+            for trouble in reports.iter().flat_map(|it| &it.troubles) {
+                if told.insert(trouble.clone()) {
+                    bar.suspend(|| eprintln!("Waiting: {}", escape_line(trouble)));
+                }
+            }
+            brokers = Brokers::of(target)?;
+        }
+        bar.inc(1);
+    }
+    bar.finish_and_clear();
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! Restores topics from the object store, as a mirror whose source is their objects.
+//!
+//! # Invariant
+//!
+//! The objects are only read. The copy uploads its own, so no two clusters or topics ever share one, and
+//! a backup outlives whatever is restored from it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use futures::executor::block_on;
+use futures::future::join_all;
+use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
+use hawser_mirror::topics;
+use hawser_model::metadata::{TopicFolder, Uploaded};
+use hawser_model::{Map, Offset};
+use hawser_protocol::batch::Copied;
+use hawser_tiering::{Command, Reply};
+
+use super::worker::Worker;
+use crate::threads;
+use crate::tiering::Tiering;
+
+const PARTITIONS_AT_ONCE: usize = 8;
+const READ_BYTES: u32 = 2 << 20;
+const IDLE_PAUSE: Duration = Duration::from_millis(200);
+
+/// A partition that this broker leads.
+struct Part {
+    led: Led,
+    folder: TopicFolder,
+    /// What the store has, once that is known.
+    stored: Option<Option<Uploaded>>,
+    /// The offsets of the copy, while they are known.
+    copied: Option<Range<Offset>>,
+}
+
+pub fn start(worker: &Arc<Worker>) {
+    let own = Arc::clone(worker);
+    let spawn = move || threads::spawn_when_possible("mirror-restore", move || restore(&own));
+    worker.home.helpers.spawn_blocking(spawn);
+}
+
+fn restore(worker: &Worker) {
+    let mut parts = Vec::<Part>::new();
+    while let Some(cluster) = worker.cluster() {
+        let mut known =
+            Map::from_iter(parts.drain(..).map(|it| ((it.led.partition, it.led.epoch), it)));
+        for (_, (source, _), led) in topics::led(&cluster, &worker.mirror.name, worker.home.id) {
+            let new = Part { led, folder: source.into(), stored: None, copied: None };
+            parts.push(known.remove(&(led.partition, led.epoch)).unwrap_or(new));
+        }
+        let due = parts.iter_mut().filter(|it| !it.is_done() && worker.is_running(&cluster));
+        if !copy_some(worker, due.take(PARTITIONS_AT_ONCE).collect()) {
+            sleep(IDLE_PAUSE);
+        }
+    }
+}
+
+/// Returns whether any batch was copied.
+fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
+    if parts.is_empty() {
+        return false;
+    }
+    let lost = Vec::from_iter(parts.iter_mut().filter(|it| it.copied.is_none()));
+    let found = ask(worker, Call::Locate(lost.iter().map(|it| it.led).collect()));
+    lost.into_iter().zip(found).for_each(|(part, log)| part.copied = log);
+
+    let outcomes = block_on(join_all(parts.iter_mut().map(|it| it.read(&worker.home.tiering))));
+    let (mut runs, mut advancing, mut trouble) = (Vec::new(), Vec::new(), Ok(()));
+    for (part, outcome) in parts.into_iter().zip(outcomes) {
+        match outcome {
+            Ok(run) => {
+                advancing.push((part, !run.batches.is_empty()));
+                runs.push(run);
+            }
+            // Retention may have moved on, if the objects' own cluster still runs.
+            Err(why) => (part.stored, trouble) = (None, Err(why)),
+        }
+    }
+    worker.note("restoring", trouble);
+    let mut has_advanced = false;
+    for ((part, has_batches), log) in advancing.into_iter().zip(ask(worker, Call::Append(runs))) {
+        part.copied = log;
+        has_advanced |= part.copied.is_some() && has_batches || part.is_done();
+    }
+    has_advanced
+}
+
+fn ask(worker: &Worker, call: Call) -> Vec<Option<Range<Offset>>> {
+    let Ok(Answer::Logs(logs)) = worker.home.call(call).blocking_recv() else { return Vec::new() };
+    let offsets = |log: CopiedLog| (!log.has_loss).then_some(log.start..log.end);
+    logs.into_iter().map(|it| it.and_then(offsets)).collect()
+}
+
+impl Part {
+    fn is_done(&self) -> bool {
+        let Some((stored, copied)) = self.stored.zip(self.copied.as_ref()) else { return false };
+        stored.is_none_or(|it| copied.start >= it.start && copied.end >= it.end)
+    }
+
+    async fn read(&mut self, tiering: &Tiering) -> Result<Run> {
+        let Self { led, folder, .. } = *self;
+        let Some(Range { end: from, .. }) = self.copied else {
+            bail!("a partition is under min.insync.replicas, on a full disk, or has lost records");
+        };
+        if self.stored.is_none() {
+            self.stored = Some(tiering.discover(folder, led.partition.index).await?);
+        }
+        let stored = self.stored.flatten();
+        let start = stored.map_or(Offset::ZERO, |it| it.start);
+        let (mut records, mut end) = (Vec::new(), start.max(from));
+        if let Some(Uploaded { manifest, .. }) = stored.filter(|it| end < it.end) {
+            let read = Command::Read { manifest, range: end..manifest.end, max_bytes: READ_BYTES };
+            let Reply::Read { chunk, .. } = tiering.ask(read).await? else {
+                unreachable!("it was a read")
+            };
+            records.reserve(chunk.size());
+            chunk.batches.iter().for_each(|it| it.write(&mut records));
+            end = chunk.range.end;
+        }
+        let copied = Copied::read(records.into(), (from, None), &folder.cluster.to_string())
+            .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
+        let batches =
+            copied.map_err(|why| anyhow!("the batch at {from} cannot be copied: {why:?}"))?;
+        let passes_deletion = start > from;
+        Ok(Run { led, from, batches, source_start: start, passes_deletion })
+    }
+}
