@@ -28,17 +28,30 @@ A fetcher keeps nothing. After any error it reads the last batch of the local lo
 
 ## Wrong guesses
 
-- **That epochs show every truncation.** A source that is restored as a whole uses them again. Hence the comparison of the last batch. It is only the last, so a restored source
-  that rewrites that very batch byte for byte passes, and so does one that has compacted or expired it since.
+- **That epochs show every truncation.** A source that is restored as a whole uses them again. Hence the comparison of the last batch. That too passes a source
+  that rewrites that very batch, or has compacted it since. Hence the comparison of everything.
 - **That equal end offsets allow a promotion.** A diverged partition can have the same end for the seconds before its halt is recorded. So every leader must also have fetched since the source fell quiet.
 - **That any deletion beyond the copy's end must halt it.** Kafka Streams purges its repartition topics every 30 s, up to a moment ago, so any failover could have halted them. They are known by
   their names and their lack of retention. Lack of retention alone would have hidden an operator's DeleteRecords.
 - **That a group with a member here has moved.** It may read other topics at the source, whose offsets then stood still unnoticed.
 - **That a marker needs no guard.** A transaction that only names a read-only partition would have had its marker take an offset there.
 
-The rule on tombstones is strict: a hole in a compacted topic halts a copy that has been behind for longer than `delete.retention.ms`. A floor under that time would be a guess. Each batch keeps, beside
-the source's epoch, how much of that time was left, and only catching up renews it. At first a new leader counted from the last append, and `resume` from the latest setting. Either brought a deleted key back.
-This halt also outlasts `resume`. Still unseen is a setting that is lowered and raised again while the mirror is paused, or with no append and a change of leader in between.
+- **That time can tell whether a hole held a tombstone.** A copy halted if it met a hole after more than `delete.retention.ms` behind, and each batch kept how much of that was left.
+  That rule needed two fixes, still missed a setting that was lowered and raised again, and halted copies that lacked nothing. The comparison replaced it.
+
+## Comparing both sides
+
+Fetching cannot see a restore of the whole source, or what a hole held. So a leader trusts a copy only if it was empty, or was compared record by record, since the last of:
+its own election, a hole, and a break in its sight of the source. An unforced promotion needs every partition trusted, and a watched mirror already is.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| When? | In the background, once trust is lost | At the promotion, it would keep the applications down for hours |
+| What is sight? | An unbroken chain of connections to the source's brokers, since a restore ends them all | Each fetcher's own connection would cost a comparison at every restart of a source's broker. A short gap in time is a guess |
+| Where is trust kept? | In the leader's memory | In the log or the metadata it would spare a new leader the comparison, but one broker's sight would have to be joined to another's, across clocks |
+| Compacted topics | Only keys with a record on one side are followed, and two passes must agree on a difference | A table of all keys takes memory for each. One pass is fooled by a purge that overtakes it |
+
+The check of the last batch stays. It stops most diverged copies before they take a record of the other history, which matters to a forced promotion.
 
 ## Speed
 

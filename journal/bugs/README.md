@@ -118,6 +118,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
+- [A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused](copy-misses-a-brief-tombstone-retention.md)
 - [A transaction counted as aborted if its marker was lost together with the producer state](rebuilt-state-aborts-an-unmarked-transaction.md)
 - [A batch that was given up came back on a follower that could read it again](given-up-batch-returns-on-one-replica.md)
 - [`hawser remove-broker --plan` leaves two small traces in the active controller](plan-of-remove-broker-leaves-traces.md)
@@ -481,8 +483,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
-- [A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused](copy-misses-a-brief-tombstone-retention.md)
-- [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
 - [A copy that has never had a record does not report those that expired before they were copied](empty-copy-passes-expired-records.md)
 - [A transaction stays open in the copy of a repartition topic if the source has purged fewer offsets than there are open transactions](hole-is-too-small-for-a-copys-transactions.md)
 - [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)

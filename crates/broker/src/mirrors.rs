@@ -11,6 +11,7 @@ use std::time::Duration;
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Committed;
 use hawser_mirror::calls::{Answer, Call, CopiedLog, CopiedOffset, LastBatch, Led, Run};
+use hawser_mirror::comparison::Excerpt;
 use hawser_model::metadata::{MirrorState, Topic};
 use hawser_model::{Map, Offset, PartitionId, ReplicaId};
 use hawser_protocol::batch::{Batch, Likeness};
@@ -39,7 +40,7 @@ pub struct Mirrors {
     is_stale: bool,
     publishing: Every,
     /// The calls that wait for commits or reads, with how many of each are not over.
-    waiting: Map<u64, (Vec<Option<CopiedLog>>, usize)>,
+    waiting: Map<u64, (Answer, usize)>,
 }
 
 impl Mirrors {
@@ -70,14 +71,18 @@ impl Mirrors {
             waits += 1;
             Waiter::Mirror { id, place }
         };
-        let logs = match call {
+        let answer = match call {
             Call::Locate(led) => {
                 let locate = |(place, led)| locate(env, replicas, led, || wait(place));
-                led.into_iter().enumerate().map(locate).collect()
+                Answer::Logs(led.into_iter().enumerate().map(locate).collect())
             }
             Call::Append(runs) => {
                 let append = |(place, run)| append(env, replicas, run, || wait(place));
-                runs.into_iter().enumerate().map(append).collect()
+                Answer::Logs(runs.into_iter().enumerate().map(append).collect())
+            }
+            Call::Read { wanted, max_bytes } => {
+                let read = |(place, it)| read(env, replicas, it, max_bytes, || wait(place));
+                Answer::Excerpts(wanted.into_iter().enumerate().map(read).collect())
             }
             Call::CopyOffsets(groups) => {
                 if env.view.cluster.topic_named(Topic::GROUPS).is_none() {
@@ -85,34 +90,33 @@ impl Mirrors {
                 }
                 let copy =
                     |it| copy_offsets(env, replicas, coordinators, it).map_err(|it| it.code());
-                let answer = Answer::Groups(groups.into_iter().map(copy).collect());
-                return env.out.push(Effect::MirrorAnswer { id, answer });
+                Answer::Groups(groups.into_iter().map(copy).collect())
             }
         };
-        self.answer_unless_waiting(env, id, (logs, waits));
+        self.answer_unless_waiting(env, id, (answer, waits));
     }
 
     pub fn resume(&mut self, env: &mut Env, id: u64, place: usize, outcome: Outcome) {
-        let (mut logs, waits) = self.waiting.remove(&id).expect("the call waits");
-        logs[place] = logs[place].and_then(|log| match outcome {
-            Outcome::Committed(Ok(())) => Some(log),
-            Outcome::Read(chunk) if chunk.range.end >= log.end => Some(CopiedLog {
-                last: chunk.batches.last().map(|it| last_batch(env.view, it)),
-                ..log
-            }),
-            _ => None,
-        });
-        self.answer_unless_waiting(env, id, (logs, waits - 1));
+        let (mut answer, waits) = self.waiting.remove(&id).expect("the call waits");
+        match (&mut answer, outcome) {
+            (Answer::Logs(_), Outcome::Committed(Ok(()))) | (Answer::Groups(_), _) => {}
+            (Answer::Logs(logs), Outcome::Read(chunk)) => {
+                let last = chunk.batches.last().map(|it| last_batch(env.view, it));
+                let log = logs[place].filter(|log| chunk.range.end >= log.end);
+                logs[place] = log.map(|log| CopiedLog { last, ..log });
+            }
+            (Answer::Logs(logs), _) => logs[place] = None,
+            (Answer::Excerpts(all), Outcome::Read(chunk)) => {
+                all[place].as_mut().expect("it was being read").chunk = Some(chunk)
+            }
+            (Answer::Excerpts(all), _) => all[place] = None,
+        }
+        self.answer_unless_waiting(env, id, (answer, waits - 1));
     }
 
-    fn answer_unless_waiting(
-        &mut self,
-        env: &mut Env,
-        id: u64,
-        call: (Vec<Option<CopiedLog>>, usize),
-    ) {
+    fn answer_unless_waiting(&mut self, env: &mut Env, id: u64, call: (Answer, usize)) {
         match call {
-            (logs, 0) => env.out.push(Effect::MirrorAnswer { id, answer: Answer::Logs(logs) }),
+            (answer, 0) => env.out.push(Effect::MirrorAnswer { id, answer }),
             _ => _ = self.waiting.insert(id, call),
         }
     }
@@ -164,14 +168,26 @@ fn locate(
     Some(log)
 }
 
+fn read(
+    env: &mut Env,
+    replicas: &mut ReplicaManager,
+    (led, from): (Led, Offset),
+    max_bytes: u32,
+    wait: impl FnOnce() -> Waiter,
+) -> Option<Excerpt> {
+    let (replica_id, CopiedLog { start, .. }) = open_to_copies(env.view, replicas, led, 0)?;
+    let log = start..replicas.replicas().log(replica_id)?.committed();
+    let range = from.max(start)..log.end;
+    if !range.is_empty() {
+        let query = Query::Batches { max_bytes, priority: Priority::Bulk };
+        replicas.read(env, replica_id, range, query, wait());
+    }
+    Some(Excerpt { log, chunk: None })
+}
+
 fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {
     let age = view.clock.cluster_now().latest - header.appended_at;
-    LastBatch {
-        source_epoch: header.source_epoch(),
-        age,
-        grace: header.grace(),
-        likeness: Likeness::of(batch),
-    }
+    LastBatch { source_epoch: header.source_epoch(), age, likeness: Likeness::of(batch) }
 }
 
 fn append(

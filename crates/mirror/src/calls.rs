@@ -11,12 +11,16 @@ use std::time::Duration;
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
 use hawser_protocol::batch::{Batch, Likeness};
 
+use crate::comparison::Excerpt;
+
 #[derive(Debug)]
 pub enum Call {
     /// Answered with [`Answer::Logs`].
     Locate(Vec<Led>),
     /// Answered with [`Answer::Logs`], once the batches are committed.
     Append(Vec<Run>),
+    /// Committed batches, from each of these offsets on. Answered with [`Answer::Excerpts`].
+    Read { wanted: Vec<(Led, Offset)>, max_bytes: u32 },
     /// For groups that this broker coordinates. It also creates `__consumer_offsets` if need be.
     CopyOffsets(Vec<(String, Vec<CopiedOffset>)>),
 }
@@ -26,6 +30,8 @@ pub enum Call {
 pub enum Answer {
     /// `None` for a partition that takes no copies now, or whose batches may not have been committed.
     Logs(Vec<Option<CopiedLog>>),
+    /// `None` for a partition that cannot be read now.
+    Excerpts(Vec<Option<Excerpt>>),
     /// For each group, the partitions in which it goes its own way here, or one of Kafka's error codes.
     Groups(Vec<Result<Vec<PartitionId>, i16>>),
 }
@@ -47,6 +53,8 @@ pub struct Run {
     pub source_start: Offset,
     /// Whether a hole at `from` is of records that the source has deleted, perhaps with their markers.
     pub passes_deletion: bool,
+    /// Whether it lacks any record that may have cancelled an earlier one of the copy.
+    pub has_holes: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,8 +73,6 @@ pub struct LastBatch {
     pub source_epoch: Option<LeaderEpoch>,
     /// How long ago it was copied.
     pub age: Duration,
-    /// See [`hawser_protocol::batch::BatchHeader::grace`].
-    pub grace: Duration,
     pub likeness: Likeness,
 }
 

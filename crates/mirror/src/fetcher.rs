@@ -23,7 +23,6 @@ use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
 
 use crate::calls::{CopiedLog, Led};
 
-const NEVER: Timestamp = Timestamp::new(i64::MAX);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How often a halt, or a log start offset, is proposed again to the controller.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
@@ -40,8 +39,8 @@ pub struct Task {
     pub topic: Arc<str>,
     /// The partition's current leader epoch at the source.
     pub source_epoch: LeaderEpoch,
-    /// `delete.retention.ms`, if the topic is compacted.
-    pub tombstone_age: Option<Duration>,
+    /// Whether either side may have been compacted.
+    pub is_compacted: bool,
     /// Whether its application deletes records as soon as it has read them, so that no copy needs those.
     pub is_purged: bool,
 }
@@ -52,8 +51,7 @@ pub struct Lag {
     pub records: u64,
     /// When the copy last had all that the source had. Like every time here, it is on a monotonic clock.
     pub caught_up_at: Timestamp,
-    /// Until when the source keeps every tombstone that the copy lacks.
-    pub safe_until: Timestamp,
+    pub source_start: Offset,
 }
 
 #[derive(Default)]
@@ -95,8 +93,6 @@ struct Copying {
     /// `None` until a fetch has been answered.
     source_end: Option<Offset>,
     caught_up_at: Option<Timestamp>,
-    /// See [`Lag::safe_until`]. Only catching up postpones it, so a longer `delete.retention.ms` does not.
-    safe_until: Timestamp,
     /// How many bytes it could use of a fetch, going by its last ones.
     appetite: usize,
 }
@@ -119,15 +115,9 @@ impl Copying {
         self.is_fetching && self.source_end.is_some_and(|it| it <= self.log.end)
     }
 
-    /// When it last had everything, and until when it can miss no tombstone.
-    fn times(&self, fetched_at: Timestamp) -> (Option<Timestamp>, Timestamp) {
-        let expiry = |since: Timestamp| self.task.tombstone_age.map_or(NEVER, |age| since + age);
-        match self.is_at_end() {
-            true => (Some(fetched_at), expiry(fetched_at)),
-            false => {
-                (self.caught_up_at, self.caught_up_at.map_or(NEVER, expiry).min(self.safe_until))
-            }
-        }
+    /// When it last had everything.
+    fn caught_up_at(&self, fetched_at: Timestamp) -> Option<Timestamp> {
+        if self.is_at_end() { Some(fetched_at) } else { self.caught_up_at }
     }
 
     fn is_untrimmed(&self) -> bool {
@@ -159,7 +149,6 @@ impl Fetcher {
                     source_start,
                     source_end,
                     caught_up_at,
-                    safe_until: Timestamp::MIN,
                     appetite: 0,
                 }
             });
@@ -198,12 +187,6 @@ impl Fetcher {
         let known = lags.get(&it.task.led.partition);
         let appended_at = log.last.map(|last| now - last.age);
         it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
-        // A copy whose records have all expired has no key that a lost tombstone could leave behind.
-        let stored = log.last.map_or(NEVER, |last| match last.grace {
-            Duration::MAX => NEVER,
-            grace => now - last.age + grace,
-        });
-        it.safe_until = known.map_or(stored, |lag| stored.max(lag.safe_until)).max(it.safe_until);
         it.log.last.take_if(|_| it.is_blank);
         let is_outdated = it.last_epoch > Some(it.task.source_epoch);
         it.outdated_since = it.outdated_since.or(Some(now)).filter(|_| is_outdated);
@@ -251,8 +234,8 @@ impl Fetcher {
     pub fn lags(&self) -> impl Iterator<Item = (PartitionId, Lag)> {
         self.partitions.values().filter_map(|it| {
             let records = it.source_end?.get().saturating_sub(it.next_offset().get());
-            let (caught_up_at, safe_until) = it.times(self.fetched_at);
-            Some((it.task.led.partition, Lag { records, caught_up_at: caught_up_at?, safe_until }))
+            let (caught_up_at, source_start) = (it.caught_up_at(self.fetched_at)?, it.source_start);
+            Some((it.task.led.partition, Lag { records, caught_up_at, source_start }))
         })
     }
 
@@ -273,7 +256,7 @@ impl Fetcher {
     /// Takes a partition out of whatever stage it is in.
     fn suspend(&mut self, key: Key) {
         let it = self.partitions.get_mut(&key).expect("it has a task");
-        (it.caught_up_at, it.safe_until) = it.times(self.fetched_at);
+        it.caught_up_at = it.caught_up_at(self.fetched_at);
         if std::mem::take(&mut it.is_fetching) {
             self.session.1 = 0;
         }

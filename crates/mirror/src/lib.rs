@@ -6,13 +6,18 @@
 //! | module | decides |
 //! |---|---|
 //! | [`fetcher`] | what to fetch from one of the source's brokers, and when a partition must halt |
+//! | [`trust`] | when a copy must be compared with its source |
+//! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
 //! | [`groups`] | which offsets of which groups are copied |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
 
 pub mod calls;
+pub mod comparison;
+pub mod excerpts;
 pub mod fetcher;
 pub mod groups;
 pub mod progress;
 pub mod survey;
 pub mod topics;
+pub mod trust;

@@ -49,6 +49,9 @@ pub struct Lags {
     pub measured: u64,
     pub unmeasured: u64,
     pub halted: u64,
+    /// How many have yet to be compared with the source, as that was this many seconds ago.
+    pub uncompared: u64,
+    pub unwatched_seconds: f64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -106,7 +109,10 @@ impl Progress {
         progress.add_groups(surveys, reports);
         let is_running =
             reports[0].about.as_ref().is_some_and(|it| it.state == MirrorState::Running);
-        if is_running
+        let uncompared = uncompared(reports).filter(|_| is_running);
+        if uncompared.is_some() {
+            progress.problems.extend(uncompared);
+        } else if is_running
             && progress.lag_records == 0
             && progress.faults.is_empty()
             && !progress.is_vouched_for(reports, RECENTLY)
@@ -123,13 +129,14 @@ impl Progress {
         progress
     }
 
-    /// Equal end offsets do not show that the records are the same. The leaders do, for as long as they fetch.
+    /// Equal end offsets do not show that the records are the same. The leaders do: see [`crate::trust`].
     pub fn is_vouched_for(&self, reports: &[Report], within: Duration) -> bool {
         let partitions: usize = self.topics.iter().map(|it| it.partitions).sum();
         reports.iter().map(|it| it.lag.measured).sum::<u64>() >= partitions as u64
-            && reports
-                .iter()
-                .all(|it| it.lag.unmeasured == 0 && it.lag.seconds <= within.as_secs_f64())
+            && reports.iter().all(|Report { lag, .. }| {
+                lag.unmeasured + lag.uncompared == 0
+                    && lag.seconds.max(lag.unwatched_seconds) <= within.as_secs_f64()
+            })
     }
 
     fn add_topic(
@@ -206,6 +213,13 @@ impl Progress {
             }
         }
     }
+}
+
+/// Says how many partitions are not known to equal their source, if any.
+pub fn uncompared(reports: &[Report]) -> Option<String> {
+    let count: u64 = reports.iter().map(|it| it.lag.uncompared).sum();
+    (count > 0)
+        .then(|| format!("the comparison with the source is not over in {count} of the partitions"))
 }
 
 /// The topics and groups that were written between two surveys of one cluster.

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
@@ -100,21 +99,21 @@ pub fn tasks(
     (source, described): (&Catalog, &[DescribeConfigsResult]),
 ) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
     let described = described.iter().filter(|it| it.error_code == 0);
-    let ages = BTreeMap::from_iter(
-        described.map(|it| (it.resource_name.as_str(), tombstone_age(&it.configs))),
+    let compacted = BTreeMap::from_iter(
+        described.map(|it| (it.resource_name.as_str(), is_compacted(&it.configs))),
     );
     let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
         let listed = source.get(&topic.name).filter(|it| it.id == id);
         if let Some((leader, source_epoch)) =
             listed.and_then(|it| *it.leaders.get(index as usize)?)
-            && let Some(&tombstone_age) = ages.get(topic.name.as_str())
+            && let Some(&is_compacted) = compacted.get(topic.name.as_str())
         {
             let task = Task {
                 led,
                 topic: Arc::from(topic.name.as_str()),
                 source_epoch,
-                tombstone_age,
+                is_compacted: is_compacted || topic.ever_compacted,
                 is_purged: is_purged(topic),
             };
             tasks.entry(leader).or_default().insert(key, task);
@@ -124,10 +123,9 @@ pub fn tasks(
 }
 
 /// From the source's own configs, since the copy's are out of date after a pause.
-fn tombstone_age(described: &[DescribeConfigsResourceResult]) -> Option<Duration> {
-    let value = |name| described.iter().find(|it| it.name.as_str() == name)?.value.as_deref();
-    let millis = value("delete.retention.ms").and_then(|it| it.trim().parse().ok());
-    value("cleanup.policy")?.contains("compact").then(|| Duration::from_millis(millis.unwrap_or(0)))
+fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
+    let policy = described.iter().find(|it| it.name.as_str() == "cleanup.policy");
+    policy.and_then(|it| it.value.as_deref()).is_some_and(|it| it.contains("compact"))
 }
 
 /// Kafka Streams deletes the records of its repartition topics a moment after it has read them. Nothing else

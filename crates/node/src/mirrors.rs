@@ -5,6 +5,8 @@
 //! |---|---|
 //! | `mirror-leaders` | finds the source's leader of each partition that this broker leads |
 //! | `mirror-fetch` | one for each of those leaders: fetches, checks and hands on the batches |
+//! | `mirror-watch` | notices when the source has been out of sight |
+//! | `mirror-compare` | compares the copies that are not trusted with their source |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
 //! | `mirror-restore` | in place of all those, if the source is the object store |
@@ -13,11 +15,13 @@
 //!
 //! No thread runs unless the metadata has a mirror, and none keeps anything that matters after a crash.
 
+mod comparing;
 mod fetching;
 mod groups;
 mod http;
 mod restoring;
 mod topics;
+mod watching;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -95,6 +99,8 @@ impl Mirrors {
                     return worker;
                 }
                 worker.spawn("mirror-leaders", fetching::assign);
+                worker.spawn("mirror-watch", watching::watch);
+                worker.spawn("mirror-compare", comparing::compare);
                 worker.spawn("mirror-topics", topics::follow);
                 worker.spawn("mirror-groups", groups::copy);
                 worker

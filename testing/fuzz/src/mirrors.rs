@@ -65,14 +65,11 @@ fn answer(input: &[u8]) {
     }
     let Ok((_, fetched)) = decode_response::<FetchRequest>(frame, FETCH_VERSION) else { return };
     let (mut fetcher, key, now) = (Fetcher::default(), (TOPIC, 0), Timestamp::default());
-    let (source_epoch, tombstone_age) = (LeaderEpoch::default(), None);
+    let (source_epoch, is_compacted) = (LeaderEpoch::default(), false);
     let led = Led { partition: PartitionId::default(), epoch: source_epoch };
     fetcher.assign(
-        &[(
-            key,
-            Task { led, topic: "scans".into(), source_epoch, tombstone_age, is_purged: false },
-        )]
-        .into(),
+        &[(key, Task { led, topic: "scans".into(), source_epoch, is_compacted, is_purged: false })]
+            .into(),
     );
     fetcher.take_location(key, CopiedLog::default(), &Map::default(), now);
     fetcher.fetch_request();

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{Halt, HaltCause, Mirror, MirrorState, Origin, Record, Topic};
+use hawser_model::metadata::{Halt, Mirror, MirrorState, Origin, Record, Topic};
 use hawser_model::{LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
@@ -84,9 +84,7 @@ fn set_state(pending: &mut PendingImage, name: &str, state: MirrorState) -> Outc
 
 fn resume(pending: &mut PendingImage, name: &str) -> Outcome {
     set_state(pending, name, MirrorState::Running)?;
-    // A tombstone that is gone leaves no trace, so a second look could only overlook it.
-    let is_final = |halt: &Halt| halt.cause == HaltCause::Compacted;
-    edit_origins(pending, name, |_, origin| origin.halts.retain(|_, it| is_final(it)));
+    edit_origins(pending, name, |_, origin| origin.halts.clear());
     Ok(())
 }
 

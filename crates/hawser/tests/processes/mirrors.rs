@@ -1,6 +1,7 @@
 //! Mirrors between two Hawser clusters. Those from Apache Kafka, with stock clients, are in `testing/clients`.
 
 mod access;
+mod comparisons;
 mod hazards;
 mod open_bugs;
 

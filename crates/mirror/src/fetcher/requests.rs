@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
@@ -22,7 +21,7 @@ use hawser_protocol::kafka::messages::{
     OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse, TopicName,
 };
 
-use super::{Copying, Fetcher, Key, NEVER, REPEAT_AFTER};
+use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
 
 const CONSUMER: BrokerId = BrokerId(-1);
@@ -173,9 +172,7 @@ impl Fetcher {
                 if self.partitions.get(&key).is_some_and(|it| it.is_fetching)
                     && !runs.contains_key(&key)
                 {
-                    runs.extend(
-                        self.take_row(key, row, source, (sent_at, now)).map(|run| (key, run)),
-                    );
+                    runs.extend(self.take_row(key, row, source, sent_at).map(|run| (key, run)));
                 }
             }
         }
@@ -191,6 +188,7 @@ impl Fetcher {
                     batches: Vec::new(),
                     source_start,
                     passes_deletion: false,
+                    has_holes: false,
                 });
             }
         }
@@ -202,7 +200,7 @@ impl Fetcher {
         key: Key,
         row: PartitionData,
         source: &str,
-        (sent_at, now): (Timestamp, Timestamp),
+        sent_at: Timestamp,
     ) -> Option<Run> {
         let bounds =
             Offset::from_wire(row.log_start_offset).zip(Offset::from_wire(row.high_watermark));
@@ -221,11 +219,9 @@ impl Fetcher {
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
-            (it.caught_up_at, it.safe_until, it.source_end) = (Some(sent_at), NEVER, None);
+            (it.caught_up_at, it.source_end) = (Some(sent_at), None);
         }
-        (it.caught_up_at, it.safe_until) = it.times(self.fetched_at);
-        let is_late = now > it.safe_until;
-        let grace = if it.safe_until == NEVER { Duration::MAX } else { it.safe_until - now };
+        it.caught_up_at = it.caught_up_at(self.fetched_at);
         if !records.is_empty() {
             it.appetite = (APPETITE_GROWTH * records.len()).max(it.appetite / 2);
         }
@@ -236,11 +232,10 @@ impl Fetcher {
             false => Copied::read(records, (from, last), source),
         };
         let cause = match copied {
-            Ok(copied) if copied.has_holes && is_late && !it.is_blank => HaltCause::Compacted,
             Err(Uncopyable::Differs(base)) => HaltCause::Truncated(base),
             Err(Uncopyable::Invalid(_)) => HaltCause::Unreadable,
-            Ok(Copied { mut batches, end: copied_end, source_epoch, .. }) => {
-                batches.iter_mut().for_each(|it| it.header.set_grace(grace));
+            Ok(Copied { batches, end: copied_end, source_epoch, has_holes }) => {
+                let has_holes = has_holes && !it.is_blank;
                 (it.log.end, it.source_end) = (copied_end, Some(end));
                 it.last_epoch = source_epoch.or(it.last_epoch);
                 it.is_blank &= batches.is_empty();
@@ -256,6 +251,7 @@ impl Fetcher {
                     batches,
                     source_start: Offset::ZERO,
                     passes_deletion,
+                    has_holes,
                 };
                 return Some(run).filter(|it| !it.batches.is_empty());
             }

@@ -18,7 +18,6 @@ use crate::calls::{LastBatch, Run};
 const KEY: Key = (SourceTopicId((7, 7)), 0);
 const LED: Led =
     Led { partition: PartitionId { topic: TopicId::new(1), index: 0 }, epoch: LeaderEpoch::new(0) };
-const MINUTE: Duration = Duration::from_secs(60);
 
 struct Rig {
     fetcher: Fetcher,
@@ -37,19 +36,14 @@ fn batch(base: u64, epoch: u32) -> Batch {
 /// A copy whose last record, at offset 9, the source wrote in epoch 3.
 fn copy() -> CopiedLog {
     let likeness = Likeness::of(&batch(9, 3));
-    let last = LastBatch {
-        source_epoch: Some(LeaderEpoch::new(3)),
-        age: Duration::ZERO,
-        grace: MINUTE,
-        likeness,
-    };
+    let last = LastBatch { source_epoch: Some(LeaderEpoch::new(3)), age: Duration::ZERO, likeness };
     CopiedLog { end: Offset::new(10), last: Some(last), ..CopiedLog::default() }
 }
 
 impl Rig {
     /// A compacted partition whose source is in this epoch.
     fn new(source_epoch: u32, log: CopiedLog) -> Self {
-        let (source_epoch, tombstone_age) = (LeaderEpoch::new(source_epoch), Some(MINUTE));
+        let (source_epoch, is_compacted) = (LeaderEpoch::new(source_epoch), true);
         let mut rig = Self { fetcher: Fetcher::default(), now: Timestamp::new(0) };
         rig.fetcher.assign(
             &[(
@@ -58,7 +52,7 @@ impl Rig {
                     led: LED,
                     topic: "scans".into(),
                     source_epoch,
-                    tombstone_age,
+                    is_compacted,
                     is_purged: false,
                 },
             )]
@@ -221,34 +215,14 @@ fn an_idle_partitions_log_start_is_proposed_until_the_broker_has_it() {
 }
 
 #[test]
-fn a_hole_halts_a_compacted_copy_only_if_it_has_been_behind_for_longer_than_tombstones_last() {
-    for (source_end, cause) in [(10, None), (11, Some(HaltCause::Compacted))] {
-        let mut rig = Rig::confirmed();
-        rig.serve(0..source_end, &[9]);
-        rig.now = rig.now + 2 * MINUTE;
-        rig.answer(None);
-        rig.serve(0..20, &[19]);
-        assert_eq!(rig.halt(), cause);
-    }
+fn every_hole_after_a_copys_first_records_is_reported() {
+    let mut rig = Rig::new(5, CopiedLog::default());
+    let holes = [3, 4, 19].map(|base| rig.serve(0..20, &[base]).1.unwrap().has_holes);
+    assert_eq!(holes, [false, false, true]);
 }
 
 #[test]
 fn a_copy_that_has_lost_records_here_is_not_continued() {
     let rig = Rig::new(5, CopiedLog { has_loss: true, ..copy() });
     assert_eq!(rig.halt(), Some(HaltCause::LostHere));
-}
-
-/// The next leader has only the log to go by. It may also have been told of a longer `delete.retention.ms`.
-#[test]
-fn a_copy_that_is_too_far_behind_stays_so_for_a_new_leader_however_recently_it_was_appended_to() {
-    let mut rig = Rig::confirmed();
-    rig.now = rig.now + 2 * MINUTE;
-    let grace = rig.serve(0..20, &[9, 10]).1.unwrap().batches[0].header.grace();
-
-    let last = copy().last.map(|last| LastBatch { grace, ..last });
-    let mut rig = Rig::new(5, CopiedLog { last, ..copy() });
-    rig.confirm(3, 10);
-    rig.now = rig.now + REPEAT_AFTER;
-    rig.serve(0..20, &[9, 19]);
-    assert_eq!(rig.halt(), Some(HaltCause::Compacted));
 }

@@ -119,7 +119,7 @@ pub enum HaltCause {
     Truncated(Offset),
     /// The source has deleted the records before this offset.
     Expired(Offset),
-    /// The copy fell so far behind that compaction may have removed tombstones and markers.
+    /// The copy has a key or an open transaction that the source has compacted away.
     Compacted,
     /// The next batch is corrupt, over 100 MiB, or of a format from before Kafka 0.11.
     Unreadable,
@@ -180,8 +180,8 @@ impl fmt::Display for Halt {
                 )
             }
             HaltCause::Compacted => f.write_str(
-                "the copy fell behind by more than delete.retention.ms, so the source may have \
-                 compacted away tombstones that it lacks",
+                "the copy has records that the source has cancelled; it may have compacted away tombstones \
+                 or markers before they were copied",
             ),
             HaltCause::Unreadable => f.write_str(
                 "the source's next batch is corrupt, over 100 MiB, or of a format from before Kafka 0.11",

@@ -9,7 +9,7 @@ use prometheus_client::metrics::MetricType;
 
 type Series = (&'static str, &'static str, fn(&Lags) -> f64);
 
-const SERIES: [Series; 4] = [
+const SERIES: [Series; 5] = [
     (
         "mirror_lag_records",
         "Offsets that the source had at its last answer and the copy lacks, summed over the partitions \
@@ -27,6 +27,12 @@ const SERIES: [Series; 4] = [
         "Partitions of this broker about which the source has not answered yet, so that their lag is \
          unknown. If it stays above 0, `hawser mirror status` says why.",
         |it| it.unmeasured as f64,
+    ),
+    (
+        "mirror_partitions_uncompared",
+        "Partitions of this broker that are being compared with the source, as after a pause, a new \
+         leader or a broken link. Only a forced promotion is possible until it is 0.",
+        |it| it.uncompared as f64,
     ),
     (
         "mirror_partitions_halted",

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use hawser_mirror::calls::{Answer, Call, CopiedLog};
-use hawser_mirror::fetcher::{Fetcher, Key, Task};
+use hawser_mirror::fetcher::{Fetcher, Key};
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::metadata::Cluster;
-use hawser_model::{Set, Timestamp};
+use hawser_model::{Offset, Set, Timestamp};
 use hawser_protocol::peer::admin::MirrorChange;
 use tokio::sync::oneshot;
 
-use super::worker::{Worker, now};
+use super::worker::{Tasks, Worker, now};
 use crate::client::Remote;
 
 const OFFSET_FOR_LEADER_EPOCH_VERSION: i16 = 4;
@@ -31,7 +31,6 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_FAILOVER: Duration = Duration::from_secs(5);
 
-type Tasks = Arc<BTreeMap<Key, Task>>;
 /// By the source's address. A fetcher ends when its sender is dropped.
 type Fetchers = BTreeMap<String, (Tasks, mpsc::Sender<Tasks>)>;
 
@@ -42,6 +41,9 @@ pub fn assign(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
             "finding the source's leaders",
             reassign(worker, &cluster, &mut source, &mut fetchers),
         );
+        let assignment =
+            fetchers.iter().map(|(address, (tasks, _))| (address.clone(), Arc::clone(tasks)));
+        *worker.assignment.lock() = assignment.collect();
         drop(cluster);
         sleep(LIST_PAUSE);
         let mut has_news = worker.has_news.lock();
@@ -63,7 +65,10 @@ fn reassign(
         .map(|(topic, _, led)| (led.partition, &*topic.name))
         .unzip();
     worker.lag_by_partition.lock().retain(|id, _| partitions.contains(id));
-    if names.is_empty() || !worker.is_running(cluster) {
+    worker.trust.lock().retain(|id| cluster.partition(*id).is_some());
+    // What is copied before the source is in sight would have to be compared.
+    let is_unseen = worker.trust.lock().seen_at().is_none();
+    if names.is_empty() || is_unseen || !worker.is_running(cluster) {
         fetchers.clear();
         return Ok(());
     }
@@ -138,15 +143,20 @@ impl Fetching<'_> {
 
     fn fetch(&mut self) -> Result<()> {
         let Self { worker, source, address, fetcher, committing, closed_since } = self;
-        let (keys, led): (Vec<_>, _) = fetcher.to_locate(now()).into_iter().unzip();
+        let (keys, led): (Vec<_>, Vec<_>) = fetcher.to_locate(now()).into_iter().unzip();
         if !keys.is_empty() {
             // A late refusal of an earlier run must not count against the new location.
             committing
                 .take()
                 .map(|(keys, answer)| take_receipts(fetcher, keys, answer))
                 .transpose()?;
-            let (logs, lags) =
-                (logs(worker.home.call(Call::Locate(led)))?, worker.lag_by_partition.lock());
+            let logs = logs(worker.home.call(Call::Locate(led.clone())))?;
+            for (led, log) in led.into_iter().zip(&logs) {
+                if log.is_some_and(|it| it.end == Offset::ZERO) {
+                    worker.trust.lock().find_equal(led, now());
+                }
+            }
+            let lags = worker.lag_by_partition.lock();
             let closed = logs.iter().filter(|it| it.is_none()).count();
             *closed_since = closed_since.or(Some(now())).filter(|_| closed > 0);
             if closed_since.is_some_and(|since| now() - since > LONGEST_FAILOVER) {
@@ -175,6 +185,9 @@ impl Fetching<'_> {
         let answer = source.call_at(address, &request, Remote::FETCH_VERSION)?;
         committing.take().map(|(keys, answer)| take_receipts(fetcher, keys, answer)).transpose()?;
         let runs = fetcher.take_fetched(answer, source.cluster(), (sent_at, now()));
+        for (_, run) in runs.iter().filter(|(_, run)| run.has_holes) {
+            worker.trust.lock().doubt(run.led.partition, now());
+        }
         let (keys, runs): (Vec<_>, _) = runs.into_iter().unzip();
         if keys.is_empty() {
             // A source that answers at once with nothing must not be asked without a pause.
@@ -190,6 +203,7 @@ impl Fetching<'_> {
             self.fetcher.halts().map(|(led, halt)| (led.partition, (led.epoch, halt))),
         );
         if !halts.is_empty() {
+            halts.iter().for_each(|(id, _)| self.worker.trust.lock().doubt(*id, now()));
             self.worker.home.change(&self.worker.mirror.name, MirrorChange::Halt(halts))?;
             self.fetcher.forget_halts(now());
         }

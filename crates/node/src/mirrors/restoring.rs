@@ -127,6 +127,6 @@ impl Part {
         let batches =
             copied.map_err(|why| anyhow!("the batch at {from} cannot be copied: {why:?}"))?;
         let passes_deletion = start > from;
-        Ok(Run { led, from, batches, source_start: start, passes_deletion })
+        Ok(Run { led, from, batches, source_start: start, passes_deletion, has_holes: false })
     }
 }

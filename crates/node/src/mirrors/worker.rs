@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use hawser_mirror::fetcher::Lag;
+use hawser_mirror::fetcher::{Key, Lag, Task};
 use hawser_mirror::progress::Lags;
 use hawser_mirror::topics::{self, Selector};
+use hawser_mirror::trust::Trust;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState};
 use hawser_model::{Instant, Map, PartitionId, Timestamp};
 use parking_lot::{Condvar, Mutex};
@@ -19,6 +20,10 @@ use crate::{clock, threads};
 /// Every thread tries again sooner, even after a timeout, so a trouble that lasts is always listed.
 const TROUBLE_LASTS: Duration = Duration::from_secs(15);
 
+pub type Tasks = Arc<BTreeMap<Key, Task>>;
+/// By the address of their leader at the source.
+pub type Assignment = BTreeMap<String, Tasks>;
+
 pub struct Worker {
     pub home: Arc<Home>,
     /// Its state is out of date. The rest never changes.
@@ -28,6 +33,8 @@ pub struct Worker {
     /// Signalled when that changes, and when a fetcher wants the source's leaders to be listed again.
     pub news: Condvar,
     pub has_news: Mutex<bool>,
+    pub assignment: Mutex<Assignment>,
+    pub trust: Mutex<Trust>,
     pub lag_by_partition: Mutex<Map<PartitionId, Lag>>,
     pub moved: Mutex<BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>>,
     /// The last of each activity, and when it was met.
@@ -41,9 +48,21 @@ pub fn now() -> Timestamp {
 
 impl Worker {
     pub fn new(home: Arc<Home>, mirror: &Mirror, cluster: &Arc<Cluster>) -> Self {
-        let (news, has_news, lag_by_partition, moved, troubles) = Default::default();
+        let (news, has_news, assignment, trust, lag_by_partition, moved, troubles) =
+            Default::default();
         let (mirror, cluster) = (mirror.clone(), Some(Arc::clone(cluster)).into());
-        Self { home, mirror, cluster, news, has_news, lag_by_partition, moved, troubles }
+        Self {
+            home,
+            mirror,
+            cluster,
+            news,
+            has_news,
+            assignment,
+            trust,
+            lag_by_partition,
+            moved,
+            troubles,
+        }
     }
 
     /// Returns false if its work is over. Another mirror may have been created under its name.
@@ -115,7 +134,10 @@ impl Worker {
     pub fn lags(&self) -> Lags {
         let Some(cluster) = self.cluster() else { return Lags::default() };
         let (known, mut lags) = (self.lag_by_partition.lock().clone(), Lags::default());
+        let trust = self.trust.lock();
+        lags.unwatched_seconds = trust.seen_at().map_or(0.0, |at| (now() - at).as_secs_f64());
         for (_, _, led) in topics::led(&cluster, &self.mirror.name, self.home.id) {
+            lags.uncompared += u64::from(!trust.trusts(led));
             let Some(lag) = known.get(&led.partition) else {
                 lags.unmeasured += 1;
                 continue;

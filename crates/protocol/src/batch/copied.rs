@@ -7,8 +7,6 @@
 //! fingerprint. Only a transaction's batches have a producer in their header, under an id that no
 //! Hawser cluster issues.
 
-use std::time::Duration;
-
 use bytes::{Buf, Bytes};
 use hawser_format::Octets;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
@@ -24,10 +22,8 @@ const MOST_BYTES: usize = 100 << 20;
 const MOST_SPAN: u64 = i32::MAX as u64;
 /// A longer hole, of nine trillion offsets, is taken for corruption.
 const MOST_HOLE: u64 = 4096 * MOST_SPAN;
-/// The first byte of a fingerprint that holds a source's leader epoch is never 0. It gives the batch's
-/// [grace](BatchHeader::grace) as a small float, from none at all to no limit.
-const NO_GRACE: u8 = 1;
-const ENDLESS_GRACE: u8 = u8::MAX;
+/// The first byte of a fingerprint that holds a source's leader epoch.
+const HAS_EPOCH: u8 = 1;
 /// The attribute by which Kafka's compaction says that it has dated a batch's tombstones.
 const DELETE_HORIZON: u16 = 0x40;
 
@@ -85,37 +81,11 @@ impl From<Invalid> for Uncopyable {
     }
 }
 
-fn grace_of(tag: u8) -> Duration {
-    let code = u64::from(tag.saturating_sub(NO_GRACE));
-    match (tag, code / 8) {
-        (ENDLESS_GRACE, _) => Duration::MAX,
-        (_, 0) => Duration::from_millis(code),
-        (_, exponent) => Duration::from_millis((8 + code % 8) << (exponent - 1)),
-    }
-}
-
 impl BatchHeader {
     /// The leader epoch in which the source wrote this batch. Only for a log that has no client's batch.
     pub fn source_epoch(&self) -> Option<LeaderEpoch> {
         let [tag, epoch @ ..] = Octets::<5>::from(&self.fingerprint).0;
         (tag > 0).then(|| LeaderEpoch::new(u32::from_be_bytes(epoch)))
-    }
-
-    /// For how long after its append the source was sure to keep every tombstone that the copy lacked.
-    pub fn grace(&self) -> Duration {
-        grace_of(Octets::<5>::from(&self.fingerprint).0[0])
-    }
-
-    /// It is rounded down, by up to an eighth.
-    pub fn set_grace(&mut self, grace: Duration) {
-        let mut bytes = Octets::<5>::from(&self.fingerprint).0;
-        if bytes[0] > 0 {
-            let step = |tag: u8, bit: u32| {
-                Some(tag | 1_u8 << bit).filter(|&it| grace_of(it) <= grace).unwrap_or(tag)
-            };
-            bytes[0] = (0..u8::BITS).rev().fold(0, step);
-            self.fingerprint = Octets(bytes).into();
-        }
     }
 }
 
@@ -152,6 +122,12 @@ impl Copied {
                 _ => return Ok(copied),
             }
         }
+    }
+
+    /// The same from the first batch on, wherever that begins.
+    pub fn read_all(records: Bytes, source: &str) -> Result<Self, Uncopyable> {
+        let base = layout::read_prefix(&records)?.and_then(|(base, ..)| Offset::from_wire(base));
+        Self::read(records, (base.unwrap_or_default(), None), source)
     }
 
     /// Takes a log that has no records up to its source's log start offset.
@@ -226,7 +202,7 @@ impl Copied {
     fn push(&mut self, contents: Contents, body: Bytes) {
         let fingerprint = self.source_epoch.map_or_else(Fingerprint::default, |epoch| {
             let [a, b, c, d] = epoch.get().to_be_bytes();
-            Octets([NO_GRACE, a, b, c, d]).into()
+            Octets([HAS_EPOCH, a, b, c, d]).into()
         });
         let (base, epoch, appended_at) = (self.end, LeaderEpoch::default(), Timestamp::default());
         let header = BatchHeader { base, epoch, appended_at, contents, fingerprint };
@@ -327,20 +303,6 @@ mod tests {
             again(served([(3, 0, other.finish())])),
             Some(Uncopyable::Differs(Offset::new(3)))
         );
-    }
-
-    #[test]
-    fn a_grace_is_never_rounded_up_and_leaves_the_epoch_as_it_is() {
-        let mut header = read(served([(0, 4, pair(Builder::new()))]), 0).unwrap().batches[0].header;
-        for grace in [0, 7, 17, 999, 86_400_000]
-            .map(Duration::from_millis)
-            .into_iter()
-            .chain([Duration::MAX])
-        {
-            header.set_grace(grace);
-            assert!((grace - grace / 8..=grace).contains(&header.grace()), "{grace:?}");
-            assert_eq!(header.source_epoch(), Some(LeaderEpoch::new(4)));
-        }
     }
 
     #[test]

@@ -117,7 +117,8 @@ fn look_again(
 }
 
 pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
-    match state_of(&status::reports(target, name)?) {
+    let running = status::reports(target, name)?;
+    match state_of(&running) {
         Some(MirrorState::Promoted) => return Ok(print(target, name, &Promotion::default())),
         // So that what is listed below is what the promotion finds.
         Some(_) => change(target, name, MirrorChange::Pause)?,
@@ -131,6 +132,7 @@ pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
         Ok(source) => lacking(&Surveys { before: source, copy: &copy, after: source }, &reports),
         Err(why) => beyond_ends(&copy, &reports, why),
     };
+    missing.extend(progress::uncompared(&running));
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
     let promotion = Promotion { missing, aborted, ..promote(target, name, &reports)? };
     Ok(print(target, name, &promotion))

@@ -1,18 +1,14 @@
 //! Open bugs of mirrors. Each test is expected to fail, and only by its last assertion.
 
 use anyhow::{Context, Result};
-use hawser_harness::{Cluster, wait_until};
-use hawser_model::Timestamp;
-use hawser_protocol::batch::Builder;
+use hawser_harness::wait_until;
 use hawser_protocol::kafka::StrBytes;
-use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{
     DescribeProducersRequest, InitProducerIdRequest, TopicName,
 };
 
-use super::hazards::{COMPACTED, copy_nodes, write_until_compacted};
-use super::{catch_up, delete_before, mirror_of, pair, purge, records, values, write};
+use super::{catch_up, delete_before, mirror_of, pair, purge, write};
 use crate::client::{Connection, open_a_transaction_in};
 use crate::one_broker;
 use crate::shell::{command, feed, numbers, say};
@@ -80,65 +76,4 @@ fn records_that_expired_before_they_were_copied_stop_a_partition_that_was_empty_
         status.contains("the source expired the records before offset 5"),
         "nothing says that records were not copied: {status}"
     );
-}
-
-/// See `journal/bugs/copy-misses-a-brief-tombstone-retention.md`.
-#[test]
-#[should_panic(expected = "a deleted key has come back")]
-fn a_tombstone_is_not_missed_if_its_retention_is_lowered_and_raised_during_a_pause() {
-    let promoted_records = || -> Result<Vec<String>> {
-        let source = one_broker().start()?;
-        say(&source, COMPACTED)?;
-        feed(&mut command(&source, "produce scans --key-separator ="), "c=deleted\n")?;
-        let copy = mirror_of(&source)?;
-        say(&copy, "mirror pause old")?;
-        say(&source, "topic settings scans --set delete.retention.ms=200")?;
-        write_until_compacted(&source, "c\n", |it| it.contains("/c/"))?;
-        say(&source, "topic settings scans --set delete.retention.ms=86400000")?;
-
-        say(&copy, "mirror resume old")?;
-        let is_promoted = command(&copy, "mirror promote old").output()?.status.success();
-        let records = if is_promoted { records(&copy, "scans")? } else { Vec::new() };
-        copy.finish().and(source.finish()).map(|()| records)
-    };
-    let records = promoted_records().unwrap();
-    assert!(!records.iter().any(|it| it.contains("/c/")), "a deleted key has come back");
-}
-
-/// A batch without a producer id, and with a timestamp that its application has chosen.
-fn write_the_same(source: &Cluster) -> Result<()> {
-    let batch = Builder::new().record(Timestamp::new(1), None, Some(b"the same")).finish();
-    let request = produce_request("scans", [(0, &batch)]);
-    let answer = Connection::to(source.bootstrap())?.call(&request, 9)?;
-    assert_eq!(answer.responses[0].partition_responses[0].error_code, 0);
-    Ok(())
-}
-
-/// See `journal/bugs/restored-source-ends-in-the-same-batch.md`.
-#[test]
-#[should_panic(expected = "a copy that differs from its source was promoted")]
-fn a_restored_source_that_writes_the_last_batch_again_is_not_taken_for_the_same() {
-    let is_wrongly_promoted = || -> Result<bool> {
-        let (mut source, copy) = pair()?;
-        let backup = tempfile::tempdir()?;
-        source.down()?;
-        copy_nodes(&source, source.dir(), backup.path())?;
-        source.up()?;
-        write(&source, 10..20)?;
-        write_the_same(&source)?;
-        catch_up(&copy)?;
-
-        say(&copy, "mirror pause old")?;
-        source.down()?;
-        copy_nodes(&source, backup.path(), source.dir())?;
-        source.up()?;
-        write(&source, 50..60)?;
-        write_the_same(&source)?;
-        say(&copy, "mirror resume old")?;
-
-        let is_promoted = command(&copy, "mirror promote old").output()?.status.success();
-        let is_wrong = is_promoted && values(&copy)? != values(&source)?;
-        copy.finish().and(source.finish()).map(|()| is_wrong)
-    };
-    assert!(!is_wrongly_promoted().unwrap(), "a copy that differs from its source was promoted");
 }

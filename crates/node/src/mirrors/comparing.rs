@@ -1,0 +1,161 @@
+//! Reads both sides of each partition whose copy is not trusted, and has them compared. The copying goes on meanwhile.
+//!
+//! # Invariant
+//!
+//! It has one read under way at a time, and holds a bounded amount of each side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use hawser_mirror::calls::{Answer, Call};
+use hawser_mirror::comparison::{Comparison, Side};
+use hawser_mirror::excerpts;
+use hawser_mirror::fetcher::{Key, Task};
+use hawser_mirror::topics::Selector;
+use hawser_model::metadata::Halt;
+use hawser_model::{Offset, Timestamp};
+use hawser_protocol::peer::admin::MirrorChange;
+
+use super::worker::{Assignment, Worker, now};
+use crate::client::Remote;
+
+const MOST_AT_ONCE: usize = 64;
+/// Of each side, shared by the partitions that are being compared.
+const READ_BYTES: usize = 16 << 20;
+const IDLE_PAUSE: Duration = Duration::from_millis(250);
+/// While a copy has yet to get what its source has.
+const WAITING_PAUSE: Duration = Duration::from_millis(50);
+
+struct Underway {
+    task: Task,
+    began_at: Timestamp,
+    copy_end: Offset,
+    comparison: Comparison,
+}
+
+struct Comparing<'a> {
+    worker: &'a Worker,
+    source: Remote,
+    due: Vec<(Key, Task)>,
+    underway: BTreeMap<Key, Underway>,
+    has_progressed: bool,
+}
+
+pub fn compare(worker: &Arc<Worker>, source: Remote, _: Selector) {
+    let (due, underway, has_progressed) = Default::default();
+    let mut it = Comparing { worker, source, due, underway, has_progressed };
+    while worker.cluster().is_some() {
+        let assignment = worker.assignment.lock().clone();
+        it.choose(&assignment);
+        let outcomes = [it.read_source(&assignment), it.read_copies(), it.conclude()];
+        worker.note("comparing the copy with its source", outcomes.into_iter().collect());
+        if !std::mem::take(&mut it.has_progressed) {
+            sleep(if it.underway.is_empty() { IDLE_PAUSE } else { WAITING_PAUSE });
+        }
+    }
+}
+
+impl Comparing<'_> {
+    fn choose(&mut self, assignment: &Assignment) {
+        let (trust, now) = (self.worker.trust.lock(), now());
+        let is_current = |key: &Key, task: &Task| {
+            let mut found = assignment.values().filter_map(|tasks| tasks.get(key));
+            found.any(|it| (it.led, it.is_compacted) == (task.led, task.is_compacted))
+        };
+        self.underway.retain(|key, it| {
+            is_current(key, &it.task) && trust.still_counts(it.task.led.partition, it.began_at)
+        });
+        if self.due.is_empty() && self.underway.len() < MOST_AT_ONCE {
+            let tasks = assignment.values().flat_map(|it| it.iter());
+            let due = tasks.filter(|(_, it)| trust.is_due(it.led, now));
+            self.due.extend(due.map(|(key, task)| (*key, task.clone())));
+        }
+        while self.underway.len() < MOST_AT_ONCE
+            && let Some((key, task)) = self.due.pop()
+        {
+            if is_current(&key, &task) && trust.is_due(task.led, now) {
+                let (comparison, copy_end) = (Comparison::new(task.is_compacted), Offset::ZERO);
+                let new = Underway { task, began_at: now, copy_end, comparison };
+                self.underway.entry(key).or_insert(new);
+            }
+        }
+    }
+
+    fn share(&self) -> u32 {
+        (READ_BYTES / self.underway.len().max(4)) as u32
+    }
+
+    fn wanted(&self, side: Side) -> impl Iterator<Item = (Key, Offset)> {
+        self.underway.iter().filter_map(move |(key, it)| Some((*key, it.comparison.wants(side)?)))
+    }
+
+    fn read_source(&mut self, assignment: &Assignment) -> Result<()> {
+        // A fetch from before the source's start is not told where that is.
+        for it in self.underway.values_mut() {
+            let lag = self.worker.lag_by_partition.lock().get(&it.task.led.partition).copied();
+            it.comparison.take_start(lag.map_or(Offset::ZERO, |it| it.source_start));
+        }
+        let mut outcome = Ok(());
+        for (address, tasks) in assignment {
+            let with_epoch = |(key, from)| Some((key, tasks.get(&key)?.source_epoch, from));
+            let wanted = self.wanted(Side::Source).filter_map(with_epoch);
+            let Some(request) = excerpts::request(wanted, self.share()) else { continue };
+            let answer = self.source.call_at(address, &request, Remote::FETCH_VERSION);
+            outcome = outcome.and(answer.map(|answer| {
+                for (key, excerpt) in excerpts::of(answer, self.source.cluster()) {
+                    if let Some(it) = self.underway.get_mut(&key) {
+                        self.has_progressed |= excerpt.chunk.is_some();
+                        it.comparison.take(Side::Source, excerpt);
+                    }
+                }
+            }));
+        }
+        outcome
+    }
+
+    fn read_copies(&mut self) -> Result<()> {
+        let with_led = |(key, from)| (key, (self.underway[&key].task.led, from));
+        let (keys, wanted): (Vec<_>, Vec<_>) = self.wanted(Side::Copy).map(with_led).unzip();
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let answer = self.worker.home.call(Call::Read { wanted, max_bytes: self.share() });
+        let Ok(Answer::Excerpts(excerpts)) = answer.blocking_recv() else {
+            bail!("this broker has stopped")
+        };
+        for (key, excerpt) in keys.iter().zip(excerpts) {
+            if let Some((it, excerpt)) = self.underway.get_mut(key).zip(excerpt) {
+                self.has_progressed |= excerpt.chunk.is_some();
+                it.copy_end = excerpt.log.end;
+                it.comparison.take(Side::Copy, excerpt);
+            }
+        }
+        Ok(())
+    }
+
+    /// A partition whose halt is not recorded is still not trusted, and so is compared again.
+    fn conclude(&mut self) -> Result<()> {
+        let mut halts = Vec::new();
+        self.underway.retain(
+            |_, Underway { task: Task { led, .. }, began_at, copy_end, comparison }| {
+                match comparison.advance() {
+                    Ok(false) => return true,
+                    Ok(true) => self.worker.trust.lock().find_equal(*led, *began_at),
+                    Err(cause) => {
+                        self.worker.trust.lock().doubt(led.partition, now());
+                        halts.push((led.partition, (led.epoch, Halt { at: *copy_end, cause })))
+                    }
+                }
+                self.has_progressed = true;
+                false
+            },
+        );
+        if !halts.is_empty() {
+            self.worker.home.change(&self.worker.mirror.name, MirrorChange::Halt(halts))?;
+        }
+        Ok(())
+    }
+}
