@@ -119,6 +119,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 ## Seeing
 
 - [A console that asks only while somebody looks](console.md)
+- [Counting who causes the load, and showing messages](usage.md)
 
 ## Operating
 

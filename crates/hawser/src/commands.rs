@@ -19,6 +19,7 @@ mod produce;
 mod quota;
 mod resume;
 mod status;
+mod top;
 mod topic;
 mod transaction;
 mod user;
@@ -45,6 +46,8 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Show brokers, disks, under-replicated partitions and moves
     Status(status::Arguments),
+    /// Show which topics, users and clients cause the load
+    Top(top::Arguments),
     /// Create, list, describe, change or delete topics
     Topic(topic::Arguments),
     /// Write each line of standard input to a topic, exactly once
@@ -97,6 +100,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => node::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),
+        Command::Top(arguments) => top::run(&arguments)?,
         Command::Topic(arguments) => topic::run(arguments)?,
         Command::Produce(arguments) => produce::run(&arguments)?,
         Command::Consume(arguments) => consume::run(&arguments)?,

@@ -14,8 +14,8 @@ use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 
 pub use brokers::{Brokers, Isolation, Offsets, Position};
-pub use group::{Group, Member, Membership};
-pub use hawser_node::client::{Connection, Resource, check};
+pub use group::Group;
+pub use hawser_node::client::{Connection, Member, Membership, Resource, check};
 pub use login::{Login, mechanism, read_password};
 pub use producer::{Producer, Receipt, record_time};
 pub use target::Target;

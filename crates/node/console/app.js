@@ -6,24 +6,29 @@ import { digest } from "./cluster.js";
 import { header } from "./parts/header.js";
 import { drawRoutes } from "./parts/routes.js";
 import * as broker from "./pages/broker.js";
+import * as clients from "./pages/clients.js";
+import * as group from "./pages/group.js";
 import * as groups from "./pages/groups.js";
 import * as overview from "./pages/overview.js";
 import * as events from "./pages/events.js";
+import * as records from "./pages/records.js";
 import * as topic from "./pages/topic.js";
 import * as topics from "./pages/topics.js";
 
-const PAGES = { overview, broker, topics, topic, groups, events };
+const PAGES = { overview, broker, topics, topic, records, groups, group, clients, events };
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
+const GRACE_MS = 200;
 
 const state = {
-  /** The latest answer for each path. */
+  /** The latest answer for each path that the page needs, or else why there was none. */
   answers: {},
+  refusals: {},
   cluster: null,
   /** Why the node gave no answer, if it did not. */
   silence: null,
   hoveredSecond: null,
-  shading: "data",
+  shading: "space",
   filter: "",
   change(changes) {
     Object.assign(state, changes);
@@ -33,13 +38,19 @@ const state = {
 const pending = new Set();
 
 function place() {
-  const [name, ...words] = location.hash.slice(2).split("/");
-  return { name: Object.hasOwn(PAGES, name) ? name : "overview", numbers: words.map(Number) };
+  const [asked, ...words] = location.hash.slice(2).split("/");
+  const name = Object.hasOwn(PAGES, asked) ? asked : "overview";
+  return { name, parts: words.map((word) => (PAGES[name].parse ?? Number)(word)) };
+}
+
+function needed() {
+  const { name, parts } = place();
+  return ["cluster", ...(PAGES[name].needs?.(state, ...parts) ?? [])];
 }
 
 function draw() {
-  const { name, numbers } = place();
-  const body = state.cluster?.brokers ? PAGES[name].view(state, ...numbers) : waiting();
+  const { name, parts } = place();
+  const body = state.cluster?.brokers ? PAGES[name].view(state, ...parts) : waiting();
   const age = state.silence ? "stale" : state.cluster?.stale_since && "half-stale";
   const main = h("main", { class: age }, body);
   render(document.getElementById("app"), header(state, name), main);
@@ -64,16 +75,23 @@ async function ask(path) {
     if (path === "cluster")
       Object.assign(state, { cluster: digest(state.answers[path]), silence: null });
   } catch (error) {
-    if (path === "cluster") state.silence = error.message || "no answer";
+    delete state.answers[path];
+    state.refusals[path] = error.message || "no answer";
+    if (path === "cluster") state.silence = state.refusals[path];
   }
   pending.delete(path);
-  draw();
+  // One answer may say what else to ask. Drawing waits a moment for that, so that nothing blinks.
+  const unknown = needed().filter((it) => !(it in state.answers || it in state.refusals));
+  unknown.forEach(ask);
+  setTimeout(draw, unknown.length > 0 ? GRACE_MS : 0);
 }
 
 function refresh() {
   if (document.hidden) return;
-  const { name, numbers } = place();
-  ["cluster", ...(PAGES[name].needs?.(state, ...numbers) ?? [])].forEach(ask);
+  const paths = needed();
+  for (const known of [state.answers, state.refusals])
+    for (const path of Object.keys(known)) if (!paths.includes(path)) delete known[path];
+  paths.forEach(ask);
 }
 
 addEventListener("hashchange", () => {

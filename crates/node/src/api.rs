@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use hawser_model::NodeId;
 use hawser_model::metadata::{Selection, Source};
+use hawser_protocol::peer::status_query::Usage;
 use hawser_storage::fs::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,17 @@ pub const CLUSTER: &str = "/api/cluster";
 pub const GROUPS: &str = "/api/groups";
 /// GET, for the console: a page of a topic's partitions.
 pub const PARTITIONS: &str = "/api/partitions/{topic}/{first}";
+/// GET, for the console: a topic's configs, from any broker.
+pub const CONFIGS: &str = "/api/configs/{broker}/{topic}";
+/// GET, for the console: a page of committed records, from their partition's leader.
+pub const RECORDS: &str = "/api/records/{broker}/{topic}/{partition}/{from}";
+/// GET, for the console: a group's members, from its coordinator. Without the prefix, a browser
+/// would take the name `..` for a step up.
+pub const MEMBERS: &str = "/api/members/{broker}/of-{group}";
+/// GET: a [`UsageReport`].
+pub const USAGE: &str = "/api/usage";
+/// GET: a [`UsageReport`] of one topic.
+pub const TOPIC_USAGE: &str = "/api/topic-usage/{topic}";
 /// POST an `admin::Request` to any broker, for the active controller's `admin::Reply`.
 pub const ADMIN: &str = "/admin";
 /// POST a [`DiskToOpen`] to a broker.
@@ -100,6 +112,16 @@ pub enum DiskPhase {
     Recovering,
     Open,
     Failed(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsageReport {
+    /// The time that the counts cover.
+    pub seconds: u64,
+    #[serde(flatten)]
+    pub usage: Usage,
+    /// The traffic of these brokers is missing.
+    pub silent: Vec<NodeId>,
 }
 
 /// A new disk, or the folder of a failed one that has been repaired or replaced.

@@ -1,6 +1,8 @@
 //! A blocking Kafka client, for the command line and for mirrors.
 
+mod aborted;
 mod connection;
+mod membership;
 mod remote;
 
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use hawser_protocol::kafka::ErrorCode;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+pub use self::aborted::Aborted;
 pub use self::connection::{Connection, Resource};
+pub use self::membership::{Member, Membership, group_exists};
 pub use self::remote::{Remote, cluster_id};
 use crate::tls::{crypto_provider, pem_files};
 

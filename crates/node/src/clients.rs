@@ -15,6 +15,7 @@ mod frames;
 mod gate;
 mod login;
 mod new_producers;
+mod own_calls;
 mod pipeline;
 mod quotas;
 mod screen;

@@ -2,11 +2,13 @@
 //!
 //! # Invariant
 //!
-//! It only reads. However many browsers look at one node, the cluster is asked as if by one.
+//! It only reads. However many browsers look at one node, the whole cluster is asked as if by one.
 
 mod assets;
+mod details;
 mod packed;
 mod traffic;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,8 +19,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use hawser_model::{NodeId, Timestamp, TopicId};
-use hawser_protocol::peer::status_query::{Answer, GroupLag, Overview, Question};
+use hawser_model::{NodeId, Offset, PartitionId, Timestamp, TopicId};
+use hawser_protocol::peer::status_query::{Answer, GroupLag, Overview, PartitionView, Question};
 use hawser_storage::Owner;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -43,6 +45,7 @@ pub struct Console {
     traffic: Mutex<Traffic>,
     cluster: Cache<Packed>,
     groups: Cache<Packed>,
+    usage: usage::Reports,
 }
 
 #[derive(Serialize)]
@@ -62,20 +65,35 @@ struct ClusterReport<'a> {
 
 #[derive(Default, Serialize)]
 struct GroupsReport {
-    groups: Vec<GroupLag>,
+    groups: Vec<Coordinated>,
     /// The groups that these brokers coordinate are missing.
     silent: Vec<NodeId>,
     /// How many groups did not fit their brokers' answers.
     left_out: usize,
 }
 
+#[derive(Serialize)]
+struct Coordinated {
+    #[serde(flatten)]
+    lag: GroupLag,
+    coordinator: NodeId,
+}
+
+#[derive(Serialize)]
+struct PartitionReport {
+    #[serde(flatten)]
+    view: PartitionView,
+    /// Its log start offset and high watermark, if its leader answered.
+    offsets: Option<[Offset; 2]>,
+}
+
 impl Console {
-    pub fn routes(
+    pub fn new(
         owner: Owner,
         peers: Arc<Peers>,
         status_collector: Arc<StatusCollector>,
-    ) -> Router {
-        let console = Self {
+    ) -> Arc<Self> {
+        Arc::new(Self {
             owner,
             peers,
             status_collector,
@@ -83,14 +101,19 @@ impl Console {
             traffic: Mutex::default(),
             cluster: Cache::new(CLUSTER_FRESHNESS),
             groups: Cache::new(GROUPS_FRESHNESS),
-        };
+            usage: usage::Reports::default(),
+        })
+    }
+
+    pub fn routes(self: Arc<Self>) -> Router {
         Router::new()
             .route("/", get(assets::index))
             .route("/console/{*file}", get(assets::file))
             .route(api::CLUSTER, get(cluster))
             .route(api::GROUPS, get(groups))
             .route(api::PARTITIONS, get(partitions))
-            .with_state(Arc::new(console))
+            .merge(details::routes())
+            .with_state(self)
     }
 
     async fn report_on_cluster(&self) -> Packed {
@@ -120,22 +143,20 @@ impl Console {
     }
 
     async fn report_on_groups(&self) -> Packed {
-        let is_old = |(at, _): &(Timestamp, _)| clock::now().wall - *at > GROUPS_FRESHNESS;
-        if self.overview.lock().as_ref().is_none_or(is_old) {
-            self.refresh_overview().await;
-        }
-        let questions = self.brokers().into_iter().map(|id| (id, Question::Groups));
+        let questions = self.current_brokers().await.into_iter().map(|id| (id, Question::Groups));
         let mut report = GroupsReport::default();
         for (id, answer) in self.status_collector.ask(questions).join_all().await {
             match answer {
                 Some(Answer::Groups { groups, left_out }) => {
-                    report.groups.extend(groups);
+                    report
+                        .groups
+                        .extend(groups.into_iter().map(|lag| Coordinated { lag, coordinator: id }));
                     report.left_out += left_out;
                 }
                 _ => report.silent.push(id),
             }
         }
-        report.groups.sort_by(|a, b| a.group.cmp(&b.group));
+        report.groups.sort_by(|a, b| a.lag.group.cmp(&b.lag.group));
         Packed::new(&report)
     }
 
@@ -149,6 +170,14 @@ impl Console {
         overview.peers.iter().for_each(|(id, address)| self.peers.locate(*id, address));
         *self.overview.lock() = Some((clock::now().wall, Arc::new(overview)));
         true
+    }
+
+    async fn current_brokers(&self) -> Vec<NodeId> {
+        let is_old = |(at, _): &(Timestamp, _)| clock::now().wall - *at > GROUPS_FRESHNESS;
+        if self.overview.lock().as_ref().is_none_or(is_old) {
+            self.refresh_overview().await;
+        }
+        self.brokers()
     }
 
     fn brokers(&self) -> Vec<NodeId> {
@@ -174,7 +203,32 @@ async fn partitions(
     Path((topic, first)): Path<(TopicId, u32)>,
 ) -> Response {
     match console.status_collector.ask_controllers(Question::Partitions { topic, first }).await {
-        Some(Answer::Partitions(page)) => Json(page).into_response(),
+        Some(Answer::Partitions(page)) => {
+            Json(with_offsets(&console, topic, page).await).into_response()
+        }
         _ => (StatusCode::SERVICE_UNAVAILABLE, "no controller answered in time").into_response(),
     }
+}
+
+async fn with_offsets(
+    console: &Console,
+    topic: TopicId,
+    page: Vec<PartitionView>,
+) -> Vec<PartitionReport> {
+    let mut led = BTreeMap::<_, Vec<_>>::new();
+    for &PartitionView { index, ref replicas, .. } in &page {
+        if let Some(leader) = replicas.iter().find(|it| it.leads) {
+            led.entry(leader.place.broker).or_default().push(PartitionId { topic, index });
+        }
+    }
+    let questions = led.into_iter().map(|(leader, ids)| (leader, Question::Extents(ids)));
+    let mut offsets = BTreeMap::new();
+    for (_, answer) in console.status_collector.ask(questions).join_all().await {
+        if let Some(Answer::Extents(extents)) = answer {
+            offsets.extend(extents.iter().map(|it| (it.partition.index, [it.start, it.end])));
+        }
+    }
+    page.into_iter()
+        .map(|view| PartitionReport { offsets: offsets.remove(&view.index), view })
+        .collect()
 }

@@ -6,6 +6,7 @@ mod listener;
 mod login;
 mod mirrors;
 mod objects;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use tokio::runtime::Handle;
 pub use self::guard::Guard;
 pub use self::listener::serve;
 use crate::api::{self, DiskToOpen, Health, Injection, Phase};
+use crate::console::Console;
 use crate::controller_store::ControllerStore;
 use crate::disks::Disks;
 use crate::disks::folders::Folders;
@@ -53,6 +55,7 @@ pub struct Http {
     pub broker: Option<(Arc<Relay>, Arc<Disks>)>,
     pub mirrors: Option<Arc<Mirrors>>,
     pub status_collector: Arc<StatusCollector>,
+    pub console: Arc<Console>,
     pub helpers: Handle,
     pub tiering: Tiering,
 }
@@ -82,6 +85,7 @@ impl Http {
             .route(api::POWER_CUT, post(cut_power))
             .merge(mirrors::routes())
             .merge(objects::routes())
+            .merge(usage::routes())
             .with_state(Arc::new(self))
     }
 
@@ -115,13 +119,14 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
     let thread = node.status_collector.thread.clone();
     let text = thread.spawn(async move {
         let status_collector = &node.status_collector;
-        let (broker_metrics, lags, overview) = tokio::join!(
+        let (broker_metrics, lags, overview, cluster) = tokio::join!(
             status_collector.own_broker_metrics(),
             status_collector.own_lags(),
-            status_collector.own_overview()
+            status_collector.own_overview(),
+            status_collector.own_metadata()
         );
         let mirrors = node.mirrors.as_ref().map(|it| it.lags()).unwrap_or_default();
-        let text = node.metrics.text(broker_metrics, lags, overview, mirrors);
+        let text = node.metrics.text(broker_metrics, lags, overview, mirrors, cluster.as_ref());
         if is_open { text } else { plain::from_open_metrics(&text) }
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())

@@ -55,6 +55,7 @@ mod status_query;
 mod threads;
 mod tiering;
 mod tls;
+mod usage;
 
 pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;

@@ -8,35 +8,37 @@ mod cluster;
 mod groups;
 mod mirrors;
 pub mod plain;
+mod process;
+mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use hawser_broker::BrokerMetrics;
 use hawser_mirror::progress::Lags;
+use hawser_model::metadata::Cluster;
 use hawser_model::text::escape_lines;
 use hawser_protocol::peer::status_query::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::{log, process, shortage};
+use crate::{log, shortage};
 
 macro_rules! metrics {
     ($($(#[doc = $help:literal])+ $name:ident: $kind:ty,)*) => {
         #[derive(Default)]
         pub struct Metrics {
             $($(#[doc = $help])+ pub $name: $kind,)*
+            pub traffic: traffic::Traffic,
         }
 
         impl Metrics {
-            fn registry(&self) -> Registry {
-                let mut registry = Registry::with_prefix("hawser");
+            fn register(&self, registry: &mut Registry) {
                 $(
                     let help = concat!($($help),+).trim().trim_end_matches('.');
                     registry.register(stringify!($name), help, self.$name.clone());
                 )*
-                registry
             }
         }
     };
@@ -144,10 +146,17 @@ impl Metrics {
         lags: Option<Vec<GroupLag>>,
         overview: Option<Arc<Overview>>,
         mirrors: Vec<(String, Lags)>,
+        cluster: Option<&Cluster>,
     ) -> String {
         self.log_lines_dropped.inner().store(log::dropped_lines(), Ordering::Relaxed);
         self.resource_shortages.inner().store(shortage::count(), Ordering::Relaxed);
-        let mut registry = self.registry();
+        let mut all = Registry::default();
+        all.register_collector(Box::new(process::Reading));
+        let registry = all.sub_registry_with_prefix("hawser");
+        self.register(registry);
+        if let Some(cluster) = cluster {
+            registry.register_collector(Box::new(self.traffic.reading(cluster)));
+        }
         if let Some(broker_metrics) = broker_metrics {
             registry.register_collector(Box::new(broker::Reading(broker_metrics)));
         }
@@ -158,13 +167,8 @@ impl Metrics {
             registry.register_collector(Box::new(cluster::Reading(overview)));
         }
         registry.register_collector(Box::new(mirrors::Reading(mirrors)));
-        let mut text = format!(
-            "# HELP process_cpu_seconds Seconds of CPU time used by all threads of this node.\n\
-             # TYPE process_cpu_seconds counter\n\
-             process_cpu_seconds_total {}\n",
-            process::processor_time().as_secs_f64()
-        );
-        prometheus_client::encoding::text::encode(&mut text, &registry)
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &all)
             .expect("writing to a string cannot fail");
         text
     }

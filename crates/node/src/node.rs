@@ -172,7 +172,7 @@ impl<'a> Node<'a> {
         status_collector: Arc<StatusCollector>,
     ) {
         let (broker, mirrors) = broker.unzip();
-        let console = Console::routes(
+        let console = Console::new(
             self.owner.clone(),
             Arc::clone(&self.peers),
             Arc::clone(&status_collector),
@@ -187,11 +187,12 @@ impl<'a> Node<'a> {
             broker,
             mirrors,
             status_collector,
+            console: Arc::clone(&console),
             helpers: self.helpers.clone(),
             tiering: self.tiering.clone(),
         };
         let guard = Guard::new(self.config, self.authenticator.clone());
-        let routes = guard.around(http.routes().merge(console));
+        let routes = guard.around(http.routes().merge(console.routes()));
         thread.spawn(http::serve(listener, routes, self.tls.clone()));
     }
 

@@ -7,10 +7,11 @@
 //! thread of their own, and use a state machine's thread only to copy numbers out.
 
 mod cache;
+mod details;
 mod recorder;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_broker::{Broker, BrokerMetrics};
@@ -18,7 +19,9 @@ use hawser_controller::Controller;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer;
-use hawser_protocol::peer::status_query::{Answer, GroupLag, Message, Overview, Question};
+use hawser_protocol::peer::status_query::{
+    Answer, GroupLag, Load, Message, Overview, Question, Subject,
+};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -27,6 +30,7 @@ use tokio::task::JoinSet;
 pub use self::cache::Cache;
 pub use self::recorder::RECORDED_SECONDS;
 use self::recorder::Recorder;
+use crate::clients::Clients;
 use crate::inspector::Inspector;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -39,11 +43,15 @@ const GROUPS_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// this.
 const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
+const MOST_ANSWER_BYTES: usize = 4 << 20;
 
 pub struct StatusCollector {
     pub thread: Handle,
     peers: Arc<Peers>,
     machines: Machines,
+    metrics: Arc<Metrics>,
+    /// The way to this node's broker, and threads for long work.
+    broker: OnceLock<(Arc<Clients>, Handle)>,
     recorder: Recorder,
     overview: Cache<Option<Arc<Overview>>>,
     lags: Cache<Option<Vec<GroupLag>>>,
@@ -67,7 +75,9 @@ impl StatusCollector {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         let status_collector = Arc::new(Self {
-            recorder: Recorder::start(&thread, machines.broker.clone(), metrics),
+            recorder: Recorder::start(&thread, machines.broker.clone(), Arc::clone(&metrics)),
+            metrics,
+            broker: OnceLock::new(),
             thread,
             peers,
             machines,
@@ -82,6 +92,30 @@ impl StatusCollector {
         status_collector
     }
 
+    /// Starts to answer the questions about this node's broker's clients, topics and groups.
+    pub fn look_up_with(self: &Arc<Self>, clients: Arc<Clients>, helpers: Handle) {
+        self.broker.get_or_init(|| (clients, helpers));
+        self.thread.spawn(Arc::clone(self).end_periods());
+    }
+
+    async fn end_periods(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(Load::SECONDS)).await;
+            if let Some(cluster) = self.own_metadata().await {
+                self.metrics.traffic.accounts.end_period(&cluster);
+            }
+        }
+    }
+
+    async fn details(&self, subject: Subject) -> Option<Answer> {
+        let (broker, helpers) = self.broker.get()?;
+        Some(match details::look_up(broker, helpers, subject).await.map(|it| it.to_string()) {
+            Ok(json) if json.len() <= MOST_ANSWER_BYTES => Answer::Details(json),
+            Ok(_) => Answer::Failed("that is too large to show; use the command line".to_owned()),
+            Err(why) => Answer::Failed(format!("{why:#}")),
+        })
+    }
+
     /// Yields each answer as it comes, or `None` for a node that gives none in time.
     pub fn ask(
         self: &Arc<Self>,
@@ -90,7 +124,7 @@ impl StatusCollector {
         let mut answers = JoinSet::new();
         self.waiting.lock().retain(|_, asker| !asker.is_closed());
         for (node, question) in questions {
-            let is_relayed = matches!(question, Question::Groups);
+            let is_relayed = matches!(question, Question::Groups | Question::Details(_));
             let time_limit = if is_relayed { GROUPS_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
             let (id, (asker, answer)) =
                 (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
@@ -183,19 +217,22 @@ impl StatusCollector {
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
             }
+            Question::Usage { topic } => {
+                Answer::Usage(self.metrics.traffic.accounts.usage(topic.as_deref()))
+            }
+            Question::Details(subject) => self.details(subject).await?,
         })
     }
 }
 
 /// The answer shares a link with heartbeats, so it has only as many groups as fit a few megabytes.
 fn within_one_answer(mut groups: Vec<GroupLag>) -> Answer {
-    const MOST_BYTES: usize = 4 << 20;
     const ROW_BYTES: usize = 32;
     let (count, mut bytes) = (groups.len(), 0);
     groups.retain(|group| {
         let topics = group.topics.iter().map(|lag| ROW_BYTES + lag.topic.len());
         let with_it = bytes + ROW_BYTES + group.group.len() + topics.sum::<usize>();
-        (with_it <= MOST_BYTES).then(|| bytes = with_it).is_some()
+        (with_it <= MOST_ANSWER_BYTES).then(|| bytes = with_it).is_some()
     });
     Answer::Groups { left_out: count - groups.len(), groups }
 }

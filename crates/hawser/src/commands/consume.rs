@@ -5,16 +5,14 @@
 //! Each record is printed once and in its partition's order, whoever leads meanwhile. A group's
 //! offsets are committed only after the records before them have been printed.
 
-mod aborted;
-
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use hawser_node::client::Aborted;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
-use self::aborted::Aborted;
 use crate::remote::{self, Brokers, Group, Isolation, Offsets, Position, Target};
 use crate::show::Format;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use hawser_node::client::{Membership, group_exists};
 use hawser_protocol::kafka::client::Call;
-use hawser_protocol::kafka::consumer::{self, Assignment};
 use hawser_protocol::kafka::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -12,44 +12,15 @@ use hawser_protocol::kafka::messages::{
     ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
     FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest, TopicName,
 };
-use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use serde::Serialize;
 
 use super::{Brokers, Offsets, check};
 
 const FIND_COORDINATOR_VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;
 const OFFSET_COMMIT_VERSION: i16 = 8;
-const DESCRIBE_GROUPS_VERSION: i16 = 6;
-const CONSUMER_GROUP_DESCRIBE_VERSION: i16 = 1;
 const DELETE_GROUPS_VERSION: i16 = 2;
 
 pub struct Group<'a>(pub &'a str);
-
-pub struct Membership {
-    pub state: String,
-    pub members: Vec<Member>,
-}
-
-#[derive(Serialize)]
-pub struct Member {
-    pub id: String,
-    pub client_id: String,
-    pub host: String,
-    /// The member's assigned partitions, by topic.
-    pub partitions: BTreeMap<String, Vec<i32>>,
-}
-
-impl Member {
-    fn new(
-        [id, client_id, host]: [StrBytes; 3],
-        assigned: impl Iterator<Item = (TopicName, Vec<i32>)>,
-    ) -> Self {
-        let partitions = assigned.map(|(topic, indexes)| (topic.to_string(), indexes)).collect();
-        let host = host.trim_start_matches('/').to_owned();
-        Self { id: id.to_string(), client_id: client_id.to_string(), host, partitions }
-    }
-}
 
 impl Group<'_> {
     /// `None` if there is no such group.
@@ -99,39 +70,23 @@ impl Group<'_> {
     pub fn delete(&self, brokers: &mut Brokers) -> Result<()> {
         let request = DeleteGroupsRequest::default().with_groups_names(vec![self.id()]);
         self.ask(brokers, &request, DELETE_GROUPS_VERSION, |answer| {
-            answer.results.iter().try_for_each(|it| exists(it.error_code).map(drop))
+            answer.results.iter().try_for_each(|it| group_exists(it.error_code).map(drop))
         })
     }
 
     fn classic(&self, brokers: &mut Brokers) -> Result<Option<Membership>> {
         let request = DescribeGroupsRequest::default().with_groups(vec![self.id()]);
-        self.ask(brokers, &request, DESCRIBE_GROUPS_VERSION, |mut answer| {
-            let group = answer.groups.pop().context("the coordinator named no group")?;
-            let is_consumer = group.protocol_type.as_str() == consumer::PROTOCOL_TYPE;
-            let members = group.members.into_iter().map(|it| {
-                let given =
-                    is_consumer.then(|| consumer::decode::<Assignment>(&it.member_assignment));
-                let topics = given.flatten().unwrap_or_default().assigned_partitions.into_iter();
-                let topics = topics.map(|topic| (topic.topic, topic.partitions));
-                Member::new([it.member_id, it.client_id, it.client_host], topics)
-            });
-            let (state, members) = (group.group_state.to_string(), members.collect());
-            Ok(exists(group.error_code)?.then_some(Membership { state, members }))
-        })
+        self.ask(brokers, &request, Membership::CLASSIC_VERSION, Membership::classic)
     }
 
     fn broker_assigned(&self, brokers: &mut Brokers) -> Result<Option<Membership>> {
         let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![self.id()]);
-        self.ask(brokers, &request, CONSUMER_GROUP_DESCRIBE_VERSION, |mut answer| {
-            let group = answer.groups.pop().context("the coordinator named no group")?;
-            let members = group.members.into_iter().map(|it| {
-                let topics = it.assignment.topic_partitions.into_iter();
-                let topics = topics.map(|topic| (topic.topic_name, topic.partitions));
-                Member::new([it.member_id, it.client_id, it.client_host], topics)
-            });
-            let (state, members) = (group.group_state.to_string(), members.collect());
-            Ok(exists(group.error_code)?.then_some(Membership { state, members }))
-        })
+        self.ask(
+            brokers,
+            &request,
+            Membership::BROKER_ASSIGNED_VERSION,
+            Membership::broker_assigned,
+        )
     }
 
     fn id(&self) -> GroupId {
@@ -153,8 +108,4 @@ impl Group<'_> {
         });
         outcome.with_context(|| format!("group '{}'", self.0))
     }
-}
-
-fn exists(code: i16) -> Result<bool> {
-    if code == ErrorCode::GroupIdNotFound.code() { Ok(false) } else { check(code).map(|()| true) }
 }

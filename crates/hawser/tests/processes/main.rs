@@ -26,6 +26,7 @@ mod security;
 mod shell;
 mod shortages;
 mod tls;
+mod traffic;
 mod two_clusters;
 mod verify;
 mod watching;

@@ -34,7 +34,7 @@ export function groupTable(groups, brief) {
   ];
   const [before, after] = [
     [
-      ["State", stateBadge],
+      ["State", (row) => badge(...standing(row))],
       ["Members", figure("members"), "number"],
       ["Partitions", figure("partitions"), "number"],
       ["Max partition lag", figure("worst_records"), "number"],
@@ -42,7 +42,7 @@ export function groupTable(groups, brief) {
     [["", (row) => bar(row.records / top, "move"), "wide"]],
   ].map((columns) => (brief ? [] : columns));
   const names = [
-    ["Group", (row) => h("b", row.group)],
+    ["Group", ({ group }) => h("a.name", { href: `#/group/${encodeURIComponent(group)}` }, group)],
     ["Topic", (row) => row.topic ?? "–"],
   ];
   return [
@@ -53,7 +53,8 @@ export function groupTable(groups, brief) {
   ];
 }
 
-function stateBadge({ state }) {
-  if (state === "Empty") return badge("idle", "no members");
-  return state === "Stable" ? badge("good", "stable") : badge("warn", "rebalancing");
+/** A tone, and words for it. */
+export function standing({ state }) {
+  if (state === "Empty") return ["idle", "no members"];
+  return state === "Stable" ? ["good", "stable"] : ["warn", "rebalancing"];
 }

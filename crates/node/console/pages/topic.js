@@ -3,7 +3,9 @@
 import { placeKey } from "../cluster.js";
 import { h } from "../dom.js";
 import { bytes, number, rate } from "../format.js";
-import { card, empty, stat, table } from "../parts/common.js";
+import { answered, card, empty, stat, table } from "../parts/common.js";
+import { usageTable } from "../parts/usage.js";
+import { groupTable } from "./groups.js";
 
 /** The partitions on one page, which is as many as the controller returns at once. */
 const PAGE = 100;
@@ -14,7 +16,15 @@ const REPLICA_STATES = {
   Behind: ["idle", "out of the ISR"],
 };
 
-export const needs = (_, id, first = 0) => [`partitions/${id}/${first}`];
+function paths({ brokers }, { id, name }, first) {
+  const broker = brokers.find((it) => it.stats) ?? brokers[0];
+  return [`partitions/${id}/${first}`, `topic-usage/${name}`, `configs/${broker.id}/${name}`];
+}
+
+export function needs({ cluster }, id, first = 0) {
+  const topic = cluster?.topics?.find((it) => it.id === id);
+  return topic ? [...paths(cluster, topic, first), "groups"] : [];
+}
 
 export function view(state, id, first = 0) {
   const { topics, places } = state.cluster;
@@ -24,18 +34,49 @@ export function view(state, id, first = 0) {
     to >= 0 && to < topic.partitions && h("a", { href: `#/topic/${id}/${to}` }, words);
   const replicas = (leads) => (partition) =>
     partition.replicas.filter((it) => it.leads === leads).map((it) => chip(it, places));
+  const [page, usage, configs] = paths(state.cluster, topic, first);
+  const offset = (end) => (it) => (it.offsets ? number(it.offsets[end]) : "–");
   const partitions = table(
-    state.answers[needs(state, id, first)[0]] ?? [],
+    state.answers[page] ?? [],
     ["Partition", (it) => h("b", it.index)],
     ["Leader", replicas(true)],
     ["Followers", replicas(false)],
+    ["Start offset", offset(0), "number"],
+    ["End offset", offset(1), "number"],
     ["Size", (it) => bytes(it.bytes), "number"],
+    ["", (it) => h("a.name", { href: `#/records/${id}/${it.index}` }, "Messages"), "number"],
   );
   const aside = [turn(first - PAGE, "Previous"), turn(first + PAGE, "Next")];
-  return [summary(topic), card({ title: "Partitions", aside, name: "partitions" }, partitions)];
+  const clients = answered(state, usage, (it) => usageTable(it, "clients", { isOfTopic: true }));
+  const groups = answered(state, "groups", (report) => readers(report.groups, topic.name));
+  return [
+    summary(topic, state.answers[usage]),
+    h(
+      "div.pair",
+      card({ title: "Busiest clients", name: "clients" }, clients),
+      card({ title: "Groups", name: "groups" }, groups),
+    ),
+    card({ title: "Partitions", aside, name: "partitions" }, partitions),
+    card({ title: "Configs", name: "configs" }, answered(state, configs, configList)),
+  ];
 }
 
-function summary({ name, under_replicated, partitions, replicas, bytes: size, bytes_per_second }) {
+function readers(groups, name) {
+  const narrow = (it) => ({ ...it, topics: it.topics.filter(({ topic }) => topic === name) });
+  return groupTable(
+    groups.map(narrow).filter((it) => it.topics.length > 0),
+    10,
+  );
+}
+
+function configList(configs) {
+  const item = ({ name, value, is_set }) =>
+    h("div.row", h("span.label", name, is_set && h("span.tag", "set")), h(is_set ? "b" : "span", value));
+  return h("div.columns", configs.toSorted((a, b) => b.is_set - a.is_set).map(item));
+}
+
+function summary({ name, under_replicated, partitions, replicas, bytes: size }, usage) {
+  const traffic = (way) => (usage ? rate((usage.topics[0]?.[way] ?? 0) / usage.seconds) : "–");
   const words = under_replicated
     ? `${number(under_replicated)} under-replicated`
     : "Every replica is in sync";
@@ -45,7 +86,8 @@ function summary({ name, under_replicated, partitions, replicas, bytes: size, by
     stat("Partitions", number(partitions)),
     stat("Replication factor", replicas),
     stat("Size", bytes(size)),
-    stat("Writes", rate(bytes_per_second)),
+    stat("In", traffic("bytes_in")),
+    stat("Out", traffic("bytes_out")),
   );
 }
 

@@ -9,6 +9,10 @@ export function card({ title, aside, name }, ...body) {
 
 export const empty = (words) => h("p.empty", words);
 
+/** What `view` makes of a path's answer, or else why there is none. */
+export const answered = ({ answers, refusals }, path, view) =>
+  path in answers ? view(answers[path]) : empty(refusals[path] ?? "");
+
 export const badge = (tone, words) => h("span.badge", { class: tone }, words);
 
 export const bar = (share, tone = "good") =>

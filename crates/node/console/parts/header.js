@@ -3,7 +3,13 @@
 import { h } from "../dom.js";
 import { capital, clock } from "../format.js";
 
-const TABS = { overview: ["broker"], topics: ["topic"], groups: [], events: [] };
+const TABS = {
+  overview: ["broker"],
+  topics: ["topic", "records"],
+  groups: ["group"],
+  clients: [],
+  events: [],
+};
 
 export function header({ cluster, silence }, page) {
   const tab = ([name, within]) => {

@@ -96,6 +96,7 @@ impl Outbox {
 impl Clients {
     fn hand_out(&self, answers: impl IntoIterator<Item = (RequestId, Response)>) {
         let pipelines = self.pipelines.read();
+        let (now, mut times) = (std::time::Instant::now(), Vec::new());
         for (id, mut response) in answers {
             let pipeline = &pipelines[&id.connection];
             encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
@@ -111,8 +112,10 @@ impl Clients {
                 response = Response::HangUp;
                 (0, None)
             });
-            pipeline.answer(id.serial, response, bytes, held);
+            let (key, asked_at) = pipeline.answer(id.serial, response, bytes, held);
+            times.push((key, now - asked_at));
         }
+        self.metrics.traffic.note_answers(times);
     }
 }
 

@@ -25,6 +25,7 @@ use super::screen::{Screen, UserScreen};
 use crate::eviction_pool::PoolEntry;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
+use crate::usage::Tab;
 
 /// Responses that are ready together go out in one write, up to about this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
@@ -105,6 +106,8 @@ impl Connection<'_> {
             self.pool_entry.lock().take();
         }
         let meter = self.clients.limiter.meter(user.name.clone());
+        let ledger = &self.clients.metrics.traffic.accounts.ledger;
+        let tab = ledger.tab(self.id.0, user.name.clone(), self.client);
         let share = self.pipeline.belongs_to(match self.clients.authenticator {
             Some(_) => self.clients.shares.of(&user.name),
             None => self.clients.shares.of(self.client),
@@ -123,8 +126,8 @@ impl Connection<'_> {
         // connection.
         tokio::select! {
             biased;
-            _ = self.write(output, &meter) => {}
-            () = self.read_to_end(frames, screen, &meter) => {}
+            _ = self.write(output, &meter, &tab) => {}
+            () = self.read_to_end(frames, screen, &meter, &tab) => {}
             () = self.idle() => {}
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
@@ -137,8 +140,9 @@ impl Connection<'_> {
         frames: Frames<'_, impl AsyncRead + Unpin>,
         screen: UserScreen,
         meter: &Meter<'_>,
+        tab: &Tab<'_>,
     ) {
-        let Err(end) = self.read(frames, screen, meter).await;
+        let Err(end) = self.read(frames, screen, meter, tab).await;
         if !matches!(end, End::Closed(_)) {
             self.evict(end);
         }
@@ -150,6 +154,7 @@ impl Connection<'_> {
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
         mut user_screen: UserScreen,
         meter: &Meter<'_>,
+        tab: &Tab<'_>,
     ) -> Result<Infallible, End> {
         let Clients { authenticator, decoder, metrics, new_producers, unread, .. } = self.clients;
         let (mut usual_producer, mut account) = (None, self.pipeline.share().account());
@@ -181,6 +186,7 @@ impl Connection<'_> {
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }
+            tab.charge_request(&request);
             unread.restrain(&mut request);
             if meter.is_on() {
                 meter.charge_request(&mut request, frame_bytes);
@@ -248,9 +254,10 @@ impl Connection<'_> {
         &self,
         mut output: impl AsyncWrite + Unpin,
         meter: &Meter<'_>,
+        tab: &Tab<'_>,
     ) -> io::Result<()> {
         loop {
-            let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter);
+            let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter, tab);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.remaining() as u64);
             if bytes.is_shared() {
                 let sharing = timeout(LONGEST_SHARING, self.send(&mut output, &mut bytes));
@@ -287,10 +294,11 @@ impl Connection<'_> {
 
     /// Encodes this response and those that are ready after it. The flag says whether the
     /// connection must be closed once they are written.
-    fn gather(&self, first: (Header, Response), meter: &Meter) -> (Outgoing, bool) {
+    fn gather(&self, first: (Header, Response), meter: &Meter, tab: &Tab) -> (Outgoing, bool) {
         let mut bytes = Outgoing::with_capacity(USUAL_ANSWER_BYTES);
         let mut next = Some(first);
         while let Some((header, mut response)) = next {
+            tab.charge_answer(&response);
             if meter.is_on() {
                 meter.charge_answer(&mut response);
             }

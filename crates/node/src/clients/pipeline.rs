@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
+use std::time::Instant;
 
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response, must_await};
@@ -48,6 +49,7 @@ struct State {
 
 struct Slot {
     header: Header,
+    asked_at: Instant,
     answer_bytes: usize,
     stage: Stage,
 }
@@ -96,6 +98,7 @@ impl Pipeline {
         state.is_reading = false;
         state.slots.push_back(Slot {
             header,
+            asked_at: Instant::now(),
             answer_bytes: 0,
             stage: Stage::Asked { _pass: pass },
         });
@@ -108,7 +111,14 @@ impl Pipeline {
         state.slots[(serial - state.first) as usize].header.version
     }
 
-    pub fn answer(&self, serial: u64, response: Response, bytes: usize, held: Option<Held>) {
+    /// Returns the type of the request, and when it went to the broker.
+    pub fn answer(
+        &self,
+        serial: u64,
+        response: Response,
+        bytes: usize,
+        held: Option<Held>,
+    ) -> (ApiKey, Instant) {
         let mut state = self.state.lock();
         let (response, held) =
             if state.is_abandoned { (Response::Silence, None) } else { (response, held) };
@@ -122,6 +132,7 @@ impl Pipeline {
         if index == 0 || state.wants_room || !state.large.is_empty() {
             state.wake();
         }
+        (state.slots[index].header.key, state.slots[index].asked_at)
     }
 
     /// Discards all responses, present and future, because the connection has closed.

@@ -222,7 +222,7 @@ fn label(path: &str) -> [(&'static str, String); 1] {
     [("disk", super::escape(path))]
 }
 
-fn histogram(mut metric: MetricEncoder, waits: &WaitHistogram) -> fmt::Result {
+pub fn histogram(mut metric: MetricEncoder, waits: &WaitHistogram) -> fmt::Result {
     let buckets =
         waits.buckets().map(|(bound, n)| (bound.map_or(f64::MAX, |it| it.as_secs_f64()), n));
     let buckets: Vec<_> = buckets.collect();

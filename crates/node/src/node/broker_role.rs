@@ -66,6 +66,7 @@ impl Node<'_> {
             metrics,
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
+        status.look_up_with(Arc::clone(&clients), self.helpers.clone());
         let awaits_operator = Arc::new(Notify::new());
         let relay = Relay::new(events.clone());
         let to_broker = (events.clone(), Arc::clone(&relay));

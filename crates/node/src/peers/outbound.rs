@@ -17,6 +17,7 @@ use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::{Channel, Message};
+use prometheus_client::metrics::counter::Counter;
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -50,6 +51,7 @@ pub struct Link {
     outbox: Mailbox<Message>,
     /// Taken from the outbox, and not encoded yet.
     batch: Vec<Message>,
+    sent_bytes: Counter,
     failures: usize,
     /// Whether a connection to the peer has succeeded since the peer was last reported down.
     was_up: bool,
@@ -70,6 +72,7 @@ impl Link {
             address,
             outbox: Mailbox::new(),
             batch: Vec::new(),
+            sent_bytes: peers.metrics.traffic.bytes_sent_to(to),
             failures: 0,
             was_up: false,
         };
@@ -155,7 +158,9 @@ impl Link {
                 let shared = shared.or_else(|| self.peers.broadcasts.frame_of(&message, level));
                 let before = unsent.remaining();
                 unsent.push(message, shared);
-                self.peers.metrics.peer_sent_bytes.inc_by((unsent.remaining() - before) as u64);
+                let bytes = (unsent.remaining() - before) as u64;
+                self.peers.metrics.peer_sent_bytes.inc_by(bytes);
+                self.sent_bytes.inc_by(bytes);
             }
             tokio::select! {
                 biased;

@@ -185,7 +185,7 @@ impl PartitionResult {
         self.result.as_ref().map_or(&[], |fetched| &fetched.batches)
     }
 
-    fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.batches().iter().map(Batch::size).sum()
     }
 

@@ -6,6 +6,7 @@
 
 mod overview;
 mod stats;
+mod usage;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use overview::{ClusterEvent, Overview, PartitionView, ReplicaView, Severity, TopicSummary};
 pub use stats::{BrokerStats, DiskStats, SecondStats};
+pub use usage::{Load, Usage, UsageRow};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -40,6 +42,17 @@ pub enum Question {
     Groups,
     /// For a broker: the committed offset range of each of these partitions that it leads.
     Extents(Vec<PartitionId>),
+    /// For a broker: who causes its load, or that of one topic.
+    Usage { topic: Option<String> },
+    /// For a broker. The asker has checked its visitor's rights.
+    Details(Subject),
+}
+
+#[derive(Clone, Debug)]
+pub enum Subject {
+    Configs { topic: String },
+    Members { group: String },
+    Records { topic: String, partition: u32, from: u64 },
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +66,10 @@ pub enum Answer {
         left_out: usize,
     },
     Extents(Vec<Extent>),
+    Usage(Usage),
+    /// JSON, for the browser.
+    Details(String),
+    Failed(String),
 }
 
 /// A partition's log start offset and high watermark.
@@ -95,6 +112,13 @@ hawser_format::schema! {
         2 BrokerStats { 0 seconds: u32 },
         3 Groups,
         4 Extents(list: Vec<PartitionId>),
+        5 Usage { 0 topic: Option<String> },
+        6 Details(subject: Subject),
+    }
+    enum Subject {
+        0 Configs { 0 topic: String },
+        1 Members { 0 group: String },
+        2 Records { 0 topic: String, 1 partition: u32, 2 from: u64 },
     }
     enum Answer {
         0 Overview(overview: Arc<Overview>),
@@ -102,6 +126,9 @@ hawser_format::schema! {
         2 BrokerStats(stats: BrokerStats),
         3 Groups { 0 groups: Vec<GroupLag>, 1 left_out: usize },
         4 Extents(list: Vec<Extent>),
+        5 Usage(usage: Usage),
+        6 Details(json: String),
+        7 Failed(why: String),
     }
     struct Extent { 0 partition: PartitionId, 1 start: Offset, 2 end: Offset }
     struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }

@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_harness::{Node, wait_until};
 use hawser_model::metadata::Operation::*;
 
-use super::{Locked, on_cluster, on_topic, one_broker, password};
+use super::{Locked, on_cluster, on_group, on_topic, one_broker, password};
 
 /// `line` is a method, a path and perhaps a body.
 pub fn answer(node: &Node, line: &str, headers: &[&str]) -> String {
@@ -125,5 +125,30 @@ fn a_node_that_is_out_of_touch_serves_only_the_admin_until_it_is_in_touch_again(
     assert_eq!(["GET /health", "GET /ready"].map(|line| status(alone[0], line, &[])), [200, 503]);
     others.iter().try_for_each(|&id| locked.cluster.resume(id))?;
     wait_until("the user to be served again", || answers(&truck) == [200; 2])?;
+    locked.finish()
+}
+
+#[test]
+fn the_console_shows_records_configs_and_members_only_to_those_who_may_see_them() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    crate::shell::feed(&mut locked.hawser("admin", "produce scans"), "parcel-17")?;
+    hawser_harness::run(&mut locked.hawser("admin", "consume scans -n 1 --group billing"))?;
+    let (mut admin, truck) = (locked.log_in("admin")?, login("truck", &password("truck")));
+    let lines = ["records/1/scans/0/0", "configs/1/scans", "members/1/of-billing"];
+    let lines = lines.map(|path| format!("GET /api/{path}"));
+    let rights = [
+        on_topic(Read, "scans"),
+        on_topic(DescribeConfigs, "scans"),
+        on_group(Describe, "billing"),
+    ];
+    for (granted, right) in rights.into_iter().enumerate() {
+        admin.set_acls(&[on_cluster(Describe), right], &[])?;
+        for node in locked.cluster.nodes() {
+            wait_until("the right", || status(node, &lines[granted], &[&truck]) == 200)?;
+            let mut others = lines.iter().filter(|it| **it != lines[granted]);
+            assert!(others.all(|line| status(node, line, &[&truck]) == 403), "{right:?}");
+            assert_eq!(answer(node, &lines[0], &[&truck]).contains("parcel-17"), granted == 0);
+        }
+    }
     locked.finish()
 }

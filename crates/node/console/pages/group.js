@@ -1,0 +1,48 @@
+// One consumer group: its lag in each topic, and which member reads what.
+
+import { h } from "../dom.js";
+import { number, sum } from "../format.js";
+import { answered, card, empty, stat, table } from "../parts/common.js";
+import { groupTable, standing } from "./groups.js";
+
+const find = (state, name) => state.answers.groups?.groups.find((it) => it.group === name);
+const membersPath = ({ coordinator, group }) =>
+  `members/${coordinator}/of-${encodeURIComponent(group)}`;
+
+export const parse = decodeURIComponent;
+
+export function needs(state, name) {
+  const group = find(state, name);
+  return group ? ["groups", membersPath(group)] : ["groups"];
+}
+
+export function view(state, name) {
+  const group = find(state, name);
+  if (!group) return answered(state, "groups", () => empty("There is no such group."));
+  const [tone, words] = standing(group);
+  const isMeasured = group.topics.every((it) => it.unmeasured === 0);
+  return [
+    h(
+      "section.summary",
+      h("div.verdict", { class: tone }, h("h1", name), h("p", words)),
+      stat("Members", number(group.members)),
+      stat("Lag", number(sum(group.topics, (it) => it.records)), !isMeasured && "or more"),
+      stat("Coordinator", `broker ${group.coordinator}`),
+    ),
+    card({ title: "Lag", name: "lag" }, groupTable([group])),
+    card({ title: "Members", name: "members" }, answered(state, membersPath(group), memberTable)),
+  ];
+}
+
+function memberTable(members) {
+  if (members.length === 0) return empty("No consumer has joined.");
+  const assigned = ({ partitions }) =>
+    Object.entries(partitions).map(([topic, indexes]) => h("div", `${topic}: ${indexes.join(", ")}`));
+  return table(
+    members,
+    ["Client id", (it) => h("b", it.client_id), "text"],
+    ["Address", (it) => it.host],
+    ["Partitions", assigned, "text"],
+    ["Member id", (it) => it.id, "text"],
+  );
+}
