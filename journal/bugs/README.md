@@ -228,6 +228,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A join that was refused again and again kept other replicas out of the ISR](refused-join-holds-up-the-others.md)
 - [A lagging consumer hung if two partitions' next batches were larger than it asked for](oversized-batches-hang-a-lagging-consumer.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)

@@ -62,9 +62,11 @@ impl Reports {
 
     pub fn propose(&mut self, env: &mut Env, replica_id: ReplicaId, proposal: Proposal) {
         let is_join = proposal.keeps_holders && !proposal.ends_move && !proposal.join.is_empty();
+        // Its last proposal is settled. A join that is refused again and again must not keep its turn.
+        let has_had_a_turn = self.proposing.remove(&replica_id);
         if is_join && (self.proposing.len() >= most_joins(env.view) || !self.joins.is_empty()) {
             let partition = env.view.cluster.partition(proposal.partition);
-            return match partition.is_some_and(|it| it.meets_min_isr()) {
+            return match has_had_a_turn || partition.is_some_and(|it| it.meets_min_isr()) {
                 true => self.joins.push_back(replica_id),
                 false => self.joins.push_front(replica_id),
             };

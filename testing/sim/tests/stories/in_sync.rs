@@ -246,3 +246,23 @@ fn a_suspect_replica_is_not_let_go_on_the_word_of_one_that_has_died_silently() {
     assert_eq!(sim.consume(scans), ["kept"]);
     sim.audit();
 }
+
+/// The simulator found this as seed 1000003300003154.
+#[test]
+fn joins_that_are_refused_again_and_again_hold_up_no_other() {
+    let mut setup = Setup::default();
+    setup.broker.slice_replicas = 1;
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let billing = sim.create_partition([A, B]);
+    // The controller finds C cut off. A last heard that it had caught up, and so keeps proposing it.
+    sim.run_for(seconds(1));
+    sim.lose(|packet| [(C, A), (C, B), (B, C)].contains(&(packet.from, packet.to)));
+    sim.run_until(|sim| sim.state(scans, C) != Some(InSync));
+    sim.run_for(seconds(2));
+
+    lose_follower(&mut sim, billing, B);
+    sim.start(B);
+    sim.run_for(seconds(10));
+
+    assert_eq!(sim.state(billing, B), Some(InSync));
+}
