@@ -38,11 +38,11 @@ and 1000000880006506, in which the check found a fork: a change without records,
 
 **Test.** None fails today.
 
-**On `f2528b53`,** 3 of 3,500 reckless seeds failed, and 2 of 3,000 ordinary ones. One of those was [a hung consumer](oversized-batches-hang-a-lagging-consumer.md), which is fixed. These were not traced:
+**On `f2528b53`,** 3 of 3,500 reckless seeds failed, and 2 of 3,000 ordinary ones. One of those was [a hung consumer](oversized-batches-hang-a-lagging-consumer.md), which is fixed. The others, each of which passes with its cure:
 
-| seed | how it shows |
-|---|---|
-| 770001902 | A topic was said to be created, and the check does not have it. The controllers were being set back just then, and two brokers had been given the change to store. So the check's own view may be at fault, but a wrong answer is not ruled out |
-| 1000003300000318 | A broker never serves again |
-| 1000003300002401 | A partition stays offline after a salvage, in the middle of a repair |
-| 1000003300003154 | No write in a siege |
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 770001902 | A topic was said to be created, and the check did not have it | The check's fault. The controller and two brokers had it, in the branch on which restored controllers go on if they have lost only failovers. The check now looks there |
+| 1000003300000318 | A broker never served again | It had seen lost decisions, and one of its disks hung while opening, so it was refused in silence. The status and the log now say so, and the simulated operator pulls the disk |
+| 1000003300002401 | A partition stayed offline after a salvage | A right wait: a dead holder and two absent replicas might have been the ISR of a lost decision. The simulated operator counted only holders, and did not declare the disk gone |
+| 1000003300003154 | No write in a siege | [A refused join held up the others](refused-join-holds-up-the-others.md) |

@@ -51,7 +51,10 @@ impl Refusals {
         let refused = witnesses.all().filter(|it| is_confirmed(it.0));
         let refused = refused.filter(|it| it.1.seen.iter().any(|&it| !image.accounts_for(it)));
         let brokers = Vec::from_iter(refused.clone().map(|it| it.0));
-        brokers.first()?;
+        if brokers.is_empty() {
+            let mut refused = self.confirmations.keys().copied().filter(|&id| is_confirmed(id));
+            return refused.find(|&id| witnesses.is_opening(id)).map(waits::for_opening);
+        }
 
         let log = image.cluster.metadata_log_id();
         let seen = refused.clone().flat_map(|it| &it.1.seen);

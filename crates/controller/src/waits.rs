@@ -81,6 +81,15 @@ pub fn for_a_choice(witnesses: &Witnesses, one: &Cluster) -> MetadataWait {
     MetadataWait { histories: histories.collect(), ..plain(text) }
 }
 
+/// Such a broker cannot testify yet, and a disk that hangs would keep it so for good.
+pub fn for_opening(broker: NodeId) -> MetadataWait {
+    let text = format!(
+        "broker {broker} has seen decisions that the controllers have lost, and is refused until all \
+         its disks have opened or failed. If one hangs, restart the broker without it"
+    );
+    MetadataWait { text, is_refusal: true, ..MetadataWait::default() }
+}
+
 /// The active controller refuses these brokers, or disks of theirs. Its own history may be `unused`.
 pub fn for_refusal(
     brokers: &[NodeId],

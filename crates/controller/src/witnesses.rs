@@ -69,6 +69,10 @@ impl Witnesses {
         self.heard.get(&broker).map(|(_, said)| said)
     }
 
+    pub fn is_opening(&self, broker: NodeId) -> bool {
+        self.opening.contains_key(&broker)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (NodeId, &Testimony)> + Clone {
         self.heard.iter().map(|(&broker, (_, said))| (broker, said))
     }

@@ -147,9 +147,13 @@ impl Checks {
         self.metadata.may_lose_decisions
     }
 
-    /// Whether controllers that have lost more than Raft makes good are on a branch of their own.
-    pub(crate) fn has_two_histories(&self) -> bool {
-        self.metadata.has_met_a_disaster && self.metadata.stray.is_some()
+    /// The metadata that must show what was acknowledged. Controllers that have lost only failovers go on in
+    /// a branch of their own. `None` while they have lost more than that, and there are two histories.
+    pub(crate) fn binding_metadata(&self) -> Option<&Cluster> {
+        match &self.metadata.stray {
+            Some(stray) => (!self.metadata.has_met_a_disaster).then_some(stray),
+            None => Some(self.cluster()),
+        }
     }
 
     /// Whether this is the log of a cluster that was founded beside the first.

@@ -70,8 +70,11 @@ impl Checks {
         let vouches = |it: &&Replica| !is_gone(it) && has_kept_running(it);
         let (running, stopped): (Vec<&Replica>, Vec<_>) = partition.holders().partition(vouches);
         // After a salvage, the others may have released them and acknowledged more.
+        let is_unheard = |it: &&Replica| !it.state.is_holder() && self.session_of(it).is_none();
+        let readmitted = partition.replicas.iter().filter(is_unheard);
+        let readmitted = readmitted.filter(|_| partition.evidence.may_list_former_holders);
         let may_be_released = running.iter().all(|it| it.state == ReplicaState::Doubtful)
-            && stopped.len() >= partition.min_isr.into();
+            && stopped.len() + readmitted.count() >= partition.min_isr.into();
         partition.leader.is_none()
             && partition.holders().any(&is_gone)
             && (running.is_empty() || may_be_released)

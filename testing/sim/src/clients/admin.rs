@@ -112,13 +112,16 @@ impl Admin {
 
     /// While the metadata has two histories, this waits for the one that comes of them.
     fn check_acknowledged(&mut self, sim: &Sim) {
-        match self.acknowledged.take_if(|_| !sim.checks.has_two_histories()) {
+        let Some(cluster) = sim.checks.binding_metadata() else { return };
+        match self.acknowledged.take() {
             Some(Errand::Create(topic)) => {
-                let exists = sim.cluster().topic_named(&topic).is_some();
+                let exists = cluster.topic_named(&topic).is_some();
                 assert!(exists, "{topic} was said to be created, and is not there");
             }
             Some(Errand::Delete(topic)) => {
-                let gone = sim.checks.was_deleted(&topic);
+                let is_on_a_branch = cluster.position != sim.cluster().position;
+                let gone = sim.checks.was_deleted(&topic)
+                    || is_on_a_branch && cluster.topic_named(&topic).is_none();
                 assert!(gone, "{topic} was said to be deleted, and is still there");
             }
             _ => {}

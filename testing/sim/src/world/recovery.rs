@@ -70,6 +70,12 @@ impl Sim {
         waits.filter_map(|role| role.machine.wait()).find(MetadataWait::has_a_command)
     }
 
+    /// What the status says of the brokers that the active controller refuses.
+    pub fn refusal(&self) -> Option<MetadataWait> {
+        let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());
+        roles.filter_map(|role| role.machine.wait()).find(|it| it.is_refusal)
+    }
+
     /// Runs the command, perhaps with `--from`. False if the status does not name it, or it has not helped.
     pub fn recover_controllers(&mut self, from: Option<NodeId>) -> bool {
         self.recover_controllers_without(from, |_| true)

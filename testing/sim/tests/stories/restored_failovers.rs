@@ -91,3 +91,26 @@ fn failovers_that_restored_controllers_went_on_without_are_no_second_history_aft
     assert_eq!(sim.metadata_wait().map(|it| it.text), None);
     assert_eq!(sim.consume(scans), ["on D and E"]);
 }
+
+/// The simulator found this as seed 1000003300000318.
+#[test]
+fn a_broker_that_is_refused_while_one_of_its_disks_hangs_is_named() {
+    let mut sim = Sim::with(Setup { brokers: 5, disks_per_broker: 2, ..Setup::default() });
+    let scans = sim.create_partition([A, B, C]);
+    let backups = back_up_controllers(&mut sim);
+    [B, C, D, E].into_iter().for_each(|broker| sim.kill(broker, PowerLoss));
+    sim.run_until(|sim| sim.state(scans, B) != Some(InSync));
+    sim.run_for(seconds(2));
+    sim.kill(A, PowerLoss);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[B, C, D, E]);
+    sim.run_until(Sim::has_an_active_controller);
+
+    sim.drive(Bay::Data(A, 1)).pace = Pace::Hung;
+    sim.start(A);
+    sim.run_for(seconds(20));
+
+    let refusal = sim.refusal().expect("the status says why A does not serve").text;
+    assert!(refusal.starts_with("broker 1 ") && refusal.contains("If one hangs"), "{refusal}");
+}

@@ -91,7 +91,9 @@ impl Losses {
         if self.controllers.has_met_a_disaster {
             empty_a_joiner_that_has_another_log(sim);
         }
-        let is_one_refused = self.controllers.has_met_a_disaster && sim.metadata_wait().is_some();
+        let is_a_disk_hung = self.dead.is_some_and(|bay| sim.drive(bay).pace == Pace::Hung);
+        let is_one_refused = self.controllers.has_met_a_disaster
+            && (sim.metadata_wait().is_some() || is_a_disk_hung && sim.refusal().is_some());
         let are_back = self.are_controllers_back(sim)
             && !is_one_refused
             && sim.brokers_of_a_second_cluster().is_empty()
