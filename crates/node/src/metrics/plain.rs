@@ -25,7 +25,7 @@ mod tests {
 
     #[test]
     fn every_sample_has_a_help_and_a_type_under_its_own_name() {
-        let plain = from_open_metrics(&Metrics::default().text(None, None, None, Vec::new()));
+        let plain = from_open_metrics(&Metrics::default().text(None, None, None, Vec::new(), None));
         let samples = Vec::from_iter(plain.lines().filter(|it| !it.starts_with('#')));
         assert!(samples.iter().filter(|it| it.contains("_total ")).count() > 10);
         for name in samples.iter().filter_map(|it| it.split([' ', '{']).next()) {
