@@ -1,5 +1,5 @@
-# Three nodes for clients on this machine, at 127.0.0.1:9092. Nobody is asked to log in, so the
-# ports are published only on loopback. See docs/containers.md.
+# Three nodes, at 127.0.0.1:9092 for this machine and at node-1:9092 for other containers. Nobody is
+# asked to log in, so the ports are published only on loopback. See docs/containers.md.
 name: hawser
 
 x-node: &node
@@ -12,24 +12,24 @@ services:
   node-1:
     <<: *node
     volumes: [data-1:/data]
-    ports: ["127.0.0.1:9092:9092", "127.0.0.1:9094:9094"]
+    ports: ["127.0.0.1:9092:9095", "127.0.0.1:9094:9094"]
     command: >-
-      node --config /node.toml --set id=1 --set advertise.kafka=127.0.0.1:9092
-      --set listen.kafka=0.0.0.0:9092 --set listen.http=0.0.0.0:9094
+      node --config /node.toml --set id=1 --set advertise.kafka=node-1:9092
+      --set listeners.host.advertise=127.0.0.1:9092
   node-2:
     <<: *node
     volumes: [data-2:/data]
-    ports: ["127.0.0.1:9192:9192", "127.0.0.1:9194:9194"]
+    ports: ["127.0.0.1:9192:9095", "127.0.0.1:9194:9094"]
     command: >-
-      node --config /node.toml --set id=2 --set advertise.kafka=127.0.0.1:9192
-      --set listen.kafka=0.0.0.0:9192 --set listen.http=0.0.0.0:9194
+      node --config /node.toml --set id=2 --set advertise.kafka=node-2:9092
+      --set listeners.host.advertise=127.0.0.1:9192
   node-3:
     <<: *node
     volumes: [data-3:/data]
-    ports: ["127.0.0.1:9292:9292", "127.0.0.1:9294:9294"]
+    ports: ["127.0.0.1:9292:9095", "127.0.0.1:9294:9094"]
     command: >-
-      node --config /node.toml --set id=3 --set advertise.kafka=127.0.0.1:9292
-      --set listen.kafka=0.0.0.0:9292 --set listen.http=0.0.0.0:9294
+      node --config /node.toml --set id=3 --set advertise.kafka=node-3:9092
+      --set listeners.host.advertise=127.0.0.1:9292
 
 volumes: { data-1: {}, data-2: {}, data-3: {} }
 
@@ -40,5 +40,6 @@ configs:
       roles = ["broker", "controller"]
       disks = ["/data"]
       controllers = ["1@node-1:9093", "2@node-2:9093", "3@node-3:9093"]
-      listen.peer = "0.0.0.0:9093"
+      listen = { kafka = "0.0.0.0:9092", peer = "0.0.0.0:9093", http = "0.0.0.0:9094" }
+      listeners.host.listen = "0.0.0.0:9095"
       security.allow_unauthenticated = true

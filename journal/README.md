@@ -80,6 +80,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 ## Security
 
 - [Logins, rights, and what TLS costs](security.md)
+- [Listeners, tokens and certificates](listeners-and-tokens.md)
 - [Passwords over HTTP, and guessing them](passwords-over-http.md)
 
 ## Speed and scale

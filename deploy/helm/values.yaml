@@ -21,5 +21,14 @@ resources:
 # No two nodes are put where this label has the same value.
 spreadOver: kubernetes.io/hostname
 
+# A listener with TLS and SCRAM-SHA-512, for clients outside Kubernetes.
+outside:
+  # A name that leads to the machines' node ports. There is no such listener if it is empty.
+  host: ""
+  # Node N gets the node port firstPort + N.
+  firstPort: 30000
+  # A Secret with the keys tls.crt and tls.key, for that name.
+  tlsSecret: ""
+
 # More settings for every node, each as KEY=VALUE, such as topic.retention.ms=86400000.
 settings: []

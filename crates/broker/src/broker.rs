@@ -157,15 +157,15 @@ impl Broker {
         }
         let env = &mut self.shared.env();
         match event {
-            Event::Connected { connection, client, user } => {
-                self.requests.connect(connection, client, user, env.view.now());
+            Event::Connected { connection, client, user, listener } => {
+                self.requests.connect(connection, (client, listener), user, env.view.now());
             }
             Event::Software { connection, greeting } => {
                 self.requests.note_software(connection, &greeting)
             }
             Event::Request { id, request }
                 if env.controller.broker_epoch().is_none()
-                    && !operator::looks_for_http_port(&request) =>
+                    && !operator::asks_who_this_is(&request) =>
             {
                 env.out.push(Effect::Respond { id, response: Response::HangUp })
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser_model::metadata::Address;
+use hawser_model::metadata::{Address, Broker, NamedListeners};
 use hawser_model::{NodeId, Nonce};
 use hawser_replication::Limits;
 
@@ -16,16 +16,31 @@ pub struct Config {
     pub boot: Nonce,
     pub producer_id_key: ProducerIdKey,
     pub rack: Option<String>,
-    /// The address that is advertised to clients.
+    /// The address that is advertised to clients of the main listener.
     pub kafka: Address,
+    pub listeners: NamedListeners,
     /// The address that is advertised to other nodes.
     pub peer: Address,
-    /// The port of the HTTP interface, which the command line looks up with DescribeConfigs.
-    pub http_port: u16,
     /// The controllers to contact until the metadata lists them.
     pub controllers: Vec<NodeId>,
     pub security: Security,
     pub settings: Settings,
+}
+
+/// One of this broker's listeners: the main one is 0, and those of [`Config::listeners`] follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ListenerId(pub u8);
+
+impl Config {
+    /// Where a client of `listener` reaches `broker`. `None` if that has no listener of the same name.
+    pub(crate) fn address_of<'a>(
+        &self,
+        broker: &'a Broker,
+        listener: ListenerId,
+    ) -> Option<&'a Address> {
+        let Some(place) = listener.0.checked_sub(1) else { return Some(&broker.kafka) };
+        broker.listeners.get(self.listeners.keys().nth(place.into())?)
+    }
 }
 
 /// What the broker needs to know about how its clients are authenticated.
@@ -35,6 +50,7 @@ pub struct Security {
     pub authenticates: bool,
     /// The user whose password is in the configuration.
     pub admin: Option<String>,
+    /// These two are the main listener's.
     pub tls: bool,
     pub sasl: bool,
 }

@@ -235,6 +235,7 @@ impl ControllerLink {
                 replaces: self.replaces,
                 rack: config.rack.clone(),
                 kafka: config.kafka.clone(),
+                listeners: config.listeners.clone(),
                 peer: config.peer.clone(),
                 witness_report: on_disks,
                 metadata_copy,

@@ -9,6 +9,7 @@ use hawser_protocol::kafka::Request;
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::Completion;
 
+use crate::config::ListenerId;
 use crate::event::{ConnectionId, DiskSlot, Greeting, RequestId};
 use crate::recovered_disk::RecoveredDisk;
 
@@ -20,6 +21,7 @@ pub enum Event {
         connection: ConnectionId,
         client: IpAddr,
         user: User,
+        listener: ListenerId,
     },
     /// The client sent an ApiVersions before it logged in, which the I/O layer answered.
     Software {

@@ -65,11 +65,11 @@ pub fn version_to_tell(view: &View, broker: NodeId) -> Option<AccessClaim> {
 }
 
 /// The admin needs none. Without logins anybody may be the admin, and is told what the `hawser`
-/// command asks to find a broker's HTTP port, but nothing of any topic.
+/// command asks to identify a broker, but nothing of any topic.
 pub fn needs_lease(user: &User, request: Option<&RequestBody>) -> bool {
     const BROKER_RESOURCE: i8 = 4;
     match request {
-        _ if user.proof != Proof::Nothing => !user.needs_no_metadata(),
+        _ if user.proof != Proof::Nothing || !user.is_super => !user.needs_no_metadata(),
         Some(RequestBody::ApiVersions(_)) => false,
         Some(RequestBody::Metadata(it)) => {
             it.allow_auto_topic_creation || it.topics.as_ref().is_none_or(|it| !it.is_empty())

@@ -60,7 +60,7 @@ mod view;
 mod waiter;
 
 pub use broker::Broker;
-pub use config::{Config, Security, Settings};
+pub use config::{Config, ListenerId, Security, Settings};
 pub use event::{ConnectionId, DiskSlot, Effect, Greeting, RequestId};
 pub use group_lag::GroupOffsets;
 pub use hawser_coordinator::partition_for;

@@ -49,14 +49,14 @@ pub fn ask(
     env.out.push(Effect::Answer { id, reply: Some(reply) });
 }
 
-/// Whether this is how the command line finds the HTTP port. A broker that has not registered answers
+/// Whether this is how the command line identifies a broker. A broker that has not registered answers
 /// nothing else, since it has no metadata.
-pub fn looks_for_http_port(request: &kafka::Request) -> bool {
+pub fn asks_who_this_is(request: &kafka::Request) -> bool {
     request.header.client_id.as_deref() == Some(kafka::client::CLIENT_ID)
         && match &request.body {
             RequestBody::Metadata(it) => it.topics.as_ref().is_some_and(Vec::is_empty),
             RequestBody::DescribeConfigs(it) => {
-                matches!(&it.resources[..], [only] if crate::requests::is_own_address(only))
+                matches!(&it.resources[..], [only] if crate::requests::is_own_identity(only))
             }
             body => matches!(body, RequestBody::ApiVersions(_)),
         }

@@ -38,12 +38,13 @@ use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs};
 pub use self::produce::{prefetch_for, written_by};
+use crate::config::ListenerId;
 use crate::event::{ConnectionId, Effect, Greeting, RequestId};
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
 use crate::view::{Standing, View};
 use crate::waiter::{Outcome, RequestItem, SessionKey};
-pub use admin::describe_configs::is_own_address;
+pub use admin::describe_configs::is_own_identity;
 use connections::{Connection, Connections};
 pub use context::Context;
 use context::{Progress, respond};
@@ -72,7 +73,13 @@ impl Requests {
         Self { connections, purgatory, producers, fetches: Fetches::new(boot), metadata }
     }
 
-    pub fn connect(&mut self, connection: ConnectionId, client: IpAddr, user: User, now: Instant) {
+    pub fn connect(
+        &mut self,
+        connection: ConnectionId,
+        client: (IpAddr, ListenerId),
+        user: User,
+        now: Instant,
+    ) {
         self.connections.open(connection, client, user, now);
         self.producers.connect(connection);
     }
@@ -123,7 +130,7 @@ impl Requests {
                 self.producers
                     .handle(
                         cx,
-                        (sender.source, sender.profile),
+                        (sender.source, sender.profile, sender.listener),
                         (&sender.user, &rights),
                         version,
                         request,
@@ -131,7 +138,7 @@ impl Requests {
                     .map(Waiting::Produce)
             }),
             RequestBody::Fetch(mut request) => {
-                let payer = sender.payer();
+                let reader = (sender.payer(), rights, sender.listener);
                 if sender.profile.ignores_rack {
                     request.rack_id = Default::default();
                 }
@@ -139,7 +146,7 @@ impl Requests {
                 if let Some(key) = self.fetches.find(id.connection, request.session_id) {
                     self.answer_fetch(cx, key, false);
                 }
-                match fetch::handle(cx, &mut self.fetches, id, (payer, rights), version, request) {
+                match fetch::handle(cx, &mut self.fetches, id, reader, version, request) {
                     Ok(Some(ready)) => self.answer_fetch(cx, ready, false),
                     Ok(None) => {}
                     Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),
@@ -232,7 +239,7 @@ fn handle(
 ) -> Progress<Waiting> {
     use RequestBody::*;
     let (header, version) = (&request.header, request.header.version);
-    let Connection { source, profile, .. } = *sender;
+    let Connection { source, profile, listener, .. } = *sender;
     if matches!(request.body, Metadata(_) | FindCoordinator(_)) && should_send_elsewhere(cx, sender)
     {
         if !profile.answers_before_closing {
@@ -243,11 +250,10 @@ fn handle(
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
         Metadata(it) => metadata
-            .handle(cx, rights, profile.lists_departed_brokers, version, it)
+            .handle(cx, rights, (listener, profile.lists_departed_brokers), version, it)
             .map(Waiting::Metadata),
-        FindCoordinator(it) => {
-            find_coordinator::handle(cx, rights, version, it).map(Waiting::FindCoordinator)
-        }
+        FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
+            .map(Waiting::FindCoordinator),
         ApiVersions(_) => respond(api_versions(version)),
         SaslHandshake(_) => respond(sasl::handshake()),
         SaslAuthenticate(_) => respond(sasl::authenticate()),
@@ -299,7 +305,7 @@ fn handle(
         DescribeTransactions(it) => respond(transaction_admin::describe(cx, &rights, it)),
         DescribeProducers(it) => respond(describe_producers::handle(cx, &rights, it)),
 
-        DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, it)),
+        DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, listener, it)),
         DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, it)),
         DeleteRecords(it) => {
             delete_records::handle(cx, sender, &rights, it).map(Waiting::DeleteRecords)
@@ -376,7 +382,7 @@ mod tests {
         let id = RequestId { connection: ConnectionId(1), serial: 0 };
         requests.connect(
             id.connection,
-            [127, 0, 0, 1].into(),
+            ([127, 0, 0, 1].into(), ListenerId(0)),
             User::anonymous(),
             shared.view.now(),
         );
@@ -434,7 +440,12 @@ mod tests {
         let acl = Acl { pattern, user: "leaver".into(), rule };
         shared.view.cluster.apply(&Record::Access(AccessChange::AddAcl(acl.clone()).into()));
         let user = User { name: "leaver".into(), proof: Proof::Certificate, is_super: false };
-        requests.connect(ConnectionId(1), [127, 0, 0, 1].into(), user, shared.view.now());
+        requests.connect(
+            ConnectionId(1),
+            ([127, 0, 0, 1].into(), ListenerId(0)),
+            user,
+            shared.view.now(),
+        );
 
         let topic = TopicRef::Name("scans".into());
         let partitions = vec![produce::PartitionData { topic, index: 0, batch: Ok(batch()) }];

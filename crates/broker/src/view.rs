@@ -7,7 +7,7 @@ use hawser_model::{ClusterNow, Instant, LeaderEpoch, NodeId, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
 
 use crate::clock::Clock;
-use crate::config::Config;
+use crate::config::{Config, ListenerId};
 
 pub struct View {
     pub config: Config,
@@ -136,14 +136,20 @@ impl View {
     }
 
     /// The current leader, for a client that was refused with `code` and should go there (KIP-951).
-    pub fn hint(&self, partition: &Partition, code: ErrorCode) -> Option<Box<LeaderHint>> {
+    pub fn hint(
+        &self,
+        partition: &Partition,
+        code: ErrorCode,
+        listener: ListenerId,
+    ) -> Option<Box<LeaderHint>> {
         let leader = self.cluster.broker(partition.leading_replica()?.node)?;
         let is_useful = match code {
             ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,
             code => code == ErrorCode::FencedLeaderEpoch,
         };
+        let address = self.config.address_of(leader, listener)?;
         is_useful.then(|| {
-            let (address, rack) = (leader.kafka.clone(), leader.rack.clone());
+            let (address, rack) = (address.clone(), leader.rack.clone());
             Box::new(LeaderHint { node: leader.id, epoch: partition.epoch, address, rack })
         })
     }

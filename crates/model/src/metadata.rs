@@ -24,7 +24,7 @@ pub use access::{
     Access, AccessChange, AccessVersion, Account, Credential, CredentialForm, SaltForm, ScramHash,
 };
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
-pub use broker::{Address, Broker, BrokerState, Disk, DiskState};
+pub use broker::{Address, Broker, BrokerState, Disk, DiskState, NamedListeners};
 pub use cluster::{Cluster, Topic, UsedRanges};
 pub use controller::{Controller, ControllerState};
 pub use evidence::{

@@ -79,6 +79,7 @@ schema! {
         4 rack: Option<String>, 5 kafka: Address, 6 peer: Address, 7 disks: BTreeMap<DiskId, Disk>,
         8 feature_levels: FeatureLevels,
         9 chosen_range: Option<ProducerRange> [optional],
+        10 listeners: BTreeMap<String, Address> [optional],
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {

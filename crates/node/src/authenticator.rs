@@ -9,7 +9,6 @@
 
 mod throttle;
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,8 +34,6 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_HASHING_THREADS: usize = 4;
 
 pub struct Authenticator {
-    /// The SASL mechanisms on offer. Empty if only certificates are accepted.
-    pub mechanisms: BTreeSet<Mechanism>,
     known: RwLock<Known>,
     /// When this node last knew its users and ACLs to be in force.
     vouched_at: Mutex<Option<Instant>>,
@@ -69,17 +66,11 @@ impl Authenticator {
             let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, password);
         }
-        Ok(Some(Self::new(security.sasl.clone(), accounts, hashers, metrics)))
+        Ok(Some(Self::new(accounts, hashers, metrics)))
     }
 
-    fn new(
-        mechanisms: BTreeSet<Mechanism>,
-        accounts: Accounts,
-        hashers: Handle,
-        metrics: Arc<Metrics>,
-    ) -> Arc<Self> {
+    fn new(accounts: Accounts, hashers: Handle, metrics: Arc<Metrics>) -> Arc<Self> {
         Arc::new(Self {
-            mechanisms,
             known: RwLock::new(Known {
                 accounts: Arc::new(accounts),
                 access: Access::default(),
@@ -208,11 +199,10 @@ impl Authenticator {
 
 #[cfg(test)]
 impl Authenticator {
-    /// With SCRAM alone, and one user, `admin`.
+    /// With one user, `admin`.
     pub fn with_admin(password: &Secret) -> Arc<Self> {
         let password = Secret::new(password.expose());
-        let accounts = Accounts::new(BTreeSet::new(), [0; 16]).with_admin("admin", password);
-        let scram = Mechanism::ALL.into_iter().filter(|it| *it != Mechanism::Plain).collect();
-        Self::new(scram, accounts, Handle::current(), Arc::default())
+        let accounts = Accounts::new(Default::default(), [0; 16]).with_admin("admin", password);
+        Self::new(accounts, Handle::current(), Arc::default())
     }
 }

@@ -24,11 +24,13 @@ mod token_buckets;
 mod unread;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_broker::{ConnectionId, Event};
 use hawser_model::Map;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 pub use self::answers::Outbox;
 use self::budget::Budget;
@@ -45,11 +47,11 @@ use crate::authenticator::Authenticator;
 use crate::config::ClientLimits;
 use crate::eviction_pool::{Eviction, EvictionPool, PoolEntry};
 use crate::io_threads::IoThreads;
+use crate::listener::Listener;
 use crate::log::LogThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::socket::{self, FirstWindow, Socket};
-use crate::tls::Tls;
 
 /// What all of a broker's connections share.
 pub struct Clients {
@@ -62,7 +64,7 @@ pub struct Clients {
     new_producers: NewProducerLimiter,
     unread: Unread,
     decoder: Decoder,
-    tls: Option<Arc<Tls>>,
+    connections_accepted: AtomicU64,
     authenticator: Option<Arc<Authenticator>>,
     events: Mailbox<Event>,
     /// Each connection's requests in flight. A closed connection keeps its entry until the broker
@@ -77,7 +79,6 @@ impl Clients {
         limits: ClientLimits,
         io_threads: Arc<IoThreads>,
         events: Mailbox<Event>,
-        tls: Option<Arc<Tls>>,
         authenticator: Option<Arc<Authenticator>>,
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Arc<Self>> {
@@ -93,7 +94,7 @@ impl Clients {
             shares: Shares::new(),
             limiter: Limiter::default(),
             decoder,
-            tls,
+            connections_accepted: AtomicU64::new(0),
             authenticator,
             events,
             pipelines,
@@ -104,12 +105,29 @@ impl Clients {
 
     /// Accepts connections for ever. `spare_files` says how many file descriptors they may use at
     /// the moment.
-    pub async fn accept(self: Arc<Self>, listener: TcpListener, spare_files: impl Fn() -> u64) {
+    pub async fn accept(
+        self: Arc<Self>,
+        ports: Vec<(TcpListener, Arc<Listener>)>,
+        spare_files: impl Fn() -> u64 + Copy + Send + 'static,
+    ) {
         let limits = ConnectionLimits::new(&self.limits, Arc::clone(&self.metrics));
-        let mut first_window = FirstWindow::of(&listener);
-        let eviction_pool = Arc::new(EvictionPool::default());
-        for id in (0..).map(ConnectionId) {
-            let (stream, from) = socket::accept(&listener, &eviction_pool).await;
+        let room = (limits, Arc::new(EvictionPool::default()));
+        let each = ports
+            .into_iter()
+            .map(|port| Arc::clone(&self).accept_at(port, room.clone(), spare_files));
+        JoinSet::from_iter(each).join_all().await;
+    }
+
+    async fn accept_at(
+        self: Arc<Self>,
+        (port, listener): (TcpListener, Arc<Listener>),
+        (limits, eviction_pool): (Arc<ConnectionLimits>, Arc<EvictionPool>),
+        spare_files: impl Fn() -> u64,
+    ) {
+        let mut first_window = FirstWindow::of(&port);
+        loop {
+            let (stream, from) = socket::accept(&port, &eviction_pool).await;
+            let id = ConnectionId(self.connections_accepted.fetch_add(1, Ordering::Relaxed));
             // What a new connection sends before its turn would fill the link in a retry storm.
             first_window.narrow(self.gate.writes_wait());
             let client = from.ip().to_canonical();
@@ -118,7 +136,12 @@ impl Clients {
             };
             self.io_threads.spawn(
                 id.0,
-                Arc::clone(&self).serve(id, stream, permit, eviction_pool.enter(client)),
+                Arc::clone(&self).serve(
+                    id,
+                    (stream, Arc::clone(&listener)),
+                    permit,
+                    eviction_pool.enter(client),
+                ),
             );
         }
     }
@@ -126,7 +149,7 @@ impl Clients {
     async fn serve(
         self: Arc<Self>,
         id: ConnectionId,
-        stream: Socket,
+        (stream, listener): (Socket, Arc<Listener>),
         permit: ConnectionPermit,
         (pool_entry, eviction): (PoolEntry, Eviction),
     ) {
@@ -134,7 +157,14 @@ impl Clients {
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
         let pool_entry = Mutex::new(Some(pool_entry));
-        let connection = Connection { id, client, pipeline: &pipeline, clients: &self, pool_entry };
+        let connection = Connection {
+            id,
+            client,
+            listener: &listener,
+            pipeline: &pipeline,
+            clients: &self,
+            pool_entry,
+        };
         let serving = Box::pin(async move {
             let _permit = permit;
             connection.serve(stream).await;

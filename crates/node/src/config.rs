@@ -6,19 +6,21 @@
 
 mod check;
 mod keys;
+mod listeners;
 mod security;
 mod source;
 mod super_users;
 mod tiering;
 mod value;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use hawser_model::NodeId;
 use hawser_model::metadata::{Address, Controller};
 
+pub use listeners::{ListenerSettings, NamedListener};
 pub use security::Security;
 pub use source::{Override, Source};
 pub use tiering::{Cloud, StoreLocation, TieringSettings};
@@ -37,6 +39,7 @@ pub struct Config {
     pub controllers: Vec<Voter>,
     pub listen: Listen,
     pub advertise: Advertise,
+    pub listeners: BTreeMap<String, NamedListener>,
     pub tls: TlsFiles,
     pub security: Security,
     pub clients: ClientLimits,
@@ -96,6 +99,10 @@ pub struct TlsFiles {
     /// default because it needs an authority that is used only for nodes. Set it if others can read
     /// the nodes' traffic. Its cost was not measured by itself. See journal/security.md.
     pub peer_ca: Option<PathBuf>,
+    /// Also links with nodes that have no `peer_ca` yet, so that it can be brought in by a rolling
+    /// restart. It is off by default because TLS then keeps nobody out. Turn it on only for that
+    /// restart. See journal/listeners-and-tokens.md.
+    pub peer_ca_optional: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -177,11 +184,11 @@ impl Config {
     }
 
     /// The addresses that the node listens on, each with its setting.
-    pub fn listeners(&self) -> impl Iterator<Item = (&'static str, &Address)> {
-        let kafka = self.has_role(Role::Broker).then_some(("listen.kafka", &self.listen.kafka));
-        [("listen.peer", &self.listen.peer), ("listen.http", &self.listen.http)]
+    pub fn ports(&self) -> impl Iterator<Item = (String, &Address)> {
+        let for_clients = self.client_listeners().filter(|_| self.has_role(Role::Broker));
+        [("listen.peer".into(), &self.listen.peer), ("listen.http".into(), &self.listen.http)]
             .into_iter()
-            .chain(kafka)
+            .chain(for_clients.map(|it| (it.key("listen"), it.listen)))
     }
 
     pub fn advertised_kafka(&self) -> &Address {

@@ -24,7 +24,7 @@ use hawser_storage::fs::Fault;
 use tokio::runtime::Handle;
 
 pub use self::guard::Guard;
-pub use self::listener::serve;
+pub use self::listener::{serve, take_visits};
 use crate::api::{self, DiskToOpen, Health, Injection, Phase};
 use crate::console::Console;
 use crate::controller_store::ControllerStore;
@@ -94,8 +94,8 @@ impl Http {
             let Owner { cluster, node } = &self.owner;
             let why = format!(
                 "this is node {node} of the cluster {cluster:?}, and not the process that the \
-                 command reached on Kafka's port, so nothing was done. Unless that broker has just \
-                 restarted, forward its HTTP port too, under the same number"
+                 command first reached at this address, so nothing was done. Unless that broker has just \
+                 restarted, give --bootstrap an address that leads to one broker"
             );
             return Err((StatusCode::MISDIRECTED_REQUEST, why));
         }

@@ -35,6 +35,7 @@ mod http;
 mod inspector;
 mod io_threads;
 mod lifecycle;
+mod listener;
 mod listings;
 mod log;
 mod mailbox;

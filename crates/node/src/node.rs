@@ -30,6 +30,7 @@ use crate::http::{self, Guard, Http};
 use crate::inspector::Inspector;
 use crate::io_threads::IoThreads;
 use crate::lifecycle::Lifecycle;
+use crate::listener::Listener;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::{self, Peers, Roles};
@@ -37,7 +38,6 @@ use crate::process::StopSignals;
 use crate::socket::Port;
 use crate::status_query::{Machines, StatusCollector};
 use crate::tiering::Tiering;
-use crate::tls::Tls;
 use crate::{log, process, secrets, threads};
 
 /// Time for the last responses and messages to leave before the process exits.
@@ -73,7 +73,8 @@ struct Node<'a> {
     folders: Arc<Folders>,
     store: Option<Arc<ControllerStore>>,
     peers: Arc<Peers>,
-    tls: Option<Arc<Tls>>,
+    /// The main one comes first.
+    listeners: Vec<Arc<Listener>>,
     authenticator: Option<Arc<Authenticator>>,
     helpers: Handle,
     tiering: Tiering,
@@ -88,17 +89,18 @@ impl<'a> Node<'a> {
         let http_listener =
             Port::bind(&config.listen.http, "listen.http")?.open_on(&http_thread)?;
         let peer_port = Port::bind(&config.listen.peer, "listen.peer")?;
-        let kafka_port = is_broker.then(|| Port::bind(&config.listen.kafka, "listen.kafka"));
-        let kafka_port = kafka_port.transpose()?;
+        let for_clients = config.client_listeners().filter(|_| is_broker);
+        let kafka_ports = for_clients.map(|it| Port::bind(it.listen, &it.key("listen")));
+        let kafka_ports = kafka_ports.collect::<Result<_>>()?;
         let threads = is_broker.then(|| BrokerThreads::start(&config.process)).transpose()?;
 
-        let node = Self::new(config, threads.as_ref(), Tls::start(config)?)?;
+        let node = Self::new(config, threads.as_ref(), Listener::all(config)?)?;
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
-        let (broker, status) = (threads.zip(kafka_port), node.start_status_collector()?);
+        let status = node.start_status_collector()?;
         let broker =
-            broker.map(|(threads, port)| node.start_broker(&threads, port, Arc::clone(&status)));
+            threads.map(|threads| node.start_broker(&threads, kafka_ports, Arc::clone(&status)));
         node.start_http(&http_thread, http_listener, broker.transpose()?, status);
         Ok(node)
     }
@@ -106,7 +108,7 @@ impl<'a> Node<'a> {
     fn new(
         config: &'a Config,
         threads: Option<&BrokerThreads>,
-        tls: Option<Arc<Tls>>,
+        listeners: Vec<Arc<Listener>>,
     ) -> Result<Self> {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
@@ -150,7 +152,7 @@ impl<'a> Node<'a> {
                 config,
                 roles.clone(),
                 links,
-                tls.clone(),
+                listeners[0].tls.clone(),
                 secrets::node_secret(config)?,
                 Arc::clone(&metrics),
             ),
@@ -159,7 +161,7 @@ impl<'a> Node<'a> {
             helpers,
             roles,
             machines,
-            tls,
+            listeners,
             metrics,
         })
     }
@@ -191,9 +193,13 @@ impl<'a> Node<'a> {
             helpers: self.helpers.clone(),
             tiering: self.tiering.clone(),
         };
-        let guard = Guard::new(self.config, self.authenticator.clone());
-        let routes = guard.around(http.routes().merge(console.routes()));
-        thread.spawn(http::serve(listener, routes, self.tls.clone()));
+        let (routes, main) = (http.routes().merge(console.routes()), &self.listeners[0]);
+        let guard = |listener| Guard::new(self.config, listener, self.authenticator.clone());
+        for listener in &self.listeners {
+            let routes = guard(listener).only_for_commands(self.boot).around(routes.clone());
+            http::take_visits(listener, routes, thread.clone());
+        }
+        thread.spawn(http::serve(listener, guard(main).around(routes), main.tls.clone()));
     }
 
     fn start_status_collector(&self) -> Result<Arc<StatusCollector>> {

@@ -11,6 +11,7 @@ mod identity;
 mod inbound;
 mod outbound;
 mod proof;
+mod protection;
 mod unsent;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::outbound::Link;
+use self::protection::Protection;
 use self::unsent::Broadcasts;
 use crate::config::Config;
 use crate::io_threads::IoThreads;
@@ -66,6 +68,8 @@ pub struct Peers {
     threads: Threads,
     tls: Option<Arc<Tls>>,
     secret: Option<NodeSecret>,
+    /// What a link may do without, although it is configured.
+    optional: Protection,
     metrics: Arc<Metrics>,
     broadcasts: Broadcasts,
     /// Apart from the changes, since it is locked for as long as one takes to encode.
@@ -117,6 +121,10 @@ impl Peers {
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
             secret,
+            optional: Protection {
+                tls: config.tls.peer_ca_optional,
+                secret: config.security.node_secret_optional,
+            },
             metrics,
             broadcasts: Broadcasts::default(),
             snapshots: Broadcasts::default(),

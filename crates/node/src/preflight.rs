@@ -19,19 +19,19 @@ use crate::config::{Config, Role};
 use crate::controller_store::misplaced;
 use crate::controller_store::sightings::{self, Sighting, read_only};
 use crate::disks::folders::{CONTROLLER_FOLDER, Verdict, judge_labels};
+use crate::listener::Listener;
 use crate::socket::Port;
-use crate::tls::Tls;
 use crate::{secrets, threads};
 
 /// A disk that hangs or has failed does not keep a node from starting.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn check(config: &Config) -> Result<()> {
-    Tls::start(config)?;
+    Listener::all(config)?;
     secrets::node_secret(config)?;
     Authenticator::start(config, threads::spawn_pool("helper", 1)?, Arc::default())?;
-    for (setting, address) in config.listeners() {
-        Port::check(address, setting)?;
+    for (setting, address) in config.ports() {
+        Port::check(address, &setting)?;
     }
     check_disks(config)?;
     if config.has_role(Role::Broker) {

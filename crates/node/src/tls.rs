@@ -30,10 +30,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use self::credentials::Credentials;
 pub use self::credentials::crypto_provider;
 use self::renewal::Loader;
-use crate::config::Config;
+use crate::config::{Config, ListenerSettings};
 use crate::socket::Socket;
 use crate::threads;
 
+/// The first byte that a client of TLS sends.
+pub const HANDSHAKE_BYTE: u8 = 0x16;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 /// Files that are refused would stop the next start, so the warning is repeated each minute.
@@ -49,12 +51,12 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// `None` if the configuration does not ask for TLS.
-    pub fn start(config: &Config) -> Result<Option<Arc<Self>>> {
-        if config.tls.certificate.is_none() {
+    /// `None` if the listener does not ask for TLS.
+    pub fn start(config: &Config, listener: ListenerSettings) -> Result<Option<Arc<Self>>> {
+        if listener.tls.certificate.is_none() {
             return Ok(None);
         }
-        let mut loader = Loader::new(config);
+        let mut loader = Loader::new(config, listener);
         let tls = Arc::new(Self::new(loader.load(None)?.expect("none were loaded before"))?);
         let reloaded = Arc::clone(&tls);
         let reload = move || reloaded.reload(loader);
@@ -63,11 +65,12 @@ impl Tls {
     }
 
     fn new(credentials: Credentials) -> Result<Self> {
-        Ok(Self {
-            current: RwLock::new(credentials),
-            handshakes: threads::spawn_event_loop("handshakes")?,
-            peer_handshakes: threads::spawn_event_loop("peer-handshakes")?,
-        })
+        let handshakes = threads::spawn_event_loop("handshakes")?;
+        let peer_handshakes = match credentials.peers {
+            Some(_) => threads::spawn_event_loop("peer-handshakes")?,
+            None => handshakes.clone(),
+        };
+        Ok(Self { current: RwLock::new(credentials), handshakes, peer_handshakes })
     }
 
     pub fn covers_peers(&self) -> bool {
@@ -173,7 +176,11 @@ pub mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, own.signing_key.serialize_pem() + &own.cert.pem()).unwrap();
         let [certificate, key, client_ca, peer_ca] = [(); 4].map(|()| Some(file.path().into()));
-        let pems = Pems::read(&TlsFiles { certificate, key, client_ca, peer_ca }).unwrap();
+        let pems = Pems::read(
+            "tls",
+            &TlsFiles { certificate, key, client_ca, peer_ca, ..TlsFiles::default() },
+        )
+        .unwrap();
         let alternatives = Alternatives { passwords: false, node_secret: true };
         Tls::new(pems.credentials(alternatives).unwrap()).unwrap()
     }

@@ -4,8 +4,10 @@ kind: ConfigMap
 metadata:
   name: {{ .Release.Name }}
 data:
-  node.toml: |
-    cluster = {{ .Release.Name | quote }}
+  {{- range $id := until (int .Values.nodes) }}
+  node-{{ $id }}.toml: |
+    cluster = {{ $.Release.Name | quote }}
+    id = {{ $id }}
     roles = ["broker"]
     disks = ["/data"]
     controllers = [
@@ -23,3 +25,14 @@ data:
     sasl = ["SCRAM-SHA-512"]
     admin_password_file = "/secrets/admin.password"
     node_secret_file = "/secrets/node.secret"
+    {{- with $.Values.outside }}
+    {{- if .host }}
+
+    [listeners.outside]
+    listen = "0.0.0.0:9095"
+    advertise = "{{ .host }}:{{ add .firstPort $id }}"
+    sasl = ["SCRAM-SHA-512"]
+    tls = { certificate = "/outside/tls.crt", key = "/outside/tls.key" }
+    {{- end }}
+    {{- end }}
+  {{- end }}

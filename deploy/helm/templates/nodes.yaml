@@ -52,8 +52,7 @@ spec:
           image: "{{ $.Values.image.repository }}:{{ $.Values.image.tag | default $.Chart.AppVersion }}"
           args:
             - node
-            - --config=/etc/hawser/node.toml
-            - --set=id=$(INDEX)
+            - --config=/etc/hawser/node-$(INDEX).toml
             - --set=roles={{ .roles }}
             - --set=advertise.kafka={{ $host }}:9092
             - --set=advertise.peer={{ $host }}:9093
@@ -83,9 +82,15 @@ spec:
             - { name: data, mountPath: /data }
             - { name: config, mountPath: /etc/hawser }
             - { name: secrets, mountPath: /secrets }
+            {{- if $.Values.outside.host }}
+            - { name: outside, mountPath: /outside }
+            {{- end }}
       volumes:
         - { name: config, configMap: { name: {{ $.Release.Name | quote }} } }
         - { name: secrets, secret: { secretName: {{ $.Values.secret | quote }} } }
+        {{- if $.Values.outside.host }}
+        - { name: outside, secret: { secretName: {{ required "set outside.tlsSecret" $.Values.outside.tlsSecret | quote }} } }
+        {{- end }}
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

@@ -20,3 +20,20 @@ spec:
   selector: { app.kubernetes.io/name: hawser, app.kubernetes.io/instance: {{ .Release.Name | quote }} }
   ports:
     - { name: peer, port: 9093 }
+{{- if .Values.outside.host }}
+{{- range until (int .Values.nodes) }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $.Release.Name }}-outside-{{ . }}
+spec:
+  type: NodePort
+  selector:
+    app.kubernetes.io/name: hawser
+    app.kubernetes.io/instance: {{ $.Release.Name | quote }}
+    apps.kubernetes.io/pod-index: {{ . | quote }}
+  ports:
+    - { name: kafka, port: 9095, nodePort: {{ add $.Values.outside.firstPort . }} }
+{{- end }}
+{{- end }}

@@ -123,7 +123,7 @@ impl Cluster {
     pub fn connect(&mut self, user: User) {
         self.connection.0 += 1;
         let (connection, client) = (self.connection, Ipv4Addr::LOCALHOST.into());
-        self.tell([Event::Connected { connection, client, user }]);
+        self.tell([Event::Connected { connection, client, user, listener: Default::default() }]);
     }
 
     /// Stops the first broker and all its clocks, as when a virtual machine is paused. Messages wait for it.
@@ -313,7 +313,7 @@ impl Machine {
             rack: None,
             kafka: address(id),
             peer: address(id),
-            http_port: 0,
+            listeners: Default::default(),
             controllers: vec![CONTROLLER],
             security: Security { authenticates: true, sasl: true, ..Security::default() },
             settings,

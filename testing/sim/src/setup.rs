@@ -104,7 +104,7 @@ impl Setup {
             rack: id.get().checked_rem(self.racks).map(|rack| format!("rack-{rack}")),
             kafka: Address { port: 9092, ..peer_address(id) },
             peer: peer_address(id),
-            http_port: 0,
+            listeners: Default::default(),
             controllers: self.listed(),
             security: Default::default(),
             settings: self.broker.clone(),

@@ -19,6 +19,7 @@ use hawser_protocol::kafka::{Request, RequestBody};
 use super::context::Context;
 use super::profile::{Profile, Software};
 use super::purpose::Purpose;
+use crate::config::ListenerId;
 use crate::event::{ConnectionId, Greeting};
 use crate::lease::needs_lease;
 
@@ -30,6 +31,7 @@ pub struct Connections {
 
 pub struct Connection {
     pub client: IpAddr,
+    pub listener: ListenerId,
     pub user: User,
     pub source: Source,
     /// For its latest request.
@@ -57,11 +59,19 @@ impl Connection {
 }
 
 impl Connections {
-    pub fn open(&mut self, id: ConnectionId, client: IpAddr, user: User, since: Instant) {
+    pub fn open(
+        &mut self,
+        id: ConnectionId,
+        (client, listener): (IpAddr, ListenerId),
+        user: User,
+        since: Instant,
+    ) {
         let source = Source { connection: id.0, opened_at: since, abort_awaits_add: false };
         let (profile, software, purpose, rights) = Default::default();
-        self.open
-            .insert(id, Connection { client, user, source, profile, software, purpose, rights });
+        self.open.insert(
+            id,
+            Connection { client, listener, user, source, profile, software, purpose, rights },
+        );
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {

@@ -21,6 +21,7 @@ use uuid::Uuid;
 use super::connections::Payer;
 use super::context::Context;
 use super::wire::{READ_COMMITTED, text};
+use crate::config::ListenerId;
 use crate::event::{ConnectionId, Effect, RequestId};
 use crate::outbox::Outbox;
 use crate::waiter::{SessionKey, Waiter};
@@ -48,7 +49,7 @@ pub fn handle(
     cx: &mut Context,
     fetches: &mut Fetches,
     id: RequestId,
-    (payer, rights): (Payer, Rights),
+    (payer, rights, listener): (Payer, Rights, ListenerId),
     version: i16,
     request: FetchRequest,
 ) -> Result<Option<SessionKey>, fetch::Response> {
@@ -65,6 +66,7 @@ pub fn handle(
         max_bytes,
         reader: Reader {
             rights,
+            listener,
             committed_only: request.isolation_level == READ_COMMITTED,
             rack: request.rack_id,
             takes_followers: version >= FOLLOWER_VERSION,

@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 use hawser_access::Operation::Describe;
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::{Groups, Transactions};
-use hawser_model::metadata::Broker;
+use hawser_model::NodeId;
+use hawser_model::metadata::{Address, Broker};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::find_coordinator_response::Coordinator;
 use hawser_protocol::kafka::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 
 use super::context::{Context, Progress};
 use super::wire::{broker_id, text};
+use crate::config::ListenerId;
 use crate::coordinators::coordinator_of;
 use crate::view::View;
 
@@ -27,6 +29,7 @@ const BATCH_VERSION: i16 = 4;
 #[derive(Debug)]
 pub struct FindCoordinator {
     rights: Rights,
+    listener: ListenerId,
     version: i16,
     request: FindCoordinatorRequest,
 }
@@ -34,6 +37,7 @@ pub struct FindCoordinator {
 pub fn handle(
     cx: &mut Context,
     rights: Rights,
+    listener: ListenerId,
     version: i16,
     request: FindCoordinatorRequest,
 ) -> Progress<FindCoordinator> {
@@ -42,13 +46,13 @@ pub fn handle(
         TRANSACTION_KEY => cx.create_internal_topic::<Transactions>(),
         _ => {}
     }
-    let lookup = FindCoordinator { rights, version, request };
+    let lookup = FindCoordinator { rights, listener, version, request };
     let keys = match version {
         BATCH_VERSION.. => &lookup.request.coordinator_keys[..],
         _ => std::slice::from_ref(&lookup.request.key),
     };
     let named = keys.iter().filter_map(|key| lookup.find(cx.view, key).ok());
-    let others = BTreeSet::from_iter(named.map(|it| it.id).filter(|id| *id != cx.view.config.id));
+    let others = BTreeSet::from_iter(named.map(|(id, _)| id).filter(|id| *id != cx.view.config.id));
     others.into_iter().for_each(|node| cx.await_pong(node));
     lookup.resume(cx)
 }
@@ -62,7 +66,7 @@ impl FindCoordinator {
         })
     }
 
-    fn find<'a>(&self, view: &'a View, key: &str) -> Result<&'a Broker, ErrorCode> {
+    fn find<'a>(&self, view: &'a View, key: &str) -> Result<(NodeId, &'a Address), ErrorCode> {
         let (resource, node) = match self.request.key_type {
             GROUP_KEY => (Resource::Group(key), coordinator_of::<Groups>(view, key)),
             TRANSACTION_KEY => {
@@ -72,15 +76,19 @@ impl FindCoordinator {
         };
         self.rights.check(Describe, resource)?;
         let found = node.and_then(|node| view.cluster.broker(node));
-        found.filter(|found| found.is_up()).ok_or(ErrorCode::CoordinatorNotAvailable)
+        let located = |it: &'a Broker| Some((it.id, view.config.address_of(it, self.listener)?));
+        found
+            .filter(|found| found.is_up())
+            .and_then(located)
+            .ok_or(ErrorCode::CoordinatorNotAvailable)
     }
 }
 
-fn locate(broker: &Broker) -> Coordinator {
+fn locate((id, address): (NodeId, &Address)) -> Coordinator {
     Coordinator::default()
-        .with_node_id(broker_id(broker.id))
-        .with_host(text(&broker.kafka.host))
-        .with_port(broker.kafka.port.into())
+        .with_node_id(broker_id(id))
+        .with_host(text(&address.host))
+        .with_port(address.port.into())
 }
 
 fn refusal(code: ErrorCode) -> Coordinator {

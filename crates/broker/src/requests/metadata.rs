@@ -23,6 +23,7 @@ use self::slices::{Asking, SharedAnswer, Slices};
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
+use crate::config::ListenerId;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -60,6 +61,7 @@ pub struct AwaitingTopics {
     question: Question,
     names: Vec<String>,
     extras: Extras,
+    listener: ListenerId,
     lists_departed: bool,
     partitions: usize,
 }
@@ -75,7 +77,7 @@ impl Responder {
         &mut self,
         cx: &mut Context,
         rights: Rights,
-        lists_departed: bool,
+        (listener, lists_departed): (ListenerId, bool),
         version: i16,
         request: MetadataRequest,
     ) -> Progress<Awaiting> {
@@ -90,7 +92,7 @@ impl Responder {
         };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let departed = self.departed.listed(asking.is_told_of_departed, view.now());
+        let audience = self.departed.audience(view, listener, asking.is_told_of_departed);
         let extras = Extras {
             rights,
             denied,
@@ -98,9 +100,10 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, lists_departed).map(Awaiting::Creation)
+            self.create(cx, question, names, extras, (listener, lists_departed))
+                .map(Awaiting::Creation)
         } else if extras.are_none() {
-            let key = (version, question, departed);
+            let key = (version, question, audience);
             if let Some(known) = self.cache.get(&key) {
                 respond(Response::Encoded(known))
             } else if let Some(shared) = self.slices.wait_for(cx, &key, asking) {
@@ -109,7 +112,7 @@ impl Responder {
                 respond(Response::Encoded(self.cache.build(view, key)))
             }
         } else {
-            respond(extras.add_to(describe(view, &question, &departed, &BTreeMap::new())))
+            respond(extras.add_to(describe(view, &question, &audience, &BTreeMap::new())))
         }
     }
 
@@ -119,7 +122,7 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
-        lists_departed: bool,
+        (listener, lists_departed): (ListenerId, bool),
     ) -> Progress<AwaitingTopics> {
         let topics = names.iter().map(|name| NewTopic {
             name: name.clone(),
@@ -132,9 +135,9 @@ impl Responder {
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;
-        cx.complete(AwaitingTopics { question, names, extras, lists_departed, partitions }, |it| {
-            self.after_creation(cx.view, it, None)
-        })
+        let awaiting =
+            AwaitingTopics { question, names, extras, listener, lists_departed, partitions };
+        cx.complete(awaiting, |it| self.after_creation(cx.view, it, None))
     }
 
     pub fn resume(
@@ -174,11 +177,11 @@ impl Responder {
             let error = lasting.into_iter().find(|code| Some(code.code()) == refused);
             (name, error.unwrap_or(ErrorCode::LeaderNotAvailable))
         });
-        let departed = self.departed.listed(request.lists_departed, view.now());
+        let audience = self.departed.audience(view, request.listener, request.lists_departed);
         request.extras.add_to(describe(
             view,
             &request.question,
-            &departed,
+            &audience,
             &creation_errors.collect(),
         ))
     }

@@ -37,6 +37,7 @@ use self::retries::Found;
 use self::state::{Attempt, Decision, Event, Records};
 use super::context::{Context, Progress};
 use super::profile::Profile;
+use crate::config::ListenerId;
 use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
 use crate::event::{ConnectionId, Effect};
@@ -120,7 +121,7 @@ impl Producers {
     pub fn handle(
         &mut self,
         cx: &mut Context,
-        (source, profile): (Source, Profile),
+        (source, profile, listener): (Source, Profile, ListenerId),
         (user, rights): (&User, &Rights),
         version: i16,
         request: produce::Request,
@@ -138,6 +139,7 @@ impl Producers {
             let attempt = batch.as_ref().ok().and_then(|it| attempt(it, connection, version));
             let origin = Origin {
                 connection,
+                listener,
                 topic,
                 index,
                 stamp,
@@ -357,7 +359,7 @@ impl Producers {
 
     fn refuse(&mut self, cx: &Context, origin: &Origin, code: ErrorCode) -> Stage {
         let named = cx.view.find(&origin.topic, origin.index).ok();
-        let leader = named.and_then(|named| cx.view.hint(named.partition, code));
+        let leader = named.and_then(|named| cx.view.hint(named.partition, code, origin.listener));
         self.refusals.record(origin, named.map(|named| named.id), code, cx.view.now());
         let needs_keys = named.is_some_and(|it| it.topic.settings.cleanup.compact);
         let lacks_keys =

@@ -247,6 +247,7 @@ impl Rig {
                 replaces,
                 rack,
                 kafka,
+                listeners: Default::default(),
                 peer,
                 witness_report,
                 clock,

@@ -105,6 +105,7 @@ impl Sessions {
             state,
             rack,
             kafka,
+            listeners: registration.listeners.clone(),
             peer,
             disks,
             feature_levels,

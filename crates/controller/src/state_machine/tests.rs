@@ -52,6 +52,7 @@ fn registration() -> Registration {
         replaces: None,
         rack: None,
         kafka: Address { host: "localhost".to_owned(), port: 9092 },
+        listeners: Default::default(),
         peer: Address { host: "localhost".to_owned(), port: 9093 },
         witness_report: WitnessReport::Seen(None),
         clock: Default::default(),

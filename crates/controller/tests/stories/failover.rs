@@ -355,6 +355,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         replaces,
         rack: None,
         kafka,
+        listeners: Default::default(),
         peer,
         witness_report,
         clock: Default::default(),

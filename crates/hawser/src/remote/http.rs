@@ -11,13 +11,13 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_access::sasl::Mechanism;
 use hawser_access::{Secret, http, scram};
-use hawser_node::api;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::RequestBuilder;
 use ureq::config::ConfigBuilder;
 use ureq::http::header::{AUTHORIZATION, AsHeaderName, WWW_AUTHENTICATE};
 use ureq::http::response::Parts;
+use ureq::http::{StatusCode, Uri};
 use ureq::typestate::AgentScope;
 
 use super::Login;
@@ -43,6 +43,11 @@ struct Signature {
     /// The server signature by which the node proves that it knows the password too.
     expected_proof: Option<String>,
 }
+
+/// The request reached another process than it was meant for, which did nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Misdirected(String);
 
 type Reply = Result<ureq::http::Response<ureq::Body>, ureq::Error>;
 
@@ -92,11 +97,16 @@ impl Client {
         send: impl FnOnce(RequestBuilder<B>) -> Reply,
     ) -> Result<T> {
         let (address, mut expected_proof) = (&self.address, None);
-        if let Some(signature) = self.sign()? {
+        if let Some(signature) =
+            self.sign(request.uri_ref().context("that address is not valid")?)?
+        {
             request = request.header(AUTHORIZATION, signature.authorization);
             expected_proof = signature.expected_proof;
         }
         let (head, text) = self.read(send(request))?;
+        if head.status == StatusCode::MISDIRECTED_REQUEST {
+            return Err(Misdirected(format!("{address} says: {}", text.trim())).into());
+        }
         ensure!(head.status.is_success(), "{address} says: {}", text.trim());
         let proof = header(&head, http::AUTHENTICATION_INFO).and_then(http::parse_data_parameter);
         ensure!(proof == expected_proof, "{address} does not know the password itself");
@@ -104,7 +114,7 @@ impl Client {
     }
 
     /// `None` if there is no user to log in as, or if the node asks for no password.
-    fn sign(&self) -> Result<Option<Signature>> {
+    fn sign(&self, url: &Uri) -> Result<Option<Signature>> {
         let Some(Credentials { mechanism, user, password }) = &self.credentials else {
             return Ok(None);
         };
@@ -116,7 +126,7 @@ impl Client {
         // The agent keeps this connection for the request that answers the challenge.
         let client = scram::Client::new(hash, user, &rand::random());
         let greeting = http::scram_header(hash, &client.greeting());
-        let request = self.agent.get(self.url(api::ADMIN)).header(AUTHORIZATION, greeting);
+        let request = self.agent.get(url).header(AUTHORIZATION, greeting);
         let (head, _) = self.read(request.call())?;
         let Some(challenge) = header(&head, WWW_AUTHENTICATE) else { return Ok(None) };
         let (proof, expected_proof) = http::parse_scram_header(challenge)

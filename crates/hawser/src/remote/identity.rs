@@ -1,9 +1,10 @@
 //! Which cluster, and which of its processes, is at the other end of a connection.
 //!
-//! An address does not say: with forwarded ports, the address that a broker advertises, or its HTTP
-//! port, may lead to another cluster. Nor does a name, since two clusters can have the same one.
+//! An address does not say: with forwarded ports, the address that a broker advertises
+//! may lead to another cluster. Nor does a name, since two clusters can have the same one.
 
 use anyhow::{Context, Result, ensure};
+use hawser_node::client::address_of;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest};
 
 use super::{Connection, Resource};
@@ -17,6 +18,8 @@ pub struct Identity {
     /// Empty at a broker that waits for the controllers.
     metadata_log: String,
     pub boot: String,
+    /// Its address for the listener that was reached, if it has registered.
+    pub advertised: Option<String>,
 }
 
 impl Identity {
@@ -31,7 +34,15 @@ impl Identity {
         let parts = told.as_deref().and_then(|told| told.split_once('/'));
         let (metadata_log, boot) = parts.context("that broker is of an earlier release")?;
         let cluster = metadata.cluster_id.context("that broker names no cluster")?.to_string();
-        Ok(Self { cluster, broker, metadata_log: metadata_log.into(), boot: boot.into() })
+        let listed = metadata.brokers.iter().find(|it| it.node_id == broker);
+        let advertised = listed.map(|it| address_of(&it.host, it.port));
+        Ok(Self {
+            cluster,
+            broker,
+            advertised,
+            metadata_log: metadata_log.into(),
+            boot: boot.into(),
+        })
     }
 
     pub fn has_joined(&self) -> bool {

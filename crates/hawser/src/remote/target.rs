@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::identity::{Identity, METADATA_VERSION};
-use super::{Connection, Login, Resource, http, id_of, name_of};
+use super::{Connection, Login, http, id_of, name_of};
 
 /// How long an operation is repeated while a new active controller waits for the brokers' reports.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -163,7 +163,7 @@ impl Target {
         body: &impl Serialize,
     ) -> Result<T> {
         let path = api::meant_for(path, &port.owner.boot);
-        self.http(&port.address)?.post(&path, body)
+        self.call_at(port, |broker| broker.post(&path, body))
     }
 
     pub fn get<T: DeserializeOwned>(
@@ -172,7 +172,17 @@ impl Target {
         path: &str,
         timeout: Duration,
     ) -> Result<T> {
-        self.http(&port.address)?.get_within(&api::meant_for(path, &port.owner.boot), timeout)
+        let path = api::meant_for(path, &port.owner.boot);
+        self.call_at(port, |broker| broker.get_within(&path, timeout))
+    }
+
+    /// Behind a load balancer, only a broker's advertised address leads to it again. With a single
+    /// forwarded port, only the first one does.
+    fn call_at<T>(&self, port: &HttpPort, call: impl Fn(http::Client) -> Result<T>) -> Result<T> {
+        match (call(self.http(&port.address)?), &port.owner.advertised) {
+            (Err(error), Some(own)) if error.is::<http::Misdirected>() => call(self.http(own)?),
+            (outcome, _) => outcome,
+        }
     }
 
     pub fn operate(&self, operation: Operation, dry_run: bool) -> Result<Plan> {
@@ -231,8 +241,7 @@ fn metadata_request(topics: Option<Vec<MetadataRequestTopic>>) -> MetadataReques
     MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false)
 }
 
-/// Where a broker's HTTP interface probably is: on the host at which the broker was reached, and on
-/// the port that it lists among its settings.
+/// Where a broker takes requests over HTTP: at the address at which it answers Kafka's.
 pub struct HttpPort {
     address: String,
     pub(super) owner: Identity,
@@ -240,12 +249,6 @@ pub struct HttpPort {
 
 impl HttpPort {
     pub(super) fn of(broker: &mut Connection) -> Result<Self> {
-        let owner = Identity::of(broker)?;
-        let port =
-            broker.setting(Resource::Broker, &owner.broker.to_string(), "hawser.http.port")?;
-        Ok(Self {
-            address: address_of(broker.host(), port.context("that broker is not Hawser")?),
-            owner,
-        })
+        Ok(Self { owner: Identity::of(broker)?, address: broker.address().to_owned() })
     }
 }

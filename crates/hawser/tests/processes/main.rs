@@ -15,6 +15,7 @@ mod duplicate_id;
 mod escapes;
 mod full_file_system;
 mod limits;
+mod listeners;
 mod local_cluster;
 mod log_start;
 mod mirrors;

@@ -8,12 +8,14 @@ use hawser_harness::Cluster;
 use crate::shell::{command, say};
 use crate::{complaint_of, one_broker};
 
-/// Passes every connection to `from` on to `to`, for as long as the tests run.
-fn forward(from: &str, to: &str) -> Result<()> {
-    let (listener, to) = (TcpListener::bind(from)?, to.to_owned());
+/// Passes the connections to a new address on to each of `to` in turn, for as long as the tests run.
+pub fn forward(to: &[&str]) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let (address, to) =
+        (listener.local_addr()?, Vec::from_iter(to.iter().map(|it| it.to_string())));
     std::thread::spawn(move || {
-        for near in listener.incoming().flatten() {
-            let Ok(far) = TcpStream::connect(&to) else { continue };
+        for (near, to) in listener.incoming().flatten().zip(to.iter().cycle()) {
+            let Ok(far) = TcpStream::connect(to) else { continue };
             let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
             for (mut source, mut sink) in [(near, far), back] {
                 std::thread::spawn(move || {
@@ -23,7 +25,7 @@ fn forward(from: &str, to: &str) -> Result<()> {
             }
         }
     });
-    Ok(())
+    Ok(address.to_string())
 }
 
 fn with_topic(name: &str) -> Result<Cluster> {
@@ -33,15 +35,16 @@ fn with_topic(name: &str) -> Result<Cluster> {
 }
 
 #[test]
-fn a_command_does_nothing_in_a_cluster_that_has_its_brokers_http_port() -> Result<()> {
-    let (test, billing) = (with_topic("scratch")?, with_topic("invoices")?);
-    let elsewhere = |address: &str| address.replace("127.0.0.1", "127.0.0.2");
-    forward(&elsewhere(test.bootstrap()), test.bootstrap())?;
-    forward(&elsewhere(&test.node(1).http), &billing.node(1).http)?;
+fn a_command_does_nothing_in_a_cluster_to_which_its_address_has_come_to_lead() -> Result<()> {
+    let billing = with_topic("invoices")?;
+    let test = one_broker().set("advertise.kafka", billing.bootstrap()).start()?;
+    say(&test, "topic create scratch --partitions 1")?;
 
-    for words in ["topic delete scratch", "drain 1"] {
+    for (words, lookups) in [("topic delete scratch", 2), ("drain 1", 1)] {
+        let fickle =
+            forward(&[vec![test.bootstrap(); lookups], vec![billing.bootstrap()]].concat())?;
         let mut command = command(&test, words);
-        let complaint = complaint_of(command.env("HAWSER_BOOTSTRAP", elsewhere(test.bootstrap())));
+        let complaint = complaint_of(command.env("HAWSER_BOOTSTRAP", &fickle));
         assert!(complaint.contains("nothing was done"), "{complaint}");
     }
 

@@ -17,14 +17,18 @@ pub struct Broker {
     pub chosen_range: Option<ProducerRange>,
     pub state: BrokerState,
     pub rack: Option<String>,
-    /// Where clients connect.
+    /// Where clients of the main listener connect.
     pub kafka: Address,
+    pub listeners: NamedListeners,
     /// Where other nodes connect.
     pub peer: Address,
     pub disks: BTreeMap<DiskId, Disk>,
     /// The feature levels that the broker's build supports.
     pub feature_levels: FeatureLevels,
 }
+
+/// The advertised addresses of a broker's further listeners, by name.
+pub type NamedListeners = BTreeMap<String, Address>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BrokerState {

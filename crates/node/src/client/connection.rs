@@ -81,8 +81,8 @@ impl Connection {
         Ok(connection)
     }
 
-    pub fn host(&self) -> &str {
-        host_of(&self.address)
+    pub fn address(&self) -> &str {
+        &self.address
     }
 
     pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {

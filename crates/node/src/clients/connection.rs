@@ -6,13 +6,13 @@ use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use hawser_access::User;
 use hawser_broker::{ConnectionId, Event, Greeting, RequestId};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Outgoing, RequestBody, Response};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
@@ -23,6 +23,7 @@ use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use super::screen::{Screen, UserScreen};
 use crate::eviction_pool::PoolEntry;
+use crate::listener::{Listener, Visit};
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
 use crate::usage::Tab;
@@ -36,9 +37,13 @@ const USUAL_ANSWER_BYTES: usize = 256;
 /// A connection is closed once it has been found idle this many times in a row.
 const IDLE_CHECKS: u32 = 4;
 
+/// What has been read of an HTTP request, if that is why no more of Kafka's are read.
+type HttpStart = Option<Bytes>;
+
 pub struct Connection<'a> {
     pub id: ConnectionId,
     pub client: IpAddr,
+    pub listener: &'a Listener,
     pub pipeline: &'a Pipeline,
     pub clients: &'a Clients,
     /// Makes the connection evictable until the client has logged in or, without authentication,
@@ -49,11 +54,16 @@ pub struct Connection<'a> {
 impl Connection<'_> {
     /// Returns when the connection has closed.
     pub async fn serve(&self, stream: Socket) {
-        match &self.clients.tls {
+        match &self.listener.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
-                let Some(login) = self.log_in(&mut &stream, None).await else { return };
-                self.converse(login, &stream, &stream).await;
+                let http = match self.log_in(&mut &stream, None).await {
+                    Ok(login) => self.converse(login, &stream, &stream).await,
+                    Err(http) => http,
+                };
+                if let Some(start) = http {
+                    Box::pin(self.serve_http(start, tokio::io::split(stream), None)).await;
+                }
             }
         }
     }
@@ -62,9 +72,17 @@ impl Connection<'_> {
         match tls.accept_client(stream).await {
             Ok(mut stream) => {
                 let certificate = tls::certificate_of(&stream);
-                let Some(login) = self.log_in(&mut stream, certificate).await else { return };
-                let (input, output) = tokio::io::split(stream);
-                self.converse(login, input, output).await;
+                let login = self.log_in(&mut stream, certificate).await;
+                let (mut input, mut output) = tokio::io::split(stream);
+                let http = match login {
+                    Ok(login) => self.converse(login, &mut input, &mut output).await,
+                    Err(http) => http,
+                };
+                if let Some(start) = http {
+                    let stream = Box::new(input.unsplit(output));
+                    let certificate = tls::certificate_of(&stream);
+                    Box::pin(self.serve_http(start, tokio::io::split(stream), certificate)).await;
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 self.clients.metrics.client_handshakes_failed.inc();
@@ -74,26 +92,45 @@ impl Connection<'_> {
         }
     }
 
-    /// The user, and the software that it named while logging in. `None` if the connection must close.
+    /// The command line sends its admin requests this way, so that it needs no second address.
+    async fn serve_http<S: AsyncRead + AsyncWrite + Send + 'static>(
+        &self,
+        start: Bytes,
+        (input, output): (ReadHalf<S>, WriteHalf<S>),
+        certificate: Option<Vec<u8>>,
+    ) {
+        let Some(serve) = self.listener.http.get() else { return };
+        let input = Box::new(AsyncReadExt::chain(io::Cursor::new(start), input));
+        let (client, pool_entry) = (self.client, self.pool_entry.lock().take());
+        serve(Visit { input, output: Box::new(output), client, certificate, pool_entry })
+            .join_next()
+            .await;
+    }
+
+    /// The user, and the software that it named while logging in.
     async fn log_in(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
-    ) -> Option<(User, Option<Greeting>)> {
-        let Some(authenticator) = &self.clients.authenticator else {
-            return Some((User::anonymous(), None));
-        };
-        let mut software = None;
-        let outcome =
-            login::identify(stream, certificate, authenticator, self.client, &mut software).await;
-        match &outcome {
-            Ok(_) | Err(Failure::Closed(_) | Failure::Refused) => {}
+    ) -> Result<(User, Option<Greeting>), HttpStart> {
+        if let Some(user) = &self.listener.anonymous {
+            return Ok((user.clone(), None));
+        }
+        let authenticator =
+            self.clients.authenticator.as_ref().expect("its listener asks for a login");
+        let (door, mut software) = ((self.listener, authenticator), None);
+        match login::identify(stream, certificate.as_deref(), door, self.client, &mut software)
+            .await
+        {
+            Ok(user) => Ok((user, software)),
+            Err(Failure::Http(start)) => Err(Some(start)),
+            Err(Failure::Closed(_) | Failure::Refused) => Err(None),
             Err(failure) => {
                 self.clients.metrics.logins_refused.inc();
                 self.complain(failure);
+                Err(None)
             }
         }
-        Some((outcome.ok()?, software))
     }
 
     pub(super) async fn converse(
@@ -101,16 +138,17 @@ impl Connection<'_> {
         (user, software): (User, Option<Greeting>),
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
-    ) {
-        if self.clients.authenticator.is_some() {
+    ) -> HttpStart {
+        let has_logged_in = self.listener.anonymous.is_none();
+        if has_logged_in {
             self.pool_entry.lock().take();
         }
         let meter = self.clients.limiter.meter(user.name.clone());
         let ledger = &self.clients.metrics.traffic.accounts.ledger;
         let tab = ledger.tab(self.id.0, user.name.clone(), self.client);
-        let share = self.pipeline.belongs_to(match self.clients.authenticator {
-            Some(_) => self.clients.shares.of(&user.name),
-            None => self.clients.shares.of(self.client),
+        let share = self.pipeline.belongs_to(match has_logged_in {
+            true => self.clients.shares.of(&user.name),
+            false => self.clients.shares.of(self.client),
         });
         let (frames, screen) =
             (Frames::new(input, self.clients, share), UserScreen::new(user.clone(), self.client));
@@ -118,6 +156,7 @@ impl Connection<'_> {
             connection: self.id,
             client: self.client,
             user,
+            listener: self.listener.id,
         });
         if let Some(greeting) = software {
             self.clients.events.send(Event::Software { connection: self.id, greeting });
@@ -126,11 +165,12 @@ impl Connection<'_> {
         // connection.
         tokio::select! {
             biased;
-            _ = self.write(output, &meter, &tab) => {}
-            () = self.read_to_end(frames, screen, &meter, &tab) => {}
-            () = self.idle() => {}
+            _ = self.write(output, &meter, &tab) => None,
+            http = self.read_to_end(frames, screen, &meter, &tab) => http,
+            () = self.idle() => None,
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
+                None
             }
         }
     }
@@ -141,12 +181,14 @@ impl Connection<'_> {
         screen: UserScreen,
         meter: &Meter<'_>,
         tab: &Tab<'_>,
-    ) {
-        let Err(end) = self.read(frames, screen, meter, tab).await;
-        if !matches!(end, End::Closed(_)) {
-            self.evict(end);
+    ) -> HttpStart {
+        match self.read(frames, screen, meter, tab).await {
+            Err(End::Http(start)) => return Some(start),
+            Err(End::Closed(_)) => {}
+            Err(end) => self.evict(end),
         }
         let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
+        None
     }
 
     async fn read(

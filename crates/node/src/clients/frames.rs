@@ -55,6 +55,14 @@ pub enum End {
     Overdue,
     #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
     TooManyProducers,
+    /// With what has been read of its request.
+    #[error("it speaks HTTP")]
+    Http(Bytes),
+}
+
+/// Read as a request's length, these bytes would be over a gigabyte.
+pub fn begins_http(bytes: &[u8]) -> bool {
+    bytes.starts_with(b"GET ") || bytes.starts_with(b"POST")
 }
 
 pub struct Frames<'a, R> {
@@ -123,6 +131,9 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
     /// If the next frame, which is too large, is a Produce of a single batch, returns it without that
     /// batch, so that its client can be told. Otherwise the client would send it again for ever.
     pub async fn without_batch(&mut self) -> Result<Frame, End> {
+        if begins_http(&self.unread) {
+            return Err(End::Http(self.unread.split().freeze()));
+        }
         let too_large = self.next_size().expect_err("only such a frame is shed");
         let heading = timeout(LINGER, self.fill(WRITE_HEADING_BYTES)).await;
         let rest = heading.ok().and_then(|_| kafka::without_only_batch(&self.unread));

@@ -19,7 +19,9 @@ use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::frames::begins_http;
 use crate::authenticator::Authenticator;
+use crate::listener::Listener;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FRAME_BYTES: u32 = 8 << 10;
@@ -37,32 +39,36 @@ pub enum Failure {
     Refused,
     #[error("it did not begin with a SASL login; check its security.protocol")]
     OutOfTurn,
-    #[error("it asked for a mechanism that is not in security.sasl")]
+    #[error("it asked for a mechanism that its listener does not offer")]
     Mechanism,
     #[error("it did not log in within {TIMEOUT:?}")]
     TooSlow,
     #[error("its certificate has no subject to name it by")]
     Nameless,
+    /// With what has been read of its request.
+    #[error("it speaks HTTP")]
+    Http(Bytes),
 }
 
 /// Finds out who the client is: by its certificate if it has shown one, or else by a SASL login.
 /// Sets `software` if the client names its software meanwhile.
 pub async fn identify(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    certificate: Option<Vec<u8>>,
-    authenticator: &Arc<Authenticator>,
+    certificate: Option<&[u8]>,
+    (listener, authenticator): (&Listener, &Arc<Authenticator>),
     client: IpAddr,
     software: &mut Option<Greeting>,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
-        return authenticator.certified(&certificate).ok_or(Failure::Nameless);
+        return authenticator.certified(certificate).ok_or(Failure::Nameless);
     }
-    let login = Login { stream, authenticator, client, software, is_bare: false };
+    let login = Login { stream, listener, authenticator, client, software, is_bare: false };
     Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
 }
 
 struct Login<'a, S> {
     stream: &'a mut S,
+    listener: &'a Listener,
     authenticator: &'a Arc<Authenticator>,
     client: IpAddr,
     software: &'a mut Option<Greeting>,
@@ -114,7 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                 }
                 _ => return Err(Failure::OutOfTurn),
             };
-            let offered = &self.authenticator.mechanisms;
+            let offered = &self.listener.mechanisms;
             let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
             let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
             let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();
@@ -165,6 +171,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
 
     async fn read_frame(&mut self) -> Result<Bytes, Failure> {
         let length = self.stream.read_u32().await?;
+        if begins_http(&length.to_be_bytes()) {
+            return Err(Failure::Http(Bytes::copy_from_slice(&length.to_be_bytes())));
+        }
         if length > MAX_FRAME_BYTES {
             return Err(Failure::OutOfTurn);
         }

@@ -30,7 +30,12 @@ impl Clients {
         let pipeline = Arc::new(Pipeline::default());
         pipeline.belongs_to(self.shares.of(client));
         self.pipelines.write().insert(connection, Arc::clone(&pipeline));
-        self.events.send(Event::Connected { connection, client, user: User::anonymous() });
+        self.events.send(Event::Connected {
+            connection,
+            client,
+            user: User::anonymous(),
+            listener: Default::default(),
+        });
         let serial = pipeline.ask(&request.header, None);
         self.events.send(Event::Request { id: RequestId { connection, serial }, request });
         let (header, response) = pipeline.next_answer().await;

@@ -46,18 +46,14 @@ impl Rig {
         adjust(&mut limits);
         let (events, metrics) = (Mailbox::new(), Arc::new(Metrics::default()));
         let io_threads = IoThreads::new(Handle::current(), 2, Default::default());
-        let clients = Clients::new(
-            limits,
-            io_threads,
-            events.clone(),
-            None,
-            authenticator,
-            Arc::clone(&metrics),
-        )
-        .unwrap();
+        let logins =
+            if authenticator.is_some() { Listener::with_scram() } else { Listener::open() };
+        let clients =
+            Clients::new(limits, io_threads, events.clone(), authenticator, Arc::clone(&metrics))
+                .unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Arc::clone(&clients).accept(listener, || u64::MAX));
+        tokio::spawn(Arc::clone(&clients).accept(vec![(listener, logins.into())], || u64::MAX));
         Self { address, events, unseen: VecDeque::new(), clients, metrics }
     }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use hawser_model::metadata::Address;
 
-use super::{BadSetting, Checked, Config, Role, TlsFiles, require, security};
+use super::{
+    BadSetting, Checked, Config, ListenerSettings, Role, TlsFiles, listeners, require, security,
+};
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
 const MIN_REQUEST_BYTES: u32 = 1 << 10;
@@ -19,8 +21,9 @@ const MAX_BATCHING_INTERVAL: Duration = Duration::from_millis(20);
 
 pub fn whole(config: &Config) -> Checked {
     identity(config)?;
+    listeners::check(config)?;
     addresses(config)?;
-    tls(&config.tls)?;
+    config.client_listeners().try_for_each(tls)?;
     security::check(config)?;
     limits(config)?;
     times(config)?;
@@ -55,11 +58,11 @@ fn identity(config: &Config) -> Checked {
 }
 
 fn addresses(config: &Config) -> Checked {
-    for (place, (setting, address)) in config.listeners().enumerate() {
-        let is_taken = config.listeners().take(place).any(|(_, earlier)| overlap(earlier, address));
+    for (place, (setting, address)) in config.ports().enumerate() {
+        let is_taken = config.ports().take(place).any(|(_, earlier)| overlap(earlier, address));
         require(
             !is_taken || address.port == 0,
-            setting,
+            &setting,
             "give each listener an address of its own",
         )?;
     }
@@ -67,8 +70,9 @@ fn addresses(config: &Config) -> Checked {
         |address: &Address| !address.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
     let advice = "others cannot connect to a wildcard address; set this to one that they can reach";
     require(is_reachable(config.advertised_peer()), "advertise.peer", advice)?;
-    let is_broker = config.has_role(Role::Broker);
-    require(!is_broker || is_reachable(config.advertised_kafka()), "advertise.kafka", advice)
+    let mut for_clients = config.client_listeners().filter(|_| config.has_role(Role::Broker));
+    for_clients
+        .try_for_each(|it| require(is_reachable(it.advertised), &it.key("advertise"), advice))
 }
 
 /// Whether two listeners are sure to collide, whatever the machine.
@@ -80,13 +84,16 @@ fn overlap(one: &Address, other: &Address) -> bool {
     one.port == other.port && (one.host == other.host || has_wildcard)
 }
 
-fn tls(TlsFiles { certificate, key, client_ca, peer_ca }: &TlsFiles) -> Checked {
-    let is_wanted = key.is_some() || client_ca.is_some() || peer_ca.is_some();
+fn tls(listener: ListenerSettings) -> Checked {
+    let TlsFiles { certificate, key, client_ca, peer_ca, peer_ca_optional } = listener.tls;
+    let require = |holds, field, advice| require(holds, &listener.key(field), advice);
+    let is_wanted = [key, client_ca, peer_ca].iter().any(|it| it.is_some());
     require(
         certificate.is_some() || !is_wanted,
         "tls.certificate",
         "TLS needs one; give its file",
     )?;
+    require(peer_ca.is_some() || !peer_ca_optional, "tls.peer_ca_optional", "set tls.peer_ca too")?;
     require(key.is_some() || certificate.is_none(), "tls.key", "give the certificate's key file")
 }
 

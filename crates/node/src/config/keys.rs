@@ -1,19 +1,19 @@
 //! The table of settings. A field becomes a setting by being named here.
 
 use super::value::Value;
-use super::{BadSetting, Config};
+use super::{BadSetting, Config, NamedListener};
 
 /// The keys below this are topic settings, under Kafka's names.
 pub const TOPIC_PREFIX: &str = "topic.";
 
-pub struct Key {
+pub struct Key<T> {
     pub name: &'static str,
-    pub field: fn(&mut Config) -> &mut dyn Value,
+    pub field: fn(&mut T) -> &mut dyn Value,
 }
 
 macro_rules! keys {
-    ($($first:ident $(. $rest:ident)*,)*) => {
-        pub const KEYS: &[Key] = &[$(Key {
+    ($table:ident of $owner:ty: $($first:ident $(. $rest:ident)*,)*) => {
+        pub const $table: &[Key<$owner>] = &[$(Key {
             name: concat!(stringify!($first) $(, ".", stringify!($rest))*),
             field: |config| &mut config.$first $(.$rest)*,
         }),*];
@@ -21,6 +21,17 @@ macro_rules! keys {
 }
 
 keys! {
+    LISTENER_KEYS of NamedListener:
+    listen,
+    advertise,
+    sasl,
+    tls.certificate,
+    tls.key,
+    tls.client_ca,
+}
+
+keys! {
+    KEYS of Config:
     cluster,
     id,
     roles,
@@ -36,11 +47,13 @@ keys! {
     tls.key,
     tls.client_ca,
     tls.peer_ca,
+    tls.peer_ca_optional,
     security.sasl,
     security.admin_user,
     security.admin_password_file,
     security.super_users,
     security.node_secret_file,
+    security.node_secret_optional,
     security.allow_unauthenticated,
     security.http_hosts,
     clients.max_request_bytes,
@@ -117,14 +130,30 @@ pub fn assign(config: &mut Config, name: &str, value: &toml::Value) -> Result<()
         config.controller.topic_defaults.insert(topic_setting.to_owned(), text);
         return Ok(());
     }
-    let key = KEYS.iter().find(|key| key.name == name).ok_or_else(|| unknown(name))?;
-    (key.field)(config)
+    let field = match name.strip_prefix("listeners.") {
+        Some(rest) => listener_field(config, rest).ok_or_else(|| unknown_of_listener(name))?,
+        None => {
+            (KEYS.iter().find(|key| key.name == name).ok_or_else(|| unknown(name))?.field)(config)
+        }
+    };
+    field
         .assign(value)
         .map_err(|wanted| BadSetting::new(name, format!("{value} is not valid; give {wanted}")))
 }
 
+fn listener_field<'a>(config: &'a mut Config, key: &str) -> Option<&'a mut dyn Value> {
+    let (listener, name) = key.split_once('.')?;
+    let key = LISTENER_KEYS.iter().find(|key| key.name == name)?;
+    Some((key.field)(config.listeners.entry(listener.to_owned()).or_default()))
+}
+
+fn unknown_of_listener(name: &str) -> BadSetting {
+    let known = Vec::from_iter(LISTENER_KEYS.iter().map(|key| key.name)).join(", ");
+    BadSetting::new(name, format!("there is no such setting; a table [listeners.NAME] has {known}"))
+}
+
 fn unknown(name: &str) -> BadSetting {
-    let likeness = |key: &&Key| {
+    let likeness = |key: &&Key<Config>| {
         let last = key.name.rsplit('.').next().unwrap_or(key.name);
         let score = |known| strsim::normalized_levenshtein(name, known);
         score(key.name).max(score(last))

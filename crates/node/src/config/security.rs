@@ -13,7 +13,7 @@ use hawser_access::sasl::Mechanism;
 use hawser_model::metadata::Address;
 
 use super::super_users::SuperUsers;
-use super::{Checked, Config, Role, require};
+use super::{Checked, Config, ListenerSettings, Role, require};
 
 #[derive(Clone, Debug)]
 pub struct Security {
@@ -37,6 +37,10 @@ pub struct Security {
     /// because the operator must give every node the secret. Set it, or `tls.peer_ca`, before the
     /// peer port faces a network. Its cost was not measured. See journal/security.md.
     pub node_secret_file: Option<PathBuf>,
+    /// Also links with nodes that have no secret yet, so that it can be brought in by a rolling
+    /// restart. It is off by default because the secret then keeps nobody out. Turn it on only for
+    /// that restart. See journal/listeners-and-tokens.md.
+    pub node_secret_optional: bool,
     /// Lets a port face a network with no logins or secrets to set up. That gain was not measured.
     /// It is off by default because whoever reaches the port can read or destroy all data. Turn it
     /// on only in a network that nobody else can reach. journal/security.md has the logins that it
@@ -54,6 +58,7 @@ impl Default for Security {
             admin_password_file: None,
             super_users: SuperUsers::default(),
             node_secret_file: None,
+            node_secret_optional: false,
             allow_unauthenticated: false,
             http_hosts: BTreeSet::new(),
         }
@@ -61,12 +66,17 @@ impl Default for Security {
 }
 
 impl Config {
+    /// Whether any listener does. Then there are ACLs.
     pub fn authenticates_clients(&self) -> bool {
-        !self.security.sasl.is_empty() || self.tls.client_ca.is_some()
+        self.client_listeners().any(|it| it.authenticates())
     }
 
     fn authenticates_nodes(&self) -> bool {
-        self.security.node_secret_file.is_some() || self.tls.peer_ca.is_some()
+        self.demands_node_secret() || self.tls.peer_ca.is_some() && !self.tls.peer_ca_optional
+    }
+
+    pub(crate) fn demands_node_secret(&self) -> bool {
+        self.security.node_secret_file.is_some() && !self.security.node_secret_optional
     }
 
     pub(crate) fn broker_security(&self) -> hawser_broker::Security {
@@ -81,11 +91,12 @@ impl Config {
 }
 
 pub fn check(config: &Config) -> Checked {
-    let Security { sasl, admin_password_file, super_users: SuperUsers(super_users), .. } =
+    let Security { admin_password_file, super_users: SuperUsers(super_users), .. } =
         &config.security;
     let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
     let advice = "no password is asked for; set security.sasl too";
-    require(!has_admin || !sasl.is_empty(), "security.admin_password_file", advice)?;
+    let takes_passwords = config.client_listeners().any(|it| !it.sasl.is_empty());
+    require(!has_admin || takes_passwords, "security.admin_password_file", advice)?;
     let advice = "nobody is asked who they are; set security.sasl or tls.client_ca too";
     require(is_on || super_users.is_empty(), "security.super_users", advice)?;
     let advice = "nobody could grant the first right; set this, or security.super_users";
@@ -95,25 +106,41 @@ pub fn check(config: &Config) -> Checked {
         advice,
     )?;
     let advice = "clients must log in, but anyone could join as a node; set this, or tls.peer_ca";
-    require(!is_on || config.authenticates_nodes(), "security.node_secret_file", advice)?;
+    let has_secret = config.security.node_secret_file.is_some();
+    require(
+        !is_on || has_secret || config.tls.peer_ca.is_some(),
+        "security.node_secret_file",
+        advice,
+    )?;
+    let advice = "set security.node_secret_file too";
+    require(
+        has_secret || !config.security.node_secret_optional,
+        "security.node_secret_optional",
+        advice,
+    )?;
     exposure(config)
 }
 
 fn exposure(config: &Config) -> Checked {
-    let clients = (config.authenticates_clients(), "security.sasl or tls.client_ca");
-    let nodes = (config.authenticates_nodes(), "security.node_secret_file or tls.peer_ca");
-    let ports = [
-        config.has_role(Role::Broker).then_some(("listen.kafka", &config.listen.kafka, clients)),
-        Some(("listen.peer", &config.listen.peer, nodes)),
-        Some(("listen.http", &config.listen.http, clients)),
-    ];
-    ports.into_iter().flatten().try_for_each(|(key, address, (is_guarded, settings))| {
+    let logins = |it: ListenerSettings| {
+        (it.authenticates(), format!("{} or {}", it.key("sasl"), it.key("tls.client_ca")))
+    };
+    let nodes = (
+        config.authenticates_nodes(),
+        "security.node_secret_file or tls.peer_ca, and not as optional".to_owned(),
+    );
+    let for_clients = config.client_listeners().filter(|_| config.has_role(Role::Broker));
+    let mut ports = for_clients.map(|it| (it.key("listen"), it.listen, logins(it))).chain([
+        ("listen.peer".to_owned(), &config.listen.peer, nodes),
+        ("listen.http".to_owned(), &config.listen.http, logins(config.main_listener())),
+    ]);
+    ports.try_for_each(|(key, address, (is_guarded, settings))| {
         let advice = format!(
             "whoever can reach {address} could read or destroy all data; set {settings} (see \
              docs/security.md), or say that this is meant with security.allow_unauthenticated = true"
         );
         let is_meant = config.security.allow_unauthenticated;
-        require(is_guarded || is_meant || is_loopback(address), key, &advice)
+        require(is_guarded || is_meant || is_loopback(address), &key, &advice)
     })
 }
 

@@ -67,10 +67,13 @@ impl Source {
         if let Some((key, example)) = REQUIRED.iter().find(|(key, _)| !self.0.contains_key(*key)) {
             return Err(BadSetting::new(key, format!("it is missing; add, say, {example}")));
         }
-        let TlsFiles { certificate, key, client_ca, peer_ca } = &mut config.tls;
+        let tls = config.listeners.values_mut().map(|it| &mut it.tls).chain([&mut config.tls]);
+        let tls = tls.flat_map(|TlsFiles { certificate, key, client_ca, peer_ca, .. }| {
+            [certificate, key, client_ca, peer_ca]
+        });
         let Security { admin_password_file, node_secret_file, .. } = &mut config.security;
-        let files = [certificate, key, client_ca, peer_ca, admin_password_file, node_secret_file];
-        for path in config.disks.iter_mut().chain(files.into_iter().flatten()) {
+        let files = tls.chain([admin_password_file, node_secret_file]);
+        for path in config.disks.iter_mut().chain(files.flatten()) {
             *path = folder.join(&path).components().collect();
         }
         config.controller.is_standalone = config.has_role(Role::Broker)

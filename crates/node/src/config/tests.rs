@@ -133,6 +133,40 @@ fn a_port_beyond_loopback_asks_who_is_calling_unless_told_not_to() {
 }
 
 #[test]
+fn a_named_listener_inherits_no_login_and_its_complaints_name_its_own_keys() {
+    let secured =
+        ["security.sasl=PLAIN", "security.admin_password_file=a", "security.node_secret_file=s"];
+    let check = |table: &str, key, advice| {
+        let table = format!("listeners.edge={{ {table} }}");
+        check_refusal(
+            &[&secured[..], &[&table]].concat(),
+            &format!("listeners.edge.{key}"),
+            advice,
+        );
+    };
+    check("listen = 'depot.example:9095'", "listen", "set listeners.edge.sasl");
+    check("listen = '0.0.0.0:9095', sasl = 'PLAIN'", "advertise", "wildcard");
+    check("listen = '127.0.0.1:9092'", "listen", "of its own");
+    check("advertise = 'edge:30001'", "listen", "missing");
+    check("listen = '127.0.0.1:9095', tls.client_ca = 'c'", "tls.certificate", "needs one");
+    check("tls.peer_ca = 'c'", "tls.peer_ca", "no such setting");
+
+    let table =
+        "listeners.edge={ listen = '127.0.0.1:9095', tls.certificate = 'c', tls.key = 'k' }";
+    assert_eq!(with(&[table]).unwrap().listeners["edge"].tls.key, Some("/etc/hawser/k".into()));
+}
+
+#[test]
+fn a_node_secret_that_is_optional_guards_no_port() {
+    let settings = [
+        "listen.peer=depot.example:9000",
+        "security.node_secret_file=s",
+        "security.node_secret_optional=true",
+    ];
+    check_refusal(&settings, "listen.peer", "security.allow_unauthenticated");
+}
+
+#[test]
 fn a_missing_setting_comes_with_an_example() {
     let refusal = Source::default().to_config(Path::new("/")).unwrap_err();
     assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");

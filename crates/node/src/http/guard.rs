@@ -17,6 +17,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use hawser_access::{Operation, Resource, Rights, User};
+use hawser_model::Nonce;
 
 use super::listener::Visitor;
 use super::login::Login;
@@ -24,21 +25,34 @@ use super::{Refusal, browsers, forbid, refuse};
 use crate::api;
 use crate::authenticator::Authenticator;
 use crate::config::Config;
+use crate::listener::Listener;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub struct Guard {
     authenticator: Option<Arc<Authenticator>>,
     own_names: BTreeSet<String>,
-    has_tls: bool,
+    listener: Arc<Listener>,
+    /// How each path must end, on a port for Kafka clients.
+    path_ending: Option<String>,
 }
 
 impl Guard {
-    pub fn new(config: &Config, authenticator: Option<Arc<Authenticator>>) -> Self {
+    pub fn new(
+        config: &Config,
+        listener: &Arc<Listener>,
+        authenticator: Option<Arc<Authenticator>>,
+    ) -> Self {
         let addresses = [&config.listen.http, config.advertised_kafka(), config.advertised_peer()];
         let names = addresses.iter().map(|it| &it.host).chain(&config.security.http_hosts);
         let own_names = names.map(|name| name.to_ascii_lowercase()).collect();
-        Self { authenticator, own_names, has_tls: config.tls.certificate.is_some() }
+        Self { authenticator, own_names, listener: Arc::clone(listener), path_ending: None }
+    }
+
+    /// Serves only requests that are [meant for](api::meant_for) this process. Only a Kafka client
+    /// can learn its `boot`, so no web page can make such a request.
+    pub fn only_for_commands(self, boot: Nonce) -> Self {
+        Self { path_ending: Some(api::meant_for("", &boot.to_string())), ..self }
     }
 
     /// Handlers find the visitor's [`Rights`] among the request's extensions.
@@ -57,20 +71,35 @@ impl Guard {
         if !only_reads && browsers::is_from_another_page(&request.headers) {
             return Err(forbid("this request comes from another web page"));
         }
-        let is_probe = only_reads && [api::HEALTH, api::READY].contains(&path);
-        let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
-            // This guards against DNS rebinding. With authentication it is needless, because a
-            // browser sends a password only to the host name that it was entered for.
-            let is_ours = browsers::is_addressed_to_us(&request.headers, &self.own_names);
-            let advice = "this node is not known by that name; add it to security.http_hosts";
-            return if is_ours { Ok(Rights::UNLIMITED) } else { Err(forbid(advice)) };
-        };
-        if self.has_tls && !visitor.is_encrypted && !visitor.address.is_loopback() {
-            return Err(forbid("use https://, on this same port"));
+        if self.path_ending.as_ref().is_some_and(|ending| !path.ends_with(ending)) {
+            let why = "this port is for Kafka clients, and the request is not meant for this process, \
+                       so nothing was done";
+            return Err((StatusCode::MISDIRECTED_REQUEST, why.to_owned()));
         }
-        let user = Login { authenticator, visitor, reply }.identify(request).await?;
+        let is_probe = only_reads && [api::HEALTH, api::READY].contains(&path);
+        // This guards against DNS rebinding. With a login it is needless, because a browser sends a
+        // password only to the host name that it was entered for.
+        if (is_probe || self.listener.anonymous.is_some())
+            && self.path_ending.is_none()
+            && !browsers::is_addressed_to_us(&request.headers, &self.own_names)
+        {
+            return Err(forbid(
+                "this node is not known by that name; add it to security.http_hosts",
+            ));
+        }
+        let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
+            return Ok(Rights::UNLIMITED);
+        };
+        let Listener { anonymous, tls, mechanisms, .. } = &*self.listener;
+        let user = match anonymous {
+            Some(user) => user.clone(),
+            None if tls.is_some() && !visitor.is_encrypted && !visitor.address.is_loopback() => {
+                return Err(forbid("use https://, on this same port"));
+            }
+            None => Login { authenticator, mechanisms, visitor, reply }.identify(request).await?,
+        };
         authorize(authenticator, &user, visitor, request)?;
-        visitor.pool_entry.lock().note_login();
+        visitor.note_login();
         let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
         *body = whole.map_err(refuse)?.into();
         authorize(authenticator, &user, visitor, request)
@@ -110,7 +139,7 @@ async fn pass(
     let mut response = match guard.admit(&visitor, &head, &mut body, &mut reply).await {
         Ok(rights) => {
             if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
-                visitor.pool_entry.lock().note_login();
+                visitor.note_login();
             }
             head.extensions.insert(rights);
             next.run(Request::from_parts(head, body)).await

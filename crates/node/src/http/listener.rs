@@ -18,9 +18,12 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::eviction_pool::{EvictionPool, PoolEntry};
+use crate::listener::{Listener, Visit};
 use crate::open_files;
 use crate::socket::{self, Socket};
 use crate::tls::{self, Tls};
@@ -29,7 +32,6 @@ use crate::tls::{self, Tls};
 /// requests.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEAD_BYTES: usize = 64 << 10;
-const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
 /// What is known about an HTTP client from its connection.
 #[derive(Clone)]
@@ -37,15 +39,19 @@ pub struct Visitor {
     pub address: IpAddr,
     pub is_encrypted: bool,
     pub certificate: Option<Arc<[u8]>>,
-    pub pool_entry: Arc<Mutex<PoolEntry>>,
+    pub pool_entry: Arc<Mutex<Option<PoolEntry>>>,
     /// A SCRAM login that the connection's next request is to finish.
     pub scram: Arc<Mutex<Option<Proving>>>,
 }
 
 impl Visitor {
-    pub fn new(address: IpAddr, pool_entry: PoolEntry) -> Self {
+    pub fn new(address: IpAddr, pool_entry: Option<PoolEntry>) -> Self {
         let (pool_entry, scram) = (Arc::new(Mutex::new(pool_entry)), Arc::default());
         Self { address, is_encrypted: false, certificate: None, pool_entry, scram }
+    }
+
+    pub fn note_login(&self) {
+        self.pool_entry.lock().iter_mut().for_each(PoolEntry::note_login);
     }
 }
 
@@ -56,15 +62,28 @@ pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>)
         let address = from.ip().to_canonical();
         eviction_pool.make_room(open_files::for_side_port()).await;
         let (pool_entry, eviction) = eviction_pool.enter(address);
-        let visitor = Visitor::new(address, pool_entry);
+        let visitor = Visitor::new(address, Some(pool_entry));
         tokio::spawn(eviction.or(visit(stream, visitor, routes.clone(), tls.clone())));
     }
+}
+
+/// Serves, on `thread`, the connections to a listener for Kafka clients that speak HTTP. They stay
+/// within that listener's limits on connections.
+pub fn take_visits(listener: &Listener, routes: Router, thread: Handle) {
+    let is_encrypted = listener.tls.is_some();
+    let start = move |Visit { input, output, client, certificate, pool_entry }| {
+        let (certificate, mut task) = (certificate.map(Arc::from), JoinSet::new());
+        let visitor = Visitor { is_encrypted, certificate, ..Visitor::new(client, pool_entry) };
+        task.spawn_on(converse(tokio::io::join(input, output), visitor, routes.clone()), &thread);
+        task
+    };
+    listener.http.get_or_init(|| Box::new(start));
 }
 
 async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc<Tls>>) {
     let mut stream = BufReader::new(stream);
     let Ok(Ok(first)) = timeout(HEAD_TIMEOUT, stream.fill_buf()).await else { return };
-    let Some(tls) = tls.filter(|_| first.starts_with(&[TLS_HANDSHAKE_BYTE])) else {
+    let Some(tls) = tls.filter(|_| first.starts_with(&[tls::HANDSHAKE_BYTE])) else {
         return converse(stream, visitor, routes).await;
     };
     if let Ok(stream) = tls.accept_visitor(stream).await {

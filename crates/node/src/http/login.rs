@@ -5,6 +5,7 @@
 //! Basic authentication sends the password itself, so it is asked for and taken only where it
 //! cannot be overheard, or where the configuration allows that by offering PLAIN without TLS.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
@@ -25,6 +26,7 @@ const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a password could be ove
 /// The login of one request.
 pub struct Login<'a> {
     pub authenticator: &'a Arc<Authenticator>,
+    pub mechanisms: &'a BTreeSet<Mechanism>,
     pub visitor: &'a Visitor,
     /// Headers to add to the response.
     pub reply: &'a mut HeaderMap,
@@ -36,7 +38,7 @@ impl Login<'_> {
             let user = self.authenticator.certified(certificate);
             return user.ok_or(forbid("that certificate has no subject"));
         }
-        if self.authenticator.mechanisms.is_empty() {
+        if self.mechanisms.is_empty() {
             return Err(forbid("use https://, with a client certificate"));
         }
         let proving = self.visitor.scram.lock().take();
@@ -77,7 +79,7 @@ impl Login<'_> {
     fn may_ask_for_basic(&self) -> bool {
         self.visitor.is_encrypted
             || self.visitor.address.is_loopback()
-            || self.authenticator.mechanisms.contains(&Mechanism::Plain)
+            || self.mechanisms.contains(&Mechanism::Plain)
     }
 
     fn refuse(&mut self) -> Refusal {
@@ -111,18 +113,19 @@ fn parse_basic(authorization: &str) -> Option<(String, Secret)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::eviction_pool::EvictionPool;
+    use crate::listener::Listener;
 
     /// The status of a GET with the admin's password, and whether a browser would ask for one.
     async fn visit(from: [u8; 4], path: &str) -> (StatusCode, bool) {
         let authenticator = &Authenticator::with_admin(&Secret::new("root"));
-        let visitor =
-            &Visitor::new(from.into(), Arc::new(EvictionPool::default()).enter(from.into()).0);
+        let visitor = &Visitor::new(from.into(), None);
+        let mechanisms = &Listener::with_scram().mechanisms;
         let basic = format!("Basic {}", BASE64_STANDARD.encode("admin:root"));
         let request = axum::http::Request::get(path).header(header::AUTHORIZATION, basic);
         let (head, ()) = request.body(()).unwrap().into_parts();
         let mut reply = HeaderMap::new();
-        let outcome = Login { authenticator, visitor, reply: &mut reply }.identify(&head).await;
+        let outcome =
+            Login { authenticator, mechanisms, visitor, reply: &mut reply }.identify(&head).await;
         let status = outcome.map_or_else(|refusal| refusal.0, |_| StatusCode::OK);
         (status, reply.values().any(|value| value == BASIC_CHALLENGE))
     }

@@ -51,7 +51,7 @@ impl Node<'_> {
     pub(super) fn start_broker(
         &self,
         threads: &BrokerThreads,
-        port: Port,
+        ports: Vec<Port>,
         status: Arc<StatusCollector>,
     ) -> Result<RunningBroker> {
         let events = self.roles.broker.clone().context("the node is not a broker")?;
@@ -61,7 +61,6 @@ impl Node<'_> {
             limits,
             Arc::clone(io_threads),
             events.clone(),
-            self.tls.clone(),
             self.authenticator.clone(),
             metrics,
         )?;
@@ -86,7 +85,7 @@ impl Node<'_> {
             pace: Pace::new(threads.crowd.rest_of(batching_interval)),
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
-            ready: self.admit_when_ready(clients, port, Arc::clone(&awaits_operator)),
+            ready: self.admit_when_ready(clients, ports, Arc::clone(&awaits_operator)),
             awaits_operator,
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
@@ -123,25 +122,27 @@ impl Node<'_> {
         Ok(disks)
     }
 
-    /// Opens the Kafka port once `early` or the returned `Notify` is signalled. Until then, and once
+    /// Opens the Kafka ports once `early` or the returned `Notify` is signalled. Until then, and once
     /// the broker is stopping, connections are refused, so that clients try another broker at once.
     fn admit_when_ready(
         &self,
         clients: Arc<Clients>,
-        port: Port,
+        ports: Vec<Port>,
         early: Arc<Notify>,
     ) -> Arc<Notify> {
         let disks = self.config.disks.len();
         let (lifecycle, address) = (self.lifecycle.clone(), self.config.listen.kafka.clone());
         let ready = Arc::new(Notify::new());
         let told = Arc::clone(&ready);
+        let ports = ports.into_iter().zip(self.listeners.clone());
         tokio::spawn(async move {
             let is_early = tokio::select! {
                 () = told.notified() => false,
                 () = early.notified() => true,
             };
-            match port.open() {
-                Ok(listener) => {
+            match ports.map(|(port, listener)| Ok((port.open()?, listener))).collect::<Result<_>>()
+            {
+                Ok(ports) => {
                     let serving = async {
                         if is_early {
                             told.notified().await;
@@ -154,7 +155,7 @@ impl Node<'_> {
                     tokio::select! {
                         biased;
                         () = serving => {}
-                        () = clients.accept(listener, spare_files) => {}
+                        () = clients.accept(ports, spare_files) => {}
                         _ = lifecycle.until(|state| state.broker >= Some(Phase::Stopping)) => {}
                     }
                 }
@@ -174,7 +175,10 @@ fn broker_config(config: &Config, boot: Nonce) -> hawser_broker::Config {
         rack: config.rack.clone(),
         kafka: config.advertised_kafka().clone(),
         peer: config.advertised_peer().clone(),
-        http_port: config.listen.http.port,
+        listeners: config
+            .client_listeners()
+            .filter_map(|it| Some((it.name?.to_owned(), it.advertised.clone())))
+            .collect(),
         controllers: config.voters(),
         security: config.broker_security(),
         settings: config.broker.clone(),

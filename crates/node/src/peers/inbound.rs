@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::{Bytes, BytesMut};
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::FromBroker;
@@ -24,12 +24,11 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use super::greeting::{agree_on_level, read_hello};
-use super::{Peers, Stream, proof};
+use super::{Peers, Stream};
 use crate::eviction_pool::EvictionPool;
 use crate::socket::{self, Socket};
 use crate::{open_files, tls};
 
-const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CHUNK_BYTES: usize = 64 << 10;
 /// A larger control message is not decoded on the thread that sends the heartbeats.
@@ -91,16 +90,7 @@ impl Peers {
 
     /// Authenticates an incoming connection. `None` if the connection was only a probe.
     async fn open(&self, socket: Socket) -> Result<Option<Link>> {
-        let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
-            Some(tls) => {
-                let stream = tls.accept_peer(socket).await.context(TLS_ADVICE)?;
-                (tls::certificate_of(&stream), Box::new(stream))
-            }
-            None => (None, Box::new(socket)),
-        };
-        if let Some(secret) = &self.secret {
-            proof::answer(&mut stream, secret, self.id).await?;
-        }
+        let (certificate, mut stream) = self.protect_answer(socket).await?;
         let level = agree_on_level(&mut stream).await?;
         let mut unread = BytesMut::new();
         let hello = read_hello(&mut stream, &mut unread).await?;

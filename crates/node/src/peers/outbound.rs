@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{agree_on_level, read_hello};
 use super::unsent::Unsent;
-use super::{Peers, Stream, proof};
+use super::{Peers, Stream};
 use crate::mailbox::Mailbox;
 use crate::socket::Socket;
 
@@ -186,9 +186,26 @@ impl Peers {
     pub(super) async fn dial(
         &self,
         to: NodeId,
-        Address { host, port }: &Address,
+        address: &Address,
         limit: Duration,
     ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
+        let mut first_error = None;
+        for protection in self.protections() {
+            let socket = self.reach(address, limit).await?;
+            let opening = async {
+                let mut stream = self.protect_call(socket, (to, &address.host), protection).await?;
+                let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
+                Ok((stream, level))
+            };
+            match opening.await {
+                Err(error) => first_error = first_error.or(Some(error)),
+                opened => return opened,
+            }
+        }
+        Err(first_error.expect("what is configured is always tried"))
+    }
+
+    async fn reach(&self, Address { host, port }: &Address, limit: Duration) -> io::Result<Socket> {
         let connecting = async { TcpStream::connect(&self.look_up(host, *port).await?[..]).await };
         let stream = timeout(limit, connecting).await??;
         if stream.local_addr()? == stream.peer_addr()? {
@@ -199,16 +216,7 @@ impl Peers {
         }
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
-        let stream = Socket::new(stream);
-        let mut stream: Box<dyn Stream> = match &self.tls {
-            Some(tls) => Box::new(tls.connect_to_peer(host, stream).await?),
-            None => Box::new(stream),
-        };
-        if let Some(secret) = &self.secret {
-            timeout(SILENCE_TIMEOUT, proof::call(&mut stream, secret, to)).await??;
-        }
-        let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
-        Ok((stream, level))
+        Ok(Socket::new(stream))
     }
 
     async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {

@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Stream;
 
-const MAGIC: [u8; 4] = *b"HWSK";
+pub const MAGIC: [u8; 4] = *b"HWSK";
 const ADVICE: &str = "set security.node_secret_file to the same secret on every node";
 
 pub async fn call(stream: &mut impl Stream, secret: &NodeSecret, called: NodeId) -> io::Result<()> {

@@ -52,9 +52,18 @@ impl Node {
         cluster: &str,
         id: NodeId,
     ) -> Self {
+        Self::of(Config { cluster: cluster.to_owned(), id, ..Config::default() }, host, tls, secret)
+            .await
+    }
+
+    async fn of(
+        mut config: Config,
+        host: &str,
+        tls: Option<Arc<Tls>>,
+        secret: Option<&str>,
+    ) -> Self {
         let secret = secret.map(|text| NodeSecret::new(&hawser_access::Secret::new(text)).unwrap());
         let (listener, address) = listen().await;
-        let mut config = Config { cluster: cluster.to_owned(), id, ..Config::default() };
         config.listen.peer = Address { host: host.to_owned(), ..address };
         let (events, here) = (Mailbox::new(), Handle::current());
         let roles = Roles {
@@ -268,6 +277,35 @@ async fn a_node_without_the_secret_neither_speaks_nor_hears() {
     a.peers.locate(B, &b.peers.address);
     a.say(B, "secret");
     assert_eq!(b.hear().await, (A, "secret".into()));
+}
+
+#[tokio::test]
+async fn a_link_does_without_what_is_optional_and_without_nothing_else() {
+    const SECRET: &str = "sixteen or more bytes";
+    let tls = Arc::new(tls::tests::tls());
+    for (is_tls_optional, lacks_tls) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut config = Config { cluster: "depot".to_owned(), id: A, ..Config::default() };
+        config.tls.peer_ca_optional = is_tls_optional;
+        config.security.node_secret_optional = !is_tls_optional;
+        let mut a = Node::of(config, "localhost", Some(Arc::clone(&tls)), Some(SECRET)).await;
+        let (its_tls, its_secret) =
+            ((!lacks_tls).then(|| Arc::clone(&tls)), lacks_tls.then_some(SECRET));
+        let mut b = Node::at("localhost", its_tls, its_secret, "depot", B).await;
+        a.peers.locate(B, &b.peers.address);
+        b.peers.locate(A, &a.peers.address);
+        a.say(B, "there");
+        b.say(A, "back");
+        if is_tls_optional == lacks_tls {
+            assert_eq!([b.hear().await, a.hear().await], [(A, "there".into()), (B, "back".into())]);
+            continue;
+        }
+        while [&a, &b].iter().any(|node| node.peers.metrics.peer_links_refused.get() == 0) {
+            a.say(B, "there");
+            b.say(A, "back");
+            tokio::join!(a.expect_nothing(), b.expect_nothing());
+        }
+    }
 }
 
 #[tokio::test]

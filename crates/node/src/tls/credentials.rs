@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tokio_rustls::rustls::client::Resumption;
-use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -40,6 +40,8 @@ pub struct Alternatives {
 /// The contents of the PEM files.
 #[derive(PartialEq)]
 pub struct Pems {
+    /// The table of the settings that name them.
+    table: String,
     certificate: Vec<u8>,
     key: Vec<u8>,
     client_ca: Option<Vec<u8>>,
@@ -47,25 +49,33 @@ pub struct Pems {
 }
 
 impl Pems {
-    pub fn read(files: &TlsFiles) -> Result<Self> {
+    pub fn read(table: &str, files: &TlsFiles) -> Result<Self> {
         let read = |key: &str, path: &Option<PathBuf>| {
             let complaint =
-                |path: &Path| format!("setting `{key}`: cannot read {}", path.display());
+                |path: &Path| format!("setting `{table}.{key}`: cannot read {}", path.display());
             let read = |path| std::fs::read(path).with_context(|| complaint(path));
             path.as_deref().map(read).transpose()
         };
         Ok(Self {
-            certificate: read("tls.certificate", &files.certificate)?.unwrap_or_default(),
-            key: read("tls.key", &files.key)?.unwrap_or_default(),
-            client_ca: read("tls.client_ca", &files.client_ca)?,
-            peer_ca: read("tls.peer_ca", &files.peer_ca)?,
+            table: table.to_owned(),
+            certificate: read("certificate", &files.certificate)?.unwrap_or_default(),
+            key: read("key", &files.key)?.unwrap_or_default(),
+            client_ca: read("client_ca", &files.client_ca)?,
+            peer_ca: read("peer_ca", &files.peer_ca)?,
         })
     }
 
     pub fn credentials(&self, alternatives: Alternatives) -> Result<Credentials> {
-        let client_ca =
-            self.client_ca.as_deref().map(|pem| roots("tls.client_ca", pem)).transpose()?;
-        let peer_ca = self.peer_ca.as_deref().map(|pem| roots("tls.peer_ca", pem)).transpose()?;
+        let client_ca = self
+            .client_ca
+            .as_deref()
+            .map(|pem| roots(pem).with_context(|| self.setting("client_ca")))
+            .transpose()?;
+        let peer_ca = self
+            .peer_ca
+            .as_deref()
+            .map(|pem| roots(pem).with_context(|| self.setting("peer_ca")))
+            .transpose()?;
         if let Some((clients, peers)) = client_ca.as_ref().zip(peer_ca.as_ref()) {
             ensure!(
                 alternatives.node_secret
@@ -94,7 +104,8 @@ impl Pems {
         let config = ServerConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()?;
         let config = config.with_client_cert_verifier(verifier).with_single_cert(chain, key);
-        let mut config = config.context("setting `tls.key`: give the key of tls.certificate")?;
+        let mut config =
+            config.with_context(|| self.setting("key") + ": give the certificate's own key")?;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config).into())
@@ -110,8 +121,13 @@ impl Pems {
     }
 
     fn identity(&self) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-        let key = pem_files::private_key(&self.key).context("setting `tls.key`")?;
-        Ok((certificates("tls.certificate", &self.certificate)?, key))
+        let key = pem_files::private_key(&self.key).with_context(|| self.setting("key"))?;
+        let chain = pem_files::certificates(&self.certificate);
+        Ok((chain.with_context(|| self.setting("certificate"))?, key))
+    }
+
+    fn setting(&self, key: &str) -> String {
+        format!("setting `{}.{key}`", self.table)
     }
 }
 
@@ -127,19 +143,14 @@ fn client_verifier(
     })
 }
 
-#[expect(deprecated, reason = "ring has no post-quantum key exchange, but is far lighter to build")]
 pub fn crypto_provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    Arc::new(aws_lc_rs::default_provider())
 }
 
-fn certificates(setting: &str, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
-    pem_files::certificates(pem).with_context(|| format!("setting `{setting}`"))
-}
-
-fn roots(setting: &str, pem: &[u8]) -> Result<Arc<RootCertStore>> {
+fn roots(pem: &[u8]) -> Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    for certificate in certificates(setting, pem)? {
-        roots.add(certificate).with_context(|| format!("setting `{setting}`"))?;
+    for certificate in pem_files::certificates(pem)? {
+        roots.add(certificate)?;
     }
     Ok(Arc::new(roots))
 }

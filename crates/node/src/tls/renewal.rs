@@ -10,9 +10,11 @@ use anyhow::Result;
 
 use super::credentials::{Alternatives, Credentials, Pems};
 use super::proof;
-use crate::config::{Config, TlsFiles};
+use crate::config::{Config, ListenerSettings, TlsFiles};
 
 pub struct Loader {
+    /// The table of the settings that name the files.
+    table: String,
     files: TlsFiles,
     alternatives: Alternatives,
     peer_host: String,
@@ -21,16 +23,17 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, listener: ListenerSettings) -> Self {
         let as_voter = config.controllers.iter().find(|voter| voter.id == config.id);
         Self {
-            files: config.tls.clone(),
+            table: listener.key("tls"),
+            files: listener.tls.clone(),
             alternatives: Alternatives {
-                passwords: !config.security.sasl.is_empty(),
-                node_secret: config.security.node_secret_file.is_some(),
+                passwords: !listener.sasl.is_empty(),
+                node_secret: config.demands_node_secret(),
             },
             peer_host: as_voter.map_or(config.advertised_peer(), |it| &it.address).host.clone(),
-            kafka_host: config.advertised_kafka().host.clone(),
+            kafka_host: listener.advertised.host.clone(),
             loaded: None,
         }
     }
@@ -38,7 +41,7 @@ impl Loader {
     /// `None` if the files are those in use. Files that were refused are tried again, since a
     /// certificate may only not have been valid yet.
     pub fn load(&mut self, in_use: Option<&Credentials>) -> Result<Option<Credentials>> {
-        let pems = Pems::read(&self.files)?;
+        let pems = Pems::read(&self.table, &self.files)?;
         if self.loaded.as_ref() == Some(&pems) {
             return Ok(None);
         }
@@ -91,13 +94,13 @@ mod tests {
         let mut config = Config::default();
         (config.tls.certificate, config.tls.key) = (Some(own.clone()), Some(own.clone()));
         config.tls.peer_ca = covers_peers.then_some(root);
-        let mut running = Loader::new(&config);
+        let mut running = Loader::new(&config, config.main_listener());
         issue(&ours, |_| {});
         let sound = running.load(None).unwrap();
 
         issue(if is_foreign { &foreign } else { &ours }, flaw);
 
-        [Loader::new(&config).load(None), running.load(sound.as_ref())]
+        [Loader::new(&config, config.main_listener()).load(None), running.load(sound.as_ref())]
             .map(|outcome| outcome.err().map(|why| format!("{why:#}")))
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    Address, Change, Cluster, Controller, DiskState, Position, SetAside, SeveredLog,
-    TornTransaction, Witness,
+    Address, Change, Cluster, Controller, DiskState, NamedListeners, Position, SetAside,
+    SeveredLog, TornTransaction, Witness,
 };
 use hawser_model::{
     AgeAdjustments, BrokerEpoch, DiskId, FeatureLevels, Instant, Interruption, LeaderEpoch,
@@ -127,6 +127,7 @@ pub struct Registration {
     pub replaces: Option<Nonce>,
     pub rack: Option<String>,
     pub kafka: Address,
+    pub listeners: NamedListeners,
     pub peer: Address,
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
@@ -508,6 +509,7 @@ hawser_format::schema! {
         19 standbys: Vec<NodeId> [optional],
         20 disks: Vec<DiskId> [optional],
         21 unreadable_disks: u32,
+        22 listeners: NamedListeners [optional],
     }
     fixed AccessClaim { revocations: u64, position: Position }
     struct AccessReport { 0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading> }

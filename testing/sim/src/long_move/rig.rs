@@ -138,7 +138,12 @@ impl Rig {
         let client = Ipv4Addr::LOCALHOST.into();
         self.step_broker(
             leader,
-            Some(Event::Connected { connection: CLIENT, client, user: User::anonymous() }),
+            Some(Event::Connected {
+                connection: CLIENT,
+                client,
+                user: User::anonymous(),
+                listener: Default::default(),
+            }),
         );
         self.write_on(leader, micros(BATCH_BYTES * 1_000_000 / bytes_per_s), 0);
     }

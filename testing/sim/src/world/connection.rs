@@ -191,7 +191,12 @@ impl Sim {
             let client = Ipv4Addr::LOCALHOST.into();
             sim.tell_broker(
                 node,
-                Event::Connected { connection: id, client, user: User::anonymous() },
+                Event::Connected {
+                    connection: id,
+                    client,
+                    user: User::anonymous(),
+                    listener: Default::default(),
+                },
             );
         });
     }

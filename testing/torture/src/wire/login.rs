@@ -25,11 +25,10 @@ impl Login {
     /// A user that has a password, and no right to anything.
     pub const STRANGER: &str = "stranger";
 
-    #[expect(deprecated, reason = "the nodes offer no post-quantum key exchange either")]
     pub fn new(user: &'static str, authority: &Path) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(authority)?)?;
-        let tls = ClientConfig::builder_with_provider(crypto::ring::default_provider().into())
+        let tls = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();

@@ -11,9 +11,6 @@ use super::controller::Checked;
 use crate::disks::{Disk, Disks};
 use crate::view::View;
 
-/// The config through which the command line finds the HTTP interface. Any user may read it.
-pub const HTTP_PORT: &str = "hawser.http.port";
-
 /// The config by which the command line knows that it has reached the cluster and the process that
 /// it means. Any user may read it, and it is given only when asked for alone.
 pub const IDENTITY: &str = "hawser.identity";
@@ -41,14 +38,15 @@ pub fn identity(view: &View) -> String {
 pub fn fixed(view: &View, disks: &Disks) -> Vec<(&'static str, String)> {
     let (config, settings) = (&view.config, &view.config.settings);
     let paths: Vec<_> = disks.all().map(Disk::path).collect();
+    let mut listeners = vec![format!("{}://{}", config.security.protocol(), config.kafka)];
+    listeners.extend(config.listeners.iter().map(|(name, address)| format!("{name}://{address}")));
     vec![
-        ("advertised.listeners", format!("{}://{}", config.security.protocol(), config.kafka)),
+        ("advertised.listeners", listeners.join(",")),
         ("auto.create.topics.enable", settings.auto_create_topics.to_string()),
         ("broker.heartbeat.interval.ms", settings.heartbeat_interval.as_millis().to_string()),
         ("broker.id", config.id.to_string()),
         ("broker.rack", config.rack.clone().unwrap_or_default()),
         ("delete.topic.enable", true.to_string()),
-        (HTTP_PORT, config.http_port.to_string()),
         ("log.dirs", paths.join(",")),
         ("node.id", config.id.to_string()),
         ("producer.id.expiration.ms", settings.producer_expiry.as_millis().to_string()),

@@ -5,6 +5,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_cluster_response::DescribeClusterBroker;
 use hawser_protocol::kafka::messages::{DescribeClusterRequest, DescribeClusterResponse};
 
+use crate::config::ListenerId;
 use crate::requests::wire::{broker_id, text};
 use crate::view::View;
 
@@ -13,6 +14,7 @@ const BROKER_ENDPOINTS: i8 = 1;
 pub fn handle(
     view: &View,
     rights: &Rights,
+    listener: ListenerId,
     request: DescribeClusterRequest,
 ) -> DescribeClusterResponse {
     let is_wanted = request.include_cluster_authorized_operations;
@@ -27,11 +29,12 @@ pub fn handle(
                 "controllers do not serve clients; ask for broker endpoints",
             )));
     }
-    let brokers = view.cluster.brokers().map(|it| {
+    let located = |it| Some((it, view.config.address_of(it, listener)?));
+    let brokers = view.cluster.brokers().filter_map(located).map(|(it, address)| {
         DescribeClusterBroker::default()
             .with_broker_id(broker_id(it.id))
-            .with_host(text(&it.kafka.host))
-            .with_port(it.kafka.port.into())
+            .with_host(text(&address.host))
+            .with_port(address.port.into())
             .with_rack(it.rack.as_ref().map(text))
             .with_is_fenced(!it.is_up())
     });

@@ -13,7 +13,7 @@ use hawser_protocol::kafka::messages::describe_configs_response::{
 use hawser_protocol::kafka::{ConfigRows, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::broker_settings::{self, HTTP_PORT, IDENTITY, THROTTLES};
+use super::broker_settings::{self, IDENTITY, THROTTLES};
 use super::controller::{self, Admin, Checked, Freshness};
 use crate::requests::wire::{distinct, text};
 
@@ -46,7 +46,7 @@ pub fn handle(
     built: &mut Option<ConfigRows>,
 ) -> Option<Response> {
     let freshness = match &request.resources[..] {
-        [only] if is_own_address(only) => Freshness::UNCONFIRMED,
+        [only] if is_own_identity(only) => Freshness::UNCONFIRMED,
         _ => admin.refresh_metadata()?,
     };
     let rows = built.get_or_insert_with(|| {
@@ -103,15 +103,15 @@ fn row(
 }
 
 fn authorize(rights: &Rights, asked: &DescribeConfigsResource) -> Checked<()> {
-    if is_own_address(asked) {
+    if is_own_identity(asked) {
         return Ok(());
     }
     rights.demand(DescribeConfigs, owner(asked.resource_type, &asked.resource_name))
 }
 
-/// Whether only the broker's identity or HTTP port is asked for, which need no metadata.
-pub fn is_own_address(asked: &DescribeConfigsResource) -> bool {
-    asks_only_for(HTTP_PORT, asked) || asks_only_for(IDENTITY, asked)
+/// Whether only the broker's identity is asked for, which needs no metadata.
+pub fn is_own_identity(asked: &DescribeConfigsResource) -> bool {
+    asks_only_for(IDENTITY, asked)
 }
 
 fn asks_only_for(broker_config: &str, asked: &DescribeConfigsResource) -> bool {

@@ -63,7 +63,10 @@ pub fn look(cx: &Context, wanted: &Wanted, reader: &Reader) -> Look {
         Err(code) => return Look::Now(Err(code.into())),
     };
     look_at(cx, named, wanted, reader).unwrap_or_else(|code| {
-        Look::Now(Err(Refusal { code, leader: cx.view.hint(named.partition, code) }))
+        Look::Now(Err(Refusal {
+            code,
+            leader: cx.view.hint(named.partition, code, reader.listener),
+        }))
     })
 }
 

@@ -16,6 +16,7 @@ use hawser_protocol::kafka::fetch::Bounds;
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
 use super::memory::{Grant, Memory};
+use crate::config::ListenerId;
 use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Timer;
 use crate::requests::connections::Payer;
@@ -80,6 +81,7 @@ pub struct Open {
 /// The client's properties that decide what it may read, and from which replica.
 pub struct Reader {
     pub rights: Rights,
+    pub listener: ListenerId,
     pub committed_only: bool,
     pub rack: StrBytes,
     /// Whether its version of Fetch may be answered by a follower.

@@ -11,15 +11,15 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hawser_protocol::kafka::Response;
 
-use super::describe::{Listed, Question, describe};
+use super::describe::{Audience, Question, describe};
 use crate::view::View;
 
 const MOST_BYTES: usize = 16 << 20;
 const MOST_ANSWERS: usize = 256;
 pub const ENCODES: &str = "it sets no field that a version lacks";
 
-/// A request's version and topics, and the brokers that are listed although they are down.
-pub type Key = (i16, Question, Vec<Listed>);
+/// A request's version and topics, and whom its answer is for.
+pub type Key = (i16, Question, Audience);
 
 #[derive(Default)]
 pub struct MetadataCache {

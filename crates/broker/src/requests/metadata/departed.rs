@@ -12,9 +12,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hawser_model::metadata::Broker;
 use hawser_model::{Instant, NodeId};
 
-use super::describe::Listed;
+use super::describe::{Audience, Listed};
+use crate::config::ListenerId;
 use crate::view::View;
 
 /// Longer than librdkafka keeps a leader or a coordinator without asking again, by default.
@@ -22,31 +24,38 @@ const LISTED_FOR: Duration = Duration::from_secs(15 * 60);
 
 /// Each broker that is down or has since been removed, and when it was first seen to be down.
 #[derive(Default)]
-pub struct Departed(BTreeMap<NodeId, (Listed, Instant)>);
+pub struct Departed(BTreeMap<NodeId, (Broker, Instant)>);
 
 impl Departed {
     pub fn review(&mut self, view: &View) {
         let (up, down): (Vec<_>, Vec<_>) = view.cluster.brokers().partition(|it| it.is_up());
         for dead in down {
             let since = self.0.get(&dead.id).map_or(view.now(), |&(_, since)| since);
-            self.0.insert(dead.id, (Listed::from(dead), since));
+            self.0.insert(dead.id, (dead.clone(), since));
         }
         self.0.retain(|&id, (dead, since)| {
-            let is_replaced = up.iter().any(|live| live.id == id || live.kafka == dead.address);
+            let is_replaced = up.iter().any(|live| live.id == id || share_an_address(live, dead));
             !is_replaced && (view.cluster.broker(id).is_some() || view.now() - *since < LISTED_FOR)
         });
     }
 
     /// `is_told` says that the request is librdkafka's, and names topics.
-    pub fn listed(&self, is_told: bool, now: Instant) -> Vec<Listed> {
-        let recent = self.0.values().filter(|(_, since)| is_told && now - *since < LISTED_FOR);
-        recent.map(|(dead, _)| dead.clone()).collect()
+    pub fn audience(&self, view: &View, listener: ListenerId, is_told: bool) -> Audience {
+        let recent =
+            self.0.values().filter(|(_, since)| is_told && view.now() - *since < LISTED_FOR);
+        let departed = recent.filter_map(|(dead, _)| Listed::of(view, dead, listener)).collect();
+        Audience { listener, departed }
     }
+}
+
+fn share_an_address(one: &Broker, other: &Broker) -> bool {
+    one.kafka == other.kafka
+        || one.listeners.iter().any(|(name, it)| other.listeners.get(name) == Some(it))
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{Address, Broker, BrokerState, Record};
+    use hawser_model::metadata::{Address, BrokerState, Record};
 
     use super::*;
     use crate::fixtures::{OWN, shared};
@@ -64,7 +73,7 @@ mod tests {
 
         departed.review(&view);
 
-        let listed = departed.listed(true, view.now());
+        let listed = departed.audience(&view, ListenerId(0), true).departed;
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.id)), [NodeId::new(8)]);
     }
 }

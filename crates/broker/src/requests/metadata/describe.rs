@@ -3,18 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{Address, Broker, Cluster, DiskState, Partition, Replica, Topic};
+use hawser_model::metadata::{Address, Broker, DiskState, Partition, Replica, Topic};
 use hawser_protocol::kafka::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use hawser_protocol::kafka::messages::{BrokerId, MetadataResponse, TopicName};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
+use crate::config::ListenerId;
 use crate::requests::wire::{broker_id, broker_ids, text};
 use crate::view::View;
 
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
+
+/// Whom an answer is for, which decides the brokers that it lists and their addresses.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Audience {
+    pub listener: ListenerId,
+    /// The brokers that are listed although they are down.
+    pub departed: Vec<Listed>,
+}
 
 /// What a Metadata response says of a broker.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,23 +33,24 @@ pub struct Listed {
     rack: Option<String>,
 }
 
-impl From<&Broker> for Listed {
-    fn from(broker: &Broker) -> Self {
-        Self { id: broker.id, address: broker.kafka.clone(), rack: broker.rack.clone() }
+impl Listed {
+    /// `None` if the broker lacks that listener.
+    pub fn of(view: &View, broker: &Broker, listener: ListenerId) -> Option<Self> {
+        let address = view.config.address_of(broker, listener)?.clone();
+        Some(Self { id: broker.id, address, rack: broker.rack.clone() })
     }
 }
 
-/// `creation_errors` has the error for each topic that could not be auto-created. The
-/// brokers in `departed` are listed although they are down.
+/// `creation_errors` has the error for each topic that could not be auto-created.
 pub fn describe(
     view: &View,
     question: &Question,
-    departed: &[Listed],
+    audience: &Audience,
     creation_errors: &BTreeMap<String, ErrorCode>,
 ) -> MetadataResponse {
-    let cluster = &view.cluster;
+    let (cluster, listener) = (&view.cluster, audience.listener);
     let describe_named = |named: &TopicRef| match (view.find_topic(named), named) {
-        (Ok(topic), _) => describe_topic(cluster, topic),
+        (Ok(topic), _) => describe_topic(view, topic, listener),
         (Err(code), TopicRef::Name(name)) => {
             refusal(named, *creation_errors.get(&**name).unwrap_or(&code))
         }
@@ -48,16 +58,17 @@ pub fn describe(
     };
     let topics = match question {
         Some(named) => named.iter().map(describe_named).collect(),
-        None => cluster.topics().map(|topic| describe_topic(cluster, topic)).collect(),
+        None => cluster.topics().map(|topic| describe_topic(view, topic, listener)).collect(),
     };
-    without_topics(view, describe_brokers(view, departed).collect()).with_topics(topics)
+    without_topics(view, describe_brokers(view, audience).collect()).with_topics(topics)
 }
 
 pub fn describe_brokers(
     view: &View,
-    departed: &[Listed],
+    Audience { listener, departed }: &Audience,
 ) -> impl Iterator<Item = MetadataResponseBroker> {
-    let up = view.cluster.brokers().filter(|it| it.is_up()).map(Listed::from);
+    let up = view.cluster.brokers().filter(|it| it.is_up());
+    let up = up.filter_map(|it| Listed::of(view, it, *listener));
     up.chain(departed.iter().filter(|it| !view.cluster.is_up(it.id)).cloned()).map(|it| {
         MetadataResponseBroker::default()
             .with_node_id(broker_id(it.id))
@@ -83,18 +94,23 @@ pub fn refusal(topic: &TopicRef, code: ErrorCode) -> MetadataResponseTopic {
     }
 }
 
-pub fn describe_topic(cluster: &Cluster, topic: &Topic) -> MetadataResponseTopic {
+pub fn describe_topic(view: &View, topic: &Topic, listener: ListenerId) -> MetadataResponseTopic {
     let partitions = topic.partitions().map(|(id, partition)| {
-        describe_partition(cluster, partition).with_partition_index(id.index as i32)
+        describe_partition(view, partition, listener).with_partition_index(id.index as i32)
     });
     MetadataResponseTopic::default()
         .with_name(Some(TopicName(text(&topic.name))))
-        .with_topic_id(cluster.uuid_of(topic.id))
+        .with_topic_id(view.cluster.uuid_of(topic.id))
         .with_is_internal(topic.is_internal())
         .with_partitions(partitions.collect())
 }
 
-fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataResponsePartition {
+fn describe_partition(
+    view: &View,
+    partition: &Partition,
+    listener: ListenerId,
+) -> MetadataResponsePartition {
+    let cluster = &view.cluster;
     let is_reachable = |replica: &&Replica| {
         cluster.is_up(replica.node) && cluster.disk_state(replica).is_some_and(DiskState::is_in_use)
     };
@@ -106,8 +122,9 @@ fn describe_partition(cluster: &Cluster, partition: &Partition) -> MetadataRespo
         .with_replica_nodes(replicas)
         .with_isr_nodes(broker_ids(partition.in_sync()))
         .with_offline_replicas(offline);
-    match partition.leading_replica().filter(|leader| cluster.is_up(leader.node)) {
-        Some(leader) => described.with_leader_id(broker_id(leader.node)),
+    let leader = partition.leading_replica().and_then(|leader| cluster.broker(leader.node));
+    match leader.filter(|it| it.is_up() && view.config.address_of(it, listener).is_some()) {
+        Some(leader) => described.with_leader_id(broker_id(leader.id)),
         None => described
             .with_leader_id(BrokerId(-1))
             .with_error_code(ErrorCode::LeaderNotAvailable.code()),

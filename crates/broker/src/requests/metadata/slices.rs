@@ -120,7 +120,11 @@ impl Slices {
         let mut answer = self.0.pop_front().expect("a request runs the slices of the first answer");
         let mut draft = answer.draft.take().unwrap_or_else(|| {
             // A broker may have died while the answer waited for its turn.
-            answer.key.2 = departed.listed(answer.asking.is_told_of_departed, cx.view.now());
+            answer.key.2 = departed.audience(
+                cx.view,
+                answer.key.2.listener,
+                answer.asking.is_told_of_departed,
+            );
             Draft::new(cx.view, &answer.key)
         });
         draft.add_slice(cx.view, &answer);
@@ -158,8 +162,8 @@ impl Draft {
         Self { remaining, rows, brokers: BTreeMap::new(), spans_a_change: false }
     }
 
-    fn add_slice(&mut self, view: &View, Answer { key: (_, _, departed), asking, .. }: &Answer) {
-        self.brokers.extend(describe_brokers(view, departed).map(|it| (it.node_id, it)));
+    fn add_slice(&mut self, view: &View, Answer { key: (_, _, audience), asking, .. }: &Answer) {
+        self.brokers.extend(describe_brokers(view, audience).map(|it| (it.node_id, it)));
         let mut items = 0;
         while items < ITEMS_PER_STEP
             && let Some(named) = self.remaining.next()
@@ -167,7 +171,9 @@ impl Draft {
             let topic = view.find_topic(&named);
             items += topic.map_or(1, items_of);
             match topic {
-                Ok(topic) => self.rows.push(&describe_topic(&view.cluster, topic)).expect(ENCODES),
+                Ok(topic) => {
+                    self.rows.push(&describe_topic(view, topic, audience.listener)).expect(ENCODES)
+                }
                 // It has been deleted since the request came.
                 Err(_) if asking.is_for_all => self.spans_a_change = true,
                 Err(code) => self.rows.push(&refusal(&named, code)).expect(ENCODES),
@@ -217,7 +223,7 @@ mod tests {
         let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
         add_vast_topic(&mut shared.view);
         let visible = ["scans", "vast"].map(|name| TopicRef::Name(name.into()));
-        let key = (12, Some(visible.into()), Vec::new());
+        let key = (12, Some(visible.into()), Default::default());
         let (mut slices, mut cache) = (Slices::default(), MetadataCache::default());
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
@@ -243,7 +249,8 @@ mod tests {
         let other = Broker { id: NodeId::new(2), kafka, ..own };
         shared.view.cluster.apply(&Record::Broker(other.clone().into()));
         let names = (0..FEW_TOPICS).map(|it| it.to_string()).chain(["vast".to_owned()]);
-        let key = (12, Some(names.map(|it| TopicRef::Name(it.into())).collect()), Vec::new());
+        let key =
+            (12, Some(names.map(|it| TopicRef::Name(it.into())).collect()), Default::default());
         let (mut slices, mut departed) = (Slices::default(), Departed::default());
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);

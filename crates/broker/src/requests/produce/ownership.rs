@@ -103,9 +103,13 @@ mod tests {
             let source = Source { connection: 1, opened_at, abort_awaits_add: false };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
-            let Progress::Wait(it) =
-                producers.handle(cx, (source, Default::default()), sender, 9, request)
-            else {
+            let Progress::Wait(it) = producers.handle(
+                cx,
+                (source, Default::default(), Default::default()),
+                sender,
+                9,
+                request,
+            ) else {
                 return None;
             };
             if let Stage::Committing { base, .. } = it.batches[0].1 { Some(base) } else { None }

@@ -9,6 +9,7 @@ use super::newcomers::Newcomers;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::retries::UnfinishedSearches;
 use super::state::{Attempt, Decision, Event, State};
+use crate::config::ListenerId;
 use crate::event::ConnectionId;
 use crate::generations::Generations;
 
@@ -16,6 +17,7 @@ use crate::generations::Generations;
 #[derive(Debug)]
 pub struct Origin {
     pub connection: ConnectionId,
+    pub listener: ListenerId,
     pub topic: TopicRef,
     pub index: i32,
     /// With the id under which the partition knows the producer.

@@ -121,6 +121,7 @@ impl Broker {
                 replaces,
                 rack,
                 kafka,
+                listeners: Default::default(),
                 peer,
                 witness_report,
                 clock,

@@ -29,9 +29,16 @@ impl Rig {
         tokio::spawn(async move {
             let (client, (input, output)) = ([127, 0, 0, 1].into(), tokio::io::split(ours));
             let (pipeline, clients, pool_entry) = (&*pipeline, &*clients, None.into());
-            Connection { id, client, pipeline, clients, pool_entry }
-                .converse((user, None), input, output)
-                .await;
+            Connection {
+                id,
+                client,
+                listener: &Listener::with_scram(),
+                pipeline,
+                clients,
+                pool_entry,
+            }
+            .converse((user, None), input, output)
+            .await;
         });
         theirs
     }

@@ -299,6 +299,7 @@ async fn a_slow_reader_that_keeps_reading_outlasts_one_that_has_stopped() {
             let connection = Connection {
                 id,
                 client,
+                listener: &Listener::open(),
                 pipeline: &pipeline,
                 clients: &clients,
                 pool_entry: None.into(),

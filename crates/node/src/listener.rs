@@ -1,0 +1,77 @@
+//! One of a broker's listeners for clients: its certificate, and whom it lets in.
+//!
+//! # Invariant
+//!
+//! A connection gets in only by a login that its own listener offers, whether it speaks Kafka's
+//! protocol or, as the command line also does, HTTP.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use hawser_access::User;
+use hawser_access::sasl::Mechanism;
+use hawser_broker::ListenerId;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::JoinSet;
+
+use crate::config::{Config, Role};
+use crate::eviction_pool::PoolEntry;
+use crate::tls::Tls;
+
+#[derive(Default)]
+pub struct Listener {
+    pub id: ListenerId,
+    pub tls: Option<Arc<Tls>>,
+    /// Empty if only certificates are accepted, or nothing is asked for.
+    pub mechanisms: BTreeSet<Mechanism>,
+    /// Who every client is, if nothing is asked for.
+    pub anonymous: Option<User>,
+    /// Starts the task that serves a visit. It is set once the HTTP interface has started.
+    pub http: OnceLock<Box<dyn Fn(Visit) -> JoinSet<()> + Send + Sync>>,
+}
+
+/// A connection that has turned out to speak HTTP.
+pub struct Visit {
+    pub input: Box<dyn AsyncRead + Send + Unpin>,
+    pub output: Box<dyn AsyncWrite + Send + Unpin>,
+    pub client: IpAddr,
+    pub certificate: Option<Vec<u8>>,
+    pub pool_entry: Option<PoolEntry>,
+}
+
+impl Listener {
+    /// The main one comes first. A node without a broker has only that, for its HTTP port.
+    pub fn all(config: &Config) -> Result<Vec<Arc<Self>>> {
+        let is_super = config.security.allow_unauthenticated || !config.authenticates_clients();
+        let used = config
+            .client_listeners()
+            .filter(|it| it.name.is_none() || config.has_role(Role::Broker));
+        let listeners = used.zip(0..).map(|(settings, id)| {
+            Ok(Arc::new(Self {
+                id: ListenerId(id),
+                tls: Tls::start(config, settings)?,
+                mechanisms: settings.sasl.clone(),
+                anonymous: (!settings.authenticates())
+                    .then(|| User { is_super, ..User::anonymous() }),
+                http: OnceLock::new(),
+            }))
+        });
+        listeners.collect()
+    }
+}
+
+#[cfg(test)]
+impl Listener {
+    pub fn open() -> Self {
+        Self { anonymous: Some(User::anonymous()), ..Self::default() }
+    }
+
+    pub fn with_scram() -> Self {
+        Self {
+            mechanisms: hawser_model::metadata::ScramHash::ALL.map(Mechanism::Scram).into(),
+            ..Self::default()
+        }
+    }
+}
