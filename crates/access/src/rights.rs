@@ -202,7 +202,7 @@ impl<'a> Resource<'a> {
             Self::Topic(_) => {
                 &[Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs]
             }
-            Self::Group(_) => &[Read, Delete, Describe],
+            Self::Group(_) => &[Read, Delete, Describe, DescribeConfigs, AlterConfigs],
             Self::TransactionalId(_) => &[Write, Describe],
         }
     }

@@ -156,6 +156,7 @@ impl Demand {
                 DescribeConfigs
                 | DescribeAcls
                 | DescribeClientQuotas
+                | DescribeQuorum
                 | DescribeUserScramCredentials
                 | ListPartitionReassignments
                 | ListGroups

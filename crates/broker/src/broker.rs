@@ -450,6 +450,9 @@ impl Broker {
         if affected.intakes {
             out.push(Effect::Intakes(crate::intakes::of(&view.cluster)));
         }
+        if affected.configs {
+            view.follow_configs();
+        }
         if affected.quotas {
             out.push(Effect::Limit(view.cluster.quotas().clone()));
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hawser_model::dynamic::Values;
 use hawser_model::metadata::{Address, Broker, NamedListeners};
 use hawser_model::{NodeId, Nonce};
 use hawser_replication::Limits;
@@ -95,6 +96,13 @@ pub struct Settings {
     /// How many replicas one step takes up, of work that can wait. Only tests change it.
     pub slice_replicas: usize,
     pub coordinator: hawser_coordinator::Settings,
+    /// What the node's file gives for each dynamic setting. The broker adds those of this struct.
+    pub in_file: Values,
+}
+
+hawser_model::dynamic_fields! {
+    Settings, "broker": auto_create_topics, producer_memory_bytes, coordinator.memory_bytes,
+    coordinator.max_transaction_timeout,
 }
 
 impl Settings {
@@ -126,6 +134,7 @@ impl Default for Settings {
             piece_entries: 8192,
             slice_replicas: 250,
             coordinator: hawser_coordinator::Settings::default(),
+            in_file: Values::new(),
         }
     }
 }

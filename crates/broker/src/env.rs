@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_model::Now;
+use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::peer::admin::Request;
 
@@ -27,7 +28,8 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: Config, now: Now) -> Self {
+    pub fn new(mut config: Config, now: Now) -> Self {
+        config.settings.in_file.extend(config.settings.values());
         let out = Outbox::new(config.id);
         let view = View {
             config,

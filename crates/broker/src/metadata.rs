@@ -18,6 +18,7 @@ pub struct Affected {
     pub brokers: Vec<NodeId>,
     pub controllers: bool,
     pub quotas: bool,
+    pub configs: bool,
     pub intakes: bool,
     /// The controller acknowledges a change of users or ACLs only once brokers report that they have it.
     pub access: bool,
@@ -63,6 +64,7 @@ impl Affected {
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
             Record::Access(_) => self.access = true,
+            Record::Configs { group, .. } => self.configs |= group.is_none(),
             Record::Quota(_) => self.quotas = true,
             Record::Broker(broker) => self.brokers.push(broker.id),
             Record::RemoveBroker(id) => self.brokers.push(*id),
@@ -96,6 +98,7 @@ pub fn apply_snapshot(
     affected.brokers.extend(snapshot.brokers().map(|broker| broker.id));
     affected.controllers = snapshot.controllers() != cluster.controllers();
     affected.intakes = true;
+    affected.configs = true;
     affected.quotas = snapshot.quotas() != cluster.quotas();
     *cluster = Arc::unwrap_or_clone(snapshot);
     Some(affected)

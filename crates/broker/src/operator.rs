@@ -14,6 +14,7 @@ use hawser_protocol::peer::control::LEASE;
 use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
 use crate::event::Effect;
+use crate::requests::check_group_change;
 use crate::view::View;
 use crate::waiter::Waiter;
 
@@ -30,7 +31,7 @@ pub fn ask(
     let is_creation = matches!(request, Request::CreateTopics { .. });
     let timeout = if is_creation { TIMEOUT + LEASE } else { TIMEOUT };
     let checked = authorize(&env.view.cluster, rights, &request)
-        .and_then(|()| check_sizes(env.view, &request));
+        .and_then(|()| check_settings(env.view, &request));
     let reply = match (checked, request, env.controller.wait(env.view.now())) {
         (Err(why), ..) => Reply::Forbidden(why),
         (_, Request::Recover(consent), _) => {
@@ -62,9 +63,17 @@ pub fn asks_who_this_is(request: &kafka::Request) -> bool {
         }
 }
 
-fn check_sizes(view: &View, request: &Request) -> Result<(), Rejection> {
-    let Request::CreateTopics { topics, .. } = request else { return Ok(()) };
-    topics.iter().try_for_each(|topic| check_size_if_internal(view, topic))
+/// What depends on the settings of brokers, which the controller does not know.
+fn check_settings(view: &View, request: &Request) -> Result<(), Rejection> {
+    match request {
+        Request::CreateTopics { topics, .. } => {
+            topics.iter().try_for_each(|topic| check_size_if_internal(view, topic))
+        }
+        Request::AlterSettings { changes, .. } => {
+            changes.iter().try_for_each(|change| check_group_change(view, change))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<(), Rejection> {
@@ -76,13 +85,18 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
     };
     let of_topic = |operation, id| rights.demand(operation, Resource::Topic(name(id)?));
     match request {
-        Request::Barrier | Request::Status | Request::TransactionsInDoubt(_) => {
-            rights.demand(Describe, Resource::Cluster)
-        }
+        Request::Barrier
+        | Request::DescribeController
+        | Request::Status
+        | Request::TransactionsInDoubt(_) => rights.demand(Describe, Resource::Cluster),
         Request::Operate { .. } | Request::Recover(_) => rights.demand(Alter, Resource::Cluster),
-        Request::SetThrottles(_) | Request::SetQuotas(_) => {
-            rights.demand(AlterConfigs, Resource::Cluster)
-        }
+        Request::SetQuotas(_) => rights.demand(AlterConfigs, Resource::Cluster),
+        Request::AlterSettings { changes, .. } => changes.iter().try_for_each(|it| {
+            if it.group.is_none() || !it.throttles.is_empty() {
+                rights.demand(AlterConfigs, Resource::Cluster)?;
+            }
+            it.group.iter().try_for_each(|it| rights.demand(AlterConfigs, Resource::Group(it)))
+        }),
         Request::CreateTopics { topics, .. } => {
             topics.iter().try_for_each(|it| rights.demand_of_topic_or_cluster(Create, &it.name))
         }

@@ -36,7 +36,7 @@ use hawser_access::{Rights, User};
 use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
-use self::admin::{delete_records, describe_cluster, describe_log_dirs};
+use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::produce::{prefetch_for, written_by};
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, Effect, Greeting, RequestId};
@@ -45,6 +45,7 @@ use crate::outbox::Outbox;
 use crate::view::{Standing, View};
 use crate::waiter::{Outcome, RequestItem, SessionKey};
 pub use admin::describe_configs::is_own_identity;
+pub use admin::group_settings::check_group_change;
 use connections::{Connection, Connections};
 pub use context::Context;
 use context::{Progress, respond};
@@ -307,6 +308,12 @@ fn handle(
 
         DescribeCluster(it) => respond(describe_cluster::handle(cx.view, &rights, listener, it)),
         DescribeLogDirs(it) => respond(describe_log_dirs::handle(cx, &rights, it)),
+        DescribeTopicPartitions(it) => {
+            respond(metadata::pages::handle(cx.view, &rights, listener, &it))
+        }
+        ListConfigResources(it) => {
+            respond(list_config_resources::handle(cx.view, &rights, version, &it))
+        }
         DeleteRecords(it) => {
             delete_records::handle(cx, sender, &rights, it).map(Waiting::DeleteRecords)
         }
@@ -325,6 +332,7 @@ fn handle(
         | DeleteAcls(_)
         | DescribeUserScramCredentials(_)
         | AlterUserScramCredentials(_)
+        | DescribeQuorum(_)
         | DescribeClientQuotas(_)
         | AlterClientQuotas(_)) => {
             admin::handle(cx, sender, rights, version, body).map(Waiting::Admin)

@@ -2,6 +2,7 @@
 //! cluster's metadata. Also resolves the topics and partitions that clients name.
 
 use hawser_access::{Operation, Resource, Rights};
+use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{self, Cluster, Partition, Topic};
 use hawser_model::{ClusterNow, Instant, LeaderEpoch, NodeId, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, LeaderHint, TopicRef};
@@ -64,6 +65,12 @@ impl View {
     pub fn cluster_now_in(&self, id: PartitionId) -> ClusterNow {
         let now = self.clock.cluster_now();
         self.cluster.partition(id).map_or(now, |partition| now.across(&partition.leader_gaps))
+    }
+
+    /// Takes over the dynamic settings that the metadata has now.
+    pub fn follow_configs(&mut self) {
+        let settings = &mut self.config.settings;
+        *settings = settings.with(&settings.in_file).with(self.cluster.configs().of_cluster());
     }
 
     pub fn now(&self) -> Instant {

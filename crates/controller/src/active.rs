@@ -10,9 +10,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{ClusterSecret, Controller};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
-use hawser_protocol::peer::admin::{Reply, Request, Status};
+use hawser_protocol::peer::admin::{ActiveController, Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
@@ -221,11 +222,24 @@ impl Active {
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
         let changes_access = matches!(request, Request::ChangeAccess(_));
         let must_count = must_count(&request);
-        let mut reply = self.state_machine.ask(now, id, request, &quorum.heard(now));
+        let mut reply = match request {
+            Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),
+            request => self.state_machine.ask(now, id, request, &quorum.heard(now)),
+        };
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
         self.decided.push(Answer { to: from, id, reply, changes_access, must_count });
+    }
+
+    fn describe(&self, now: Instant, quorum: &Quorum) -> ActiveController {
+        ActiveController {
+            id: self.id,
+            committed: quorum.image().applied,
+            stored: quorum.stored(now).collect(),
+            applied: self.publisher.applied(quorum.image()).collect(),
+            settings: self.state_machine.pending().settings().values(),
+        }
     }
 
     fn add_controllers(&self, now: Instant, status: &mut Status, quorum: &Quorum) {

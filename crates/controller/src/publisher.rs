@@ -66,6 +66,13 @@ impl Publisher {
         self.cursors.get(&broker).is_some_and(|cursor| cursor.applied >= Some(index))
     }
 
+    /// How far each broker has come. Entries that change nothing for brokers are not sent to them.
+    pub fn applied(&self, image: &MetadataImage) -> impl Iterator<Item = (NodeId, u64)> {
+        let reached =
+            |index| if index >= image.cluster.position.index { image.applied.index } else { index };
+        self.cursors.iter().filter_map(move |(&id, cursor)| Some((id, reached(cursor.applied?))))
+    }
+
     pub fn have_most_applied(&self, index: u64) -> bool {
         let behind = self.cursors.values().filter(|cursor| cursor.applied < Some(index));
         2 * behind.count() < self.cursors.len()

@@ -249,6 +249,13 @@ impl Quorum {
             .collect()
     }
 
+    /// The last index in a leader's log, and on the disk of each follower that is not silent.
+    pub fn stored(&self, now: Instant) -> impl Iterator<Item = (NodeId, u64)> {
+        let followers = self.leadership.iter().flat_map(|it| &it.followers);
+        let heard = followers.filter(move |(id, _)| !self.is_silent(now, **id));
+        heard.map(|(&id, it)| (id, it.matched)).chain([(self.raft.id(), self.last().index)])
+    }
+
     pub fn refusal(&self) -> Option<&str> {
         self.refusal.as_deref()
     }

@@ -47,19 +47,18 @@ pub fn is_harmless_to_repeat(request: &Request) -> bool {
     match request {
         Request::Barrier
         | Request::Status
+        | Request::DescribeController
         | Request::Recover(_)
         | Request::TransactionsInDoubt(_)
         | Request::AdvanceLogStarts(_) => true,
         Request::CreateTopics { validate_only, .. }
         | Request::CreatePartitions { validate_only, .. }
+        | Request::AlterSettings { validate_only, .. }
         | Request::AlterTopics { validate_only, .. } => *validate_only,
         Request::Operate { dry_run, .. } => *dry_run,
         // The broker's next survey of the source corrects a stale one.
         Request::Mirror(_, change) => matches!(change, MirrorChange::Follow(_)),
-        Request::DeleteTopics(_)
-        | Request::SetThrottles(_)
-        | Request::ChangeAccess(_)
-        | Request::SetQuotas(_) => false,
+        Request::DeleteTopics(_) | Request::ChangeAccess(_) | Request::SetQuotas(_) => false,
     }
 }
 

@@ -73,6 +73,12 @@ pub struct Settings {
     pub slice_partitions: usize,
 }
 
+hawser_model::dynamic_fields! {
+    Settings, "controller": default_partitions, default_replication_factor, max_topics, max_replicas,
+    max_replicas_per_broker, max_config_bytes, self_heal, repair_grace, auto_balance, balance_delay,
+    auto_leader_rebalance, moves_per_disk, moves_per_broker,
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -16,6 +16,7 @@
 mod access;
 mod balance;
 mod brokers;
+mod configs;
 mod confirmed_times;
 mod controllers;
 mod disks;
@@ -52,7 +53,6 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod time;
-mod topic_defaults;
 mod topics;
 mod unclean;
 
@@ -70,7 +70,6 @@ pub use self::brokers::Admission;
 use self::brokers::Sessions;
 use self::disks::Disks;
 use self::held_names::HeldNames;
-use self::limits::record_configs;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
 use self::progress::ReplicaProgress;
@@ -137,7 +136,7 @@ impl StateMachine {
         if image.follows_restart {
             disks::note_restart(&mut pending);
         }
-        topic_defaults::record_first(&mut pending);
+        configs::record_founding_defaults(&mut pending);
         pending.refresh_racks(placement::usable_brokers(&pending));
         if image.resumed().is_some_and(|resumed| resumed.index + 1 == image.applied.index) {
             pending.log_event(EventText::metadata_salvaged());
@@ -289,7 +288,10 @@ impl StateMachine {
     fn serve(&mut self, request: Request, heard: &HeardControllers) -> Reply {
         let Self { pending, sessions, progress, disks, held_names, clocks, .. } = self;
         match request {
-            Request::Barrier | Request::Recover(_) | Request::TransactionsInDoubt(_) => Reply::Done,
+            Request::Barrier
+            | Request::DescribeController
+            | Request::Recover(_)
+            | Request::TransactionsInDoubt(_) => Reply::Done,
             Request::CreateTopics { topics, validate_only } => {
                 Reply::Created(topics::create_topics(pending, held_names, &topics, validate_only))
             }
@@ -302,6 +304,9 @@ impl StateMachine {
             }
             Request::AlterTopics { topics, validate_only } => {
                 Reply::Each(topics::alter_topics(pending, &topics, validate_only))
+            }
+            Request::AlterSettings { changes, validate_only } => {
+                Reply::Plans(configs::alter_all(pending, &changes, validate_only))
             }
             Request::AdvanceLogStarts(proposals) => {
                 proposals.into_iter().for_each(|it| log_start::advance_log_start(pending, it));
@@ -321,10 +326,6 @@ impl StateMachine {
             Request::SetQuotas(lists) => Reply::Each(
                 lists.into_iter().map(|it| limits::record_quotas(pending, it)).collect(),
             ),
-            Request::SetThrottles(throttles) => {
-                let records = throttles.into_iter().map(Record::Throttle).collect();
-                Reply::Each(vec![record_configs(pending, records)])
-            }
         }
     }
 
@@ -368,10 +369,7 @@ impl StateMachine {
         let features = features::feature_status(pending.cluster(), heard);
         let status = StatusSources { pending, progress, repair, disks }
             .status(self.clocks.status(), features);
-        Status {
-            other_topic_defaults: topic_defaults::differing(pending.cluster(), heard),
-            ..status
-        }
+        Status { other_topic_defaults: configs::differing(pending.cluster(), heard), ..status }
     }
 
     /// The metadata as it will be once all that was decided is committed. Nothing in it may be told

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hawser_model::dynamic::{Field, HEARTBEAT_INTERVAL, SESSION_TIMEOUT, Values};
+
 const MINUTE: Duration = Duration::from_secs(60);
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -36,6 +38,22 @@ pub struct Settings {
     /// batch only when a coordinator has logged it as unreadable. See
     /// journal/bugs/unreadable-record-stopped-a-coordinator.md.
     pub skipped_batches: Vec<String>,
+}
+
+impl Settings {
+    /// The session timeout of consumer-protocol members, in a group that has these `configs`.
+    pub fn session_timeout(&self, configs: &Values) -> Duration {
+        overridden(self.consumer_session_timeout, configs.get(SESSION_TIMEOUT))
+    }
+
+    pub fn heartbeat_interval(&self, configs: &Values) -> Duration {
+        overridden(self.consumer_heartbeat_interval, configs.get(HEARTBEAT_INTERVAL))
+    }
+}
+
+fn overridden(mut time: Duration, stored: Option<&String>) -> Duration {
+    stored.inspect(|it| time.set(it));
+    time
 }
 
 impl Default for Settings {

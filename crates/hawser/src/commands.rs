@@ -2,6 +2,7 @@
 
 mod acl;
 mod cluster;
+mod config;
 mod consume;
 mod controller;
 mod demo;
@@ -68,6 +69,8 @@ pub enum Command {
     Acl(acl::Arguments),
     /// List, set or remove client quotas
     Quota(quota::Arguments),
+    /// List or change the settings of the running cluster: log level, topic defaults and limits
+    Config(config::Arguments),
     /// List, add or remove controllers
     Controller(controller::Arguments),
     /// Show the cluster's feature level, or raise it after an upgrade
@@ -111,6 +114,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::User(arguments) => user::run(arguments)?,
         Command::Acl(arguments) => acl::run(arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,
+        Command::Config(arguments) => config::run(arguments)?,
         Command::Controller(arguments) => controller::run(arguments)?,
         Command::Features(arguments) => features::run(arguments)?,
         Command::Migrate(arguments) => migrate::run(&arguments)?,

@@ -2,6 +2,7 @@
 
 mod cluster_time;
 mod compaction;
+pub mod dynamic;
 mod epoch;
 mod id;
 mod leader_gaps;

@@ -9,6 +9,7 @@ mod access;
 mod acl;
 mod broker;
 mod cluster;
+mod configs;
 mod controller;
 mod evidence;
 mod mirror;
@@ -26,6 +27,7 @@ pub use access::{
 pub use acl::{Acl, Grants, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 pub use broker::{Address, Broker, BrokerState, Disk, DiskState, NamedListeners};
 pub use cluster::{Cluster, Topic, UsedRanges};
+pub use configs::Configs;
 pub use controller::{Controller, ControllerState};
 pub use evidence::{
     CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog, Vouchers,

@@ -66,6 +66,7 @@ schema! {
         21 RemoveMirror(name: String),
         22 Origin(id: TopicId, origin: Box<Origin>),
         23 NewFingerprints,
+        60 Configs { 0 group: Option<String>, 1 values: BTreeMap<String, String> },
     }
 }
 

@@ -1,4 +1,4 @@
-//! Makes text that a client chose safe to show.
+//! Makes text that a client chose safe to show, and reads the sizes that operators write.
 //!
 //! # Invariant
 //!
@@ -6,6 +6,27 @@
 //! text around it. Escapes are written as JSON writes them, so escaped JSON means what it did.
 
 use std::fmt::Write;
+
+const SIZE_UNITS: [(&str, u64); 9] = [
+    ("", 1),
+    ("B", 1),
+    ("kB", 1_000),
+    ("MB", 1_000_000),
+    ("GB", 1_000_000_000),
+    ("KiB", 1 << 10),
+    ("MiB", 1 << 20),
+    ("GiB", 1 << 30),
+    ("TiB", 1 << 40),
+];
+
+/// A whole number, or a size such as `4 MiB`.
+pub fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
+    let word = word.replace('_', "");
+    let digits = word.find(|c: char| !c.is_ascii_digit()).unwrap_or(word.len());
+    let (number, unit) = word.split_at(digits);
+    let (_, scale) = SIZE_UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()))?;
+    number.parse::<u64>().ok()?.checked_mul(*scale)?.try_into().ok()
+}
 
 /// For a name, or for anything else that must stay on one line.
 pub fn escape_line(text: &str) -> String {

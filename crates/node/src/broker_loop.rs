@@ -47,6 +47,7 @@ impl BrokerLoop {
         let mut broker = Broker::new(config, clock::now());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
+        let mut configs = crate::dynamic::Watch::default();
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
@@ -70,6 +71,10 @@ impl BrokerLoop {
                 authenticator.vouch(broker.has_lease());
             }
             self.answers.learn_key(broker.cluster());
+            if let Some(values) = configs.news(broker.cluster()) {
+                crate::log::follow(values);
+                self.answers.follow(values);
+            }
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
             effects.drain(..).for_each(|effect| self.carry_out(effect));

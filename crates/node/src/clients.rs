@@ -56,6 +56,8 @@ use crate::socket::{self, FirstWindow, Socket};
 /// What all of a broker's connections share.
 pub struct Clients {
     limits: ClientLimits,
+    /// The same, with what has been set at run time.
+    dynamic_limits: Arc<RwLock<ClientLimits>>,
     io_threads: Arc<IoThreads>,
     budget: Budget,
     shares: Shares,
@@ -88,6 +90,7 @@ impl Clients {
             new_producers: NewProducerLimiter::new(limits.new_producers_per_second),
             unread: Unread::new(limits.response_memory_bytes as usize),
             gate: Gate::new(&limits, Arc::clone(&metrics)),
+            dynamic_limits: Arc::new(limits.clone().into()),
             limits,
             io_threads,
             budget,
@@ -110,7 +113,7 @@ impl Clients {
         ports: Vec<(TcpListener, Arc<Listener>)>,
         spare_files: impl Fn() -> u64 + Copy + Send + 'static,
     ) {
-        let limits = ConnectionLimits::new(&self.limits, Arc::clone(&self.metrics));
+        let limits = ConnectionLimits::new(&self.dynamic_limits, Arc::clone(&self.metrics));
         let room = (limits, Arc::new(EvictionPool::default()));
         let each = ports
             .into_iter()

@@ -102,6 +102,7 @@ impl ControllerLoop {
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut stop_by, mut is_ready, mut has_caught_up) = (None, false, false);
         let mut waiting = VecDeque::new();
+        let mut configs = crate::dynamic::Watch::default();
         let is_broker = self.lifecycle.state().broker.is_some();
         loop {
             let now = clock::now();
@@ -129,6 +130,7 @@ impl ControllerLoop {
             }
             if !is_broker {
                 self.lifecycle.set_impaired(controller.is_stalled());
+                configs.news(controller.cluster()).inspect(|it| crate::log::follow(it));
             }
             // Until the controller has caught up, its metadata may still let in a user who has
             // since been deleted.

@@ -30,6 +30,7 @@ mod console;
 mod controller_loop;
 mod controller_store;
 mod disks;
+mod dynamic;
 mod eviction_pool;
 mod http;
 mod inspector;

@@ -47,6 +47,8 @@ pub fn is_listing(key: ApiKey) -> bool {
             | DescribeTransactions
             | DescribeProducers
             | DescribeLogDirs
+            | DescribeTopicPartitions
+            | ListConfigResources
     )
 }
 

@@ -13,25 +13,49 @@ mod throttle;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 
+use hawser_model::dynamic::{Field, LOG_LEVEL, Values};
 use hawser_model::text::escape_line;
 use parking_lot::Mutex;
+use tracing::Level;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{Registry, fmt, reload};
 
 pub use self::throttle::LogThrottle;
 
 const QUEUE_LINES: usize = 4096;
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
+/// The level in the node's file, and the means to log at another.
+static LEVEL: OnceLock<(Level, reload::Handle<Targets, Registry>)> = OnceLock::new();
 static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
-pub fn start(level: tracing::Level, as_json: bool) {
+pub fn start(level: Level, as_json: bool) {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES).lossy(true);
     let (queue, writer) = queue.thread_name("log").finish(Escaping(io::stderr()));
     *WRITER.lock() = Some(writer);
     DROPPED.get_or_init(|| queue.error_counter());
-    let log = tracing_subscriber::fmt().with_max_level(level).with_target(false);
-    let log = log.with_writer(queue).log_internal_errors(false);
-    if as_json { log.json().flatten_event(true).init() } else { log.init() }
+    let (filter, handle) = reload::Layer::new(filter(level));
+    LEVEL.get_or_init(|| (level, handle));
+    let log = Registry::default().with(filter);
+    let lines = fmt::layer().with_target(false).with_writer(queue).log_internal_errors(false);
+    match as_json {
+        true => log.with(lines.json().flatten_event(true)).init(),
+        false => log.with(lines).init(),
+    }
+}
+
+/// Logs at the level among the cluster's dynamic settings, or else at the node's own.
+pub fn follow(values: &Values) {
+    let Some(&(mut level, ref handle)) = LEVEL.get() else { return };
+    values.get(LOG_LEVEL).inspect(|it| level.set(it));
+    handle.reload(filter(level)).expect("the log lasts as long as the process");
+}
+
+/// Libraries log no details, since those may hold the headers of requests, and so credentials.
+fn filter(level: Level) -> Targets {
+    Targets::new().with_default(level.min(Level::INFO)).with_target("hawser", level)
 }
 
 /// Escapes each log event into one line. Every call to `write` is given one whole event.

@@ -25,7 +25,9 @@ const MAX_REQUESTS: usize = 8;
 
 const REQUESTS: &[&str] = &[
     r#""Status""#,
-    r#"{"SetThrottles":[{"broker":1,"flow":"Out","bytes_per_second":1}]}"#,
+    r#"{"AlterSettings":{"validate_only":false,"changes":[{"group":null,"replace_all":false,"edits":[],"throttles":[{"broker":1,"flow":"Out","bytes_per_second":1}]}]}}"#,
+    r#""DescribeController""#,
+    r#"{"AlterSettings":{"validate_only":false,"changes":[{"group":null,"replace_all":false,"throttles":[],"edits":[["log.retention.ms",{"Set":"1"}],["controller.repair_grace",{"Set":"1s"}],["num.partitions","Delete"]]},{"group":"g","replace_all":true,"throttles":[],"edits":[["consumer.session.timeout.ms",{"Set":"9000"}]]}]}}"#,
     r#"{"SetQuotas":[[{"entity":{"user":"Default","client_id":{"Named":"a"}},"measure":"Requests","per_second":1}]]}"#,
     r#"{"ChangeAccess":[[{"Credential":{"user":"a","hash":"Sha256","credential":{"salt":[1],"iterations":4096,"stored_key":[1],"server_key":[1]}}}]]}"#,
     r#"{"AdvanceLogStarts":[{"partition":{"topic":1,"index":0},"start":{"epoch":0,"offset":1},"reason":"DeleteRecords"}]}"#,

@@ -19,7 +19,10 @@ mod delete_topics;
 pub mod describe_cluster;
 pub mod describe_configs;
 pub mod describe_log_dirs;
+mod describe_quorum;
 mod elect_leaders;
+pub mod group_settings;
+pub mod list_config_resources;
 mod list_partition_reassignments;
 mod parts;
 mod scram_credentials;
@@ -141,6 +144,7 @@ impl Forwarded {
             DeleteAcls(it) => acls::delete(admin, it)?.into(),
             DescribeUserScramCredentials(it) => scram_credentials::describe(admin, it)?.into(),
             AlterUserScramCredentials(it) => scram_credentials::alter(admin, it)?.into(),
+            DescribeQuorum(it) => describe_quorum::handle(admin, self.version, it)?.into(),
             DescribeClientQuotas(it) => client_quotas::describe(admin, it)?.into(),
             AlterClientQuotas(it) => client_quotas::alter(admin, it)?.into(),
             _ => unreachable!("no other request is forwarded"),

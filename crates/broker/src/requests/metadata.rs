@@ -3,6 +3,7 @@
 mod cache;
 mod departed;
 mod describe;
+pub mod pages;
 mod slices;
 
 use std::collections::BTreeMap;

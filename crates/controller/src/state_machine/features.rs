@@ -14,7 +14,6 @@ use hawser_protocol::peer::admin::{FeatureStatus, Plan};
 
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
-use super::topic_defaults;
 use crate::heard::HeardControllers;
 
 pub fn feature_status(cluster: &Cluster, heard: &HeardControllers) -> FeatureStatus {
@@ -50,7 +49,6 @@ pub fn raise_feature_level(
     }
     if !dry_run {
         pending.record(Record::FeatureLevel(level));
-        topic_defaults::record_first(pending);
     }
     Ok(remark(format!(
         "The feature level rises from {} to {level}. Builds that do not support it can no longer \

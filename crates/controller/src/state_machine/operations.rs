@@ -30,7 +30,6 @@ use super::reporter::EventText;
 use super::resume::resume;
 use super::spread::restore_spread;
 use super::time::Clocks;
-use super::topic_defaults;
 use super::topics::check_brokers;
 use super::unclean::{elect_survivor, elect_unclean};
 use crate::heard::HeardControllers;
@@ -123,7 +122,6 @@ impl Operator<'_> {
             Operation::RemoveController(id) => remove_controller(pending, heard, id, dry_run),
             Operation::Resume(ref asked) => resume(pending, self.sessions, progress, asked),
             Operation::Rebalance => Ok(rebalance(pending)),
-            Operation::ApplyTopicDefaults => topic_defaults::apply(pending, heard, dry_run),
             Operation::TrustClocks => self.clocks.trust_clocks(dry_run),
             Operation::RaiseFeatureLevel(level) => {
                 raise_feature_level(pending, heard, FeatureLevel::new(level), dry_run)
@@ -242,10 +240,9 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
             format!("controller {id}")
         }
         Operation::Resume(ref resume) => format!("`{resume}`"),
-        Operation::Rebalance
-        | Operation::TrustClocks
-        | Operation::ApplyTopicDefaults
-        | Operation::RaiseFeatureLevel(_) => "the cluster".to_owned(),
+        Operation::Rebalance | Operation::TrustClocks | Operation::RaiseFeatureLevel(_) => {
+            "the cluster".to_owned()
+        }
     }
 }
 

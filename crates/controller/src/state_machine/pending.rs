@@ -14,6 +14,7 @@ mod backlog;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::Timestamp;
+use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
 use hawser_model::{
     Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
@@ -35,6 +36,9 @@ use crate::rules::{self, Environment, Health, Report};
 /// A plan is made on a clone, so that it leaves no trace.
 #[derive(Clone)]
 pub struct PendingImage {
+    /// As in this controller's file.
+    own_settings: Settings,
+    /// With what has been set at run time.
     settings: Settings,
     /// Those whose stores have no space to grow, as of the last request.
     pub full_controllers: Vec<NodeId>,
@@ -79,7 +83,8 @@ pub struct View<'a> {
 impl PendingImage {
     pub fn new(now: Instant, image: &MetadataImage, settings: &Settings) -> Self {
         let mut pending = Self {
-            settings: settings.clone(),
+            own_settings: settings.clone(),
+            settings: settings.with(image.cluster.configs().of_cluster()),
             full_controllers: Vec::new(),
             cluster: Cluster::clone(&image.cluster),
             notes: Notes::default(),
@@ -129,6 +134,10 @@ impl PendingImage {
 
     pub fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    pub fn own_settings(&self) -> &Settings {
+        &self.own_settings
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -347,12 +356,16 @@ impl PendingImage {
                 self.index.forget_topic(topic.id);
             }
             Record::Broker(_) | Record::RemoveBroker(_) => self.brokers_changed_at = self.now,
+            Record::Configs { group: None, values } => {
+                self.settings = self.own_settings.with(values)
+            }
             Record::Genesis(_)
             | Record::FeatureLevel(_)
             | Record::Secret(_)
             | Record::NewFingerprints
             | Record::NewcomersCounted
             | Record::TopicDefaults(_)
+            | Record::Configs { .. }
             | Record::Controllers(_)
             | Record::Access(_)
             | Record::Topic { .. }

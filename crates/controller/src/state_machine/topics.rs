@@ -403,7 +403,7 @@ pub fn check_name(name: &str) -> Outcome {
 
 /// Requires the internal topics to be compacted only, whoever creates or alters them. Retention
 /// would delete live offsets.
-fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
+pub fn check_cleanup(name: &str, settings: &TopicSettings) -> Outcome {
     if Topic::is_internal_name(name) && (settings.cleanup.delete || !settings.cleanup.compact) {
         let why = "groups and transactions need their topics compacted, and nothing deleted";
         return reject(ErrorCode::InvalidConfig, why);
@@ -434,7 +434,7 @@ fn edited(settings: &TopicSettings, name: &str, edit: &Edit) -> Outcome<Option<S
 }
 
 /// Serves as many of a request's topics as one request may have, and refuses the rest.
-fn serve_each<'a, Asked, Key: Ord + Copy, T>(
+pub fn serve_each<'a, Asked, Key: Ord + Copy, T>(
     pending: &mut PendingImage,
     topics: &'a [Asked],
     key: impl Fn(&'a Asked) -> Key,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_controller::Settings;
 use hawser_model::{NodeId, TopicId};
-use hawser_protocol::peer::admin::{ConfigChange, Edit, Operation, Reply, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Reply, Request, SettingsChange};
 
 use crate::world::*;
 
@@ -50,22 +50,109 @@ fn a_controller_with_other_defaults_changes_no_topic_old_or_new() {
     assert_eq!([ledger, new].map(|it| retention(&world, it)), [FOR_EVER; 2]);
 }
 
+/// `KEY=VALUE` sets, and `KEY` deletes.
+fn change(words: &str) -> SettingsChange {
+    let edits = words.split_whitespace().map(|word| match word.split_once('=') {
+        Some((key, value)) => (key.to_owned(), Edit::Set(value.to_owned())),
+        None => (word.to_owned(), Edit::Delete),
+    });
+    SettingsChange {
+        group: None,
+        replace_all: false,
+        edits: edits.collect(),
+        throttles: Vec::new(),
+    }
+}
+
+/// Returns the plan's remarks, or the reason for the refusal.
+fn ask(world: &mut World, change: SettingsChange, validate_only: bool) -> Result<String, String> {
+    let request = Request::AlterSettings { changes: vec![change], validate_only };
+    let Reply::Plans(mut plans) = world.ask(request) else { panic!("no plan") };
+    plans.remove(0).map(|plan| plan.remarks.join("; ")).map_err(|why| why.message)
+}
+
+fn alter(world: &mut World, words: &str) -> Result<String, String> {
+    ask(world, change(words), false)
+}
+
 #[test]
-fn other_defaults_are_reported_and_are_applied_on_request_once_every_file_has_them() {
+fn other_defaults_are_reported_and_change_nothing_until_an_operator_sets_them() {
     let (mut world, ledger) = ledger_that_is_kept_for_ever();
     let standby = world.standbys()[0];
     restart(&mut world, standby);
     assert_eq!(world.status().other_topic_defaults, [standby]);
-    world.operate(Operation::ApplyTopicDefaults).unwrap_err();
 
     world.controller_ids().into_iter().for_each(|id| restart(&mut world, id));
-    world.ask(Request::Operate { operations: vec![Operation::ApplyTopicDefaults], dry_run: true });
+    alter(&mut world, "topic.segment.ms=5000 process.log_level=debug").unwrap();
+    let plan = ask(&mut world, change("topic.retention.ms=604800000"), true).unwrap();
+    assert_eq!(plan, "retention.ms changes from -1 to 604800000 on 1 of the topics");
     assert_eq!(world.status().other_topic_defaults.len(), 3);
     assert_eq!(retention(&world, ledger), FOR_EVER);
 
-    let plan = world.operate(Operation::ApplyTopicDefaults).unwrap();
-    assert_eq!(plan.remarks[1], "retention.ms changes from -1 to 604800000 on 1 of the topics");
+    assert_eq!(alter(&mut world, "log.retention.ms=604800000"), Ok(plan));
     let new = world.create_topic("new", 1)[0].topic;
     assert_eq!([ledger, new].map(|it| retention(&world, it)), [A_WEEK; 2]);
     assert_eq!(world.status().other_topic_defaults, []);
+}
+
+#[test]
+fn a_deleted_default_is_the_founding_one_again_whatever_the_files_say() {
+    let (mut world, ledger) = ledger_that_is_kept_for_ever();
+    let own = world.create_topic("own", 1)[0].topic;
+    edit(&mut world, own, "retention.ms", Edit::Set("604800000".to_owned()));
+    alter(&mut world, "topic.retention.ms=9000").unwrap();
+    world.controller_ids().into_iter().for_each(|id| restart(&mut world, id));
+    assert_eq!([ledger, own].map(|it| retention(&world, it)), [Some(seconds(9)), A_WEEK]);
+
+    alter(&mut world, "log.retention.ms").unwrap();
+    assert_eq!([ledger, own].map(|it| retention(&world, it)), [FOR_EVER, A_WEEK]);
+}
+
+#[test]
+fn a_request_that_replaces_all_configs_resets_no_default_that_it_does_not_name() {
+    let mut world = World::new(0, 3, 3, Settings::default());
+    alter(&mut world, "log.retention.ms=-1").unwrap();
+    let ledger = world.create_topic("ledger", 1)[0].topic;
+    let replace = |words| SettingsChange { replace_all: true, ..change(words) };
+
+    let refusal = ask(&mut world, replace("max.connections=5"), false).unwrap_err();
+    assert!(refusal.contains("would reset topic.retention.ms"), "{refusal}");
+    ask(&mut world, replace("max.connections=5 log.retention.ms=-1"), false).unwrap();
+    assert_eq!(retention(&world, ledger), FOR_EVER);
+}
+
+#[test]
+fn a_change_with_one_fault_changes_nothing() {
+    let (mut world, ledger) = ledger_that_is_kept_for_ever();
+    let faults = [
+        ("storage.tick=1s", "at run time"),
+        ("num.partitions=0", "from 1 to"),
+        ("topic.retention.ms=7", "twice"),
+        ("min.insync.replicas=4", "default_replication_factor"),
+        ("controller.max_replicas=100000000", "MiB of metadata"),
+    ];
+    for (fault, reason) in faults {
+        let refusal = alter(&mut world, &format!("log.retention.ms=5 {fault}")).unwrap_err();
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+    assert_eq!(retention(&world, ledger), FOR_EVER);
+    assert!(world.cluster().configs().of_cluster().is_empty());
+}
+
+#[test]
+fn a_limit_that_was_set_at_run_time_holds_under_every_controller_until_it_is_deleted() {
+    let (mut world, _) = ledger_that_is_kept_for_ever();
+    let of_group = SettingsChange {
+        group: Some("billing".to_owned()),
+        ..change("consumer.session.timeout.ms=50000")
+    };
+    alter(&mut world, "controller.max_config_bytes=1").unwrap();
+    for id in world.controller_ids() {
+        let refusal = ask(&mut world, of_group.clone(), false).unwrap_err();
+        assert!(refusal.contains("raise controller.max_config_bytes"), "{refusal}");
+        restart(&mut world, id);
+    }
+    assert!(ask(&mut world, of_group.clone(), false).is_err());
+    alter(&mut world, "controller.max_config_bytes").unwrap();
+    ask(&mut world, of_group, false).unwrap();
 }

@@ -34,8 +34,8 @@ use super::generation::next_generation;
 use super::memory_size::RECORDS_PER_MEMBER;
 use super::offsets::Commit;
 use super::scope::Scope;
+use crate::Name;
 use crate::memory_budget::ASSIGNED_PARTITION_BYTES;
-use crate::{Name, Settings};
 
 /// The assignor runs on the broker's one thread, and takes time in proportion to the number of
 /// partitions. So after each run, a group waits one millisecond for every this many partitions
@@ -94,8 +94,8 @@ impl Consumer {
         self.members.contains_key(id)
     }
 
-    pub fn sessions(&self, settings: &Settings) -> Vec<(Name, Duration)> {
-        self.members.iter().map(|(id, it)| (id.clone(), it.session_timeout(settings))).collect()
+    pub fn sessions(&self, scope: &Scope) -> Vec<(Name, Duration)> {
+        self.members.iter().map(|(id, it)| (id.clone(), it.session_timeout(scope))).collect()
     }
 
     pub fn end_session_at(&mut self, id: &str, time: Instant) {

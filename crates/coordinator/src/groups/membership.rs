@@ -22,7 +22,7 @@ use super::memory_size::{empty_group_bytes, empty_member_bytes};
 use super::offsets::Commit;
 use super::scope::Scope;
 use crate::pattern::Pattern;
-use crate::{Name, Record, Reply, Settings, Ticket, Unreadable};
+use crate::{Name, Record, Reply, Ticket, Unreadable};
 
 #[derive(Debug)]
 pub enum Membership {
@@ -69,10 +69,10 @@ impl Membership {
     }
 
     /// Each member's id and session timeout.
-    pub fn sessions(&self, settings: &Settings) -> Vec<(Name, Duration)> {
+    pub fn sessions(&self, scope: &Scope) -> Vec<(Name, Duration)> {
         match self {
             Self::Classic(group) => group.sessions(),
-            Self::Consumer(group) => group.sessions(settings),
+            Self::Consumer(group) => group.sessions(scope),
         }
     }
 

@@ -55,7 +55,7 @@ impl Silence {
     /// Shortens the sessions, which have just been started again.
     pub fn resume(&mut self, scope: &mut Scope, membership: &mut Membership) {
         self.loaded_at = scope.now.instant;
-        for (id, session) in membership.sessions(scope.settings) {
+        for (id, session) in membership.sessions(scope) {
             let grace = LONGEST_GRACE.min(session / 4);
             let rest = session.saturating_sub(self.unheard.entry(id.clone()).or_default().earlier);
             let ends_at = self.loaded_at + rest.max(grace);

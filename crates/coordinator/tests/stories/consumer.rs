@@ -366,3 +366,21 @@ fn offsets_are_kept_from_when_an_acl_hid_their_topic_although_the_assignor_was_p
     (0..50).for_each(|_| stay(&mut stage));
     assert_eq!(stage.position(quiet).0, None);
 }
+
+#[test]
+fn a_groups_own_configs_set_its_members_heartbeats_and_sessions() {
+    let mut stage = Stage::<Groups>::new();
+    stage.topic("scans", 2);
+    let configs =
+        [("consumer.heartbeat.interval.ms", "20000"), ("consumer.session.timeout.ms", "100000")];
+    let values = configs.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
+    stage.cluster.apply(&Record::Configs { group: Some(GROUP.to_owned()), values });
+    let mut members = [Member::new("a")];
+    stage.settle(&mut members);
+    let [member] = &mut members;
+
+    stage.pass(99 * SECOND);
+    assert_eq!((stage.call_in(member), member.interval), (Ok(()), 20 * SECOND));
+    stage.pass(101 * SECOND);
+    assert_eq!(stage.call_in(member), Err(UnknownMemberId));
+}

@@ -42,8 +42,6 @@ pub enum Command {
     },
     /// Count the last outage, as the nodes' clocks measure it, toward retention and expiry
     TrustClocks(OperationOptions),
-    /// Apply the topic defaults in the controllers' files to the cluster, and to every topic
-    ApplyTopicDefaults(OperationOptions),
     /// Hold an unclean leader election, giving up the acknowledged records that the leader lacks
     ElectUnclean {
         topic: String,
@@ -124,7 +122,6 @@ pub fn run(command: Command) -> Result<()> {
             let remove = |disk| options.begin(Operation::RemoveDisk(Place { broker, disk }));
             disks.into_iter().try_for_each(remove)
         }
-        Command::ApplyTopicDefaults(options) => options.begin(Operation::ApplyTopicDefaults),
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
         Command::ElectUnclean { topic, partition, accept_loss, options } => {
             let partition = options.target.partition(&topic, partition)?;

@@ -177,7 +177,7 @@ fn summary(status: &Status) -> String {
     if !status.other_topic_defaults.is_empty() {
         text += &format!(
             "\nWARNING: The topic defaults in the files of these controllers are not the cluster's, \
-             and are ignored: {}. Correct the files, or run `hawser apply-topic-defaults`.",
+             and are ignored: {}. Correct the files, or use `hawser config set topic.KEY=VALUE`.",
             show::list(&status.other_topic_defaults)
         );
     }

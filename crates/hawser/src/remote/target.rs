@@ -14,6 +14,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use hawser_model::PartitionId;
 use hawser_node::api::{self};
 use hawser_node::client::{Remote, address_of, cluster_id};
+use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
@@ -23,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::identity::{Identity, METADATA_VERSION};
-use super::{Connection, Login, http, id_of, name_of};
+use super::{Connection, Login, Resource, http, id_of, name_of};
 
 /// How long an operation is repeated while a new active controller waits for the brokers' reports.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -123,6 +124,14 @@ impl Target {
 
     pub fn any_http_port(&self) -> Result<HttpPort> {
         self.with_any_broker(HttpPort::of)
+    }
+
+    /// The configs of the first broker that answers.
+    pub fn broker_settings(&self) -> Result<DescribeConfigsResult> {
+        self.with_any_broker(|broker| {
+            let id = Identity::of(broker)?.broker;
+            broker.settings(Resource::Broker, &id.to_string(), None)
+        })
     }
 
     /// The same cluster, as a mirror would survey it.

@@ -4,6 +4,7 @@ mod alerts;
 mod browser;
 mod client;
 mod command_line;
+mod configs;
 mod connections;
 mod controllers;
 mod demo;

@@ -19,7 +19,7 @@ use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
     Replica, ReusedNames, Throttles, Witness,
 };
-use super::{Controller, Mirror, Origin};
+use super::{Configs, Controller, Mirror, Origin};
 use crate::{
     BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId,
     Retention, TopicId, TopicSettings,
@@ -41,6 +41,9 @@ pub struct Cluster {
     /// Shared, so that neither a clone nor the encoding of a snapshot copies every partition.
     topics: BTreeMap<TopicId, Arc<Topic>>,
     topic_ids: BTreeMap<String, TopicId>,
+    founding_defaults: Option<BTreeMap<String, String>>,
+    configs: Configs,
+    /// Follows from those two.
     topic_defaults: Option<BTreeMap<String, String>>,
     reused_names: ReusedNames,
     throttles: Throttles,
@@ -84,7 +87,14 @@ impl Cluster {
             Record::FeatureLevel(level) => self.feature_level = *level,
             Record::Secret(secret) => self.secret = Some(*secret),
             Record::NewFingerprints => self.set_earlier_ranges(),
-            Record::TopicDefaults(configs) => self.topic_defaults = Some(configs.clone()),
+            Record::TopicDefaults(configs) => {
+                self.founding_defaults = Some(configs.clone());
+                self.topic_defaults = self.work_out_topic_defaults();
+            }
+            Record::Configs { group, values } => {
+                self.configs.replace(group.as_deref(), values);
+                self.topic_defaults = self.work_out_topic_defaults();
+            }
             Record::Controllers(controllers) => self.controllers.clone_from(controllers),
             Record::Broker(broker) => {
                 broker.chosen_range.inspect(|&range| self.use_producer_range(range));
@@ -199,6 +209,19 @@ impl Cluster {
         self.topic_defaults.as_ref()
     }
 
+    fn work_out_topic_defaults(&self) -> Option<BTreeMap<String, String>> {
+        Some(crate::dynamic::topic_defaults(self.founding_defaults()?, self.configs.of_cluster()))
+    }
+
+    /// The defaults of topics, but for what has been set at run time.
+    pub fn founding_defaults(&self) -> Option<&BTreeMap<String, String>> {
+        self.founding_defaults.as_ref()
+    }
+
+    pub fn configs(&self) -> &Configs {
+        &self.configs
+    }
+
     pub fn witness(&self) -> Option<Witness> {
         let last_structural = self.last_structural.unwrap_or(self.position);
         Some(Witness {
@@ -280,6 +303,11 @@ impl Cluster {
 
     pub fn topics(&self) -> impl ExactSizeIterator<Item = &Topic> {
         self.topics.values().map(Arc::as_ref)
+    }
+
+    /// In the order of their names, from `first` on.
+    pub fn topics_from<'a>(&'a self, first: &str) -> impl Iterator<Item = &'a Topic> + use<'a> {
+        self.topic_ids.range(first.to_owned()..).filter_map(|(_, id)| self.topic(*id))
     }
 
     /// Rises when a partition is created or deleted, and at no other change.

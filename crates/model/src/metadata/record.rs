@@ -68,9 +68,14 @@ pub enum Record {
     Secret(ClusterSecret),
     /// Producer ids of the ranges that are given out from now on have the present kind of fingerprint.
     NewFingerprints,
-    /// The configs that a topic takes unless it has its own, under Kafka's names. Each topic that
-    /// they change has a record of its own.
+    /// The defaults of topics with which the cluster is founded, under Kafka's names.
     TopicDefaults(BTreeMap<String, String>),
+    /// Replaces the dynamic settings of a group, or else of the cluster. Each topic that they change
+    /// has a record of its own.
+    Configs {
+        group: Option<String>,
+        values: BTreeMap<String, String>,
+    },
     /// Creates a mirror, or replaces the one of that name.
     Mirror(Box<Mirror>),
     RemoveMirror(String),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hawser_broker::admission::Account;
 use hawser_broker::{ConnectionId, RequestId};
 use hawser_model::Instant;
+use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
 use hawser_protocol::batch::FingerprintKey;
 use hawser_protocol::kafka::Response;
@@ -62,6 +63,13 @@ impl Outbox {
     /// Sets the quotas. They take effect before any of this step's responses is sent.
     pub fn limit(&self, quotas: Quotas) {
         self.clients.limiter.set(quotas);
+    }
+
+    /// Takes over the cluster's dynamic settings.
+    pub fn follow(&self, values: &Values) {
+        let limits = self.clients.limits.with(values);
+        self.clients.new_producers.set_rate(limits.new_producers_per_second);
+        *self.clients.dynamic_limits.write() = limits;
     }
 
     /// Gives the decoder the key of the fingerprints, once the cluster has one.

@@ -373,7 +373,8 @@ impl Connection<'_> {
     async fn idle(&self) {
         let (mut progress, mut checks) = (0, 0);
         while checks < IDLE_CHECKS {
-            sleep(self.clients.limits.idle_timeout / IDLE_CHECKS).await;
+            let timeout = self.clients.dynamic_limits.read().idle_timeout;
+            sleep(timeout / IDLE_CHECKS).await;
             let before = std::mem::replace(&mut progress, self.pipeline.progress());
             let is_idle = before == progress && !self.pipeline.awaits_broker();
             checks = if is_idle { checks + 1 } else { 0 };

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::config::ClientLimits;
 use crate::eviction_pool::EvictionPool;
@@ -22,8 +22,7 @@ const RESERVE_ONE_IN: u64 = 100;
 const FEW: u32 = 16;
 
 pub struct ConnectionLimits {
-    max_total: u64,
-    max_per_address: u32,
+    limits: Arc<RwLock<ClientLimits>>,
     taken: Mutex<Taken>,
     refusals: LogThrottle,
     metrics: Arc<Metrics>,
@@ -47,12 +46,9 @@ pub struct ConnectionPermit {
 }
 
 impl ConnectionLimits {
-    pub fn new(limits: &ClientLimits, metrics: Arc<Metrics>) -> Arc<Self> {
-        let max_total = limits.max_connections.into();
-        let max_per_address = limits.max_connections_per_address.unwrap_or(u32::MAX);
+    pub fn new(limits: &Arc<RwLock<ClientLimits>>, metrics: Arc<Metrics>) -> Arc<Self> {
         Arc::new(Self {
-            max_total,
-            max_per_address,
+            limits: Arc::clone(limits),
             taken: Mutex::default(),
             refusals: LogThrottle::default(),
             metrics,
@@ -89,10 +85,11 @@ impl ConnectionLimits {
         client: IpAddr,
         spare_files: u64,
     ) -> Result<ConnectionPermit, Limit> {
-        let (mut taken, max_total) = (self.taken.lock(), self.max_total.min(spare_files));
+        let ClientLimits { max_connections, max_connections_per_address, .. } = *self.limits.read();
+        let (mut taken, max_total) = (self.taken.lock(), spare_files.min(max_connections.into()));
         let own = taken.by_address.get(&client).copied().unwrap_or(0);
         let reserve = if own < FEW { 0 } else { max_total / RESERVE_ONE_IN };
-        if own >= self.max_per_address {
+        if max_connections_per_address.is_some_and(|most| own >= most) {
             return Err(Limit::PerAddress);
         }
         if taken.total >= max_total - reserve {
@@ -123,7 +120,7 @@ mod tests {
 
     #[test]
     fn by_default_one_address_may_connect_a_whole_fleet_but_cannot_lock_others_out() {
-        let limits = ConnectionLimits::new(&ClientLimits::default(), Arc::default());
+        let limits = ConnectionLimits::new(&Arc::default(), Arc::default());
         let admit = |address: [u8; 4]| limits.try_admit(address.into(), u64::MAX).ok();
         let seats = Vec::from_iter(std::iter::from_fn(|| admit([127, 0, 0, 1])));
         assert_eq!(seats.len(), 99_000);

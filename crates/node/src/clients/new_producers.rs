@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
 use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use hawser_model::ProducerId;
@@ -26,7 +27,8 @@ const BURST: Duration = Duration::from_secs(600);
 const GENERATION: usize = 600_000;
 
 pub struct NewProducerLimiter {
-    per_second: Option<NonZeroU64>,
+    /// Zero for no limit.
+    per_second: AtomicU32,
     hasher: RandomState,
     state: Mutex<State>,
 }
@@ -42,7 +44,11 @@ impl NewProducerLimiter {
         let (hasher, seen, seen_before) = Default::default();
         let state =
             Mutex::new(State { token_buckets: TokenBuckets::new(BURST), seen, seen_before });
-        Self { per_second: per_second.and_then(|it| NonZeroU64::new(it.into())), hasher, state }
+        Self { per_second: per_second.unwrap_or(0).into(), hasher, state }
+    }
+
+    pub fn set_rate(&self, per_second: Option<u32>) {
+        self.per_second.store(per_second.unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Whether the request may go on to the broker. `usual` is the producer that this connection
@@ -63,7 +69,8 @@ impl NewProducerLimiter {
     }
 
     fn greet(&self, client: IpAddr, name: impl Hash, now: Instant) -> bool {
-        let Some(per_second) = self.per_second else { return true };
+        let per_second = self.per_second.load(Ordering::Relaxed);
+        let Some(per_second) = NonZeroU64::new(per_second.into()) else { return true };
         let (name, mut state) = (self.hasher.hash_one(name), self.state.lock());
         if !state.seen.contains(&name) && !state.seen_before.contains(&name) {
             if !state.token_buckets.debt(&client, now).is_zero() {

@@ -8,20 +8,9 @@ use std::time::Duration;
 use hawser_access::sasl::Mechanism;
 use hawser_model::NodeId;
 use hawser_model::metadata::Address;
+use hawser_model::text::quantity;
 
 use super::{Role, Voter};
-
-const SIZE_UNITS: [(&str, u64); 9] = [
-    ("", 1),
-    ("B", 1),
-    ("kB", 1_000),
-    ("MB", 1_000_000),
-    ("GB", 1_000_000_000),
-    ("KiB", 1 << 10),
-    ("MiB", 1 << 20),
-    ("GiB", 1 << 30),
-    ("TiB", 1 << 40),
-];
 
 /// A hundred years. A clock can count several times as far, so sums of settings do not overflow.
 const LONGEST_TIME: Duration = Duration::from_hours(100 * 8766);
@@ -117,14 +106,6 @@ words! {
     Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\" or \"PLAIN\"", Mechanism::named;
     Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", Address::parse;
     Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
-}
-
-fn quantity<T: TryFrom<u64>>(word: &str) -> Option<T> {
-    let word = word.replace('_', "");
-    let digits = word.find(|c: char| !c.is_ascii_digit()).unwrap_or(word.len());
-    let (number, unit) = word.split_at(digits);
-    let (_, scale) = SIZE_UNITS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit.trim()))?;
-    number.parse::<u64>().ok()?.checked_mul(*scale)?.try_into().ok()
 }
 
 fn role(word: &str) -> Option<Role> {

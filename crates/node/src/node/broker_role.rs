@@ -181,6 +181,6 @@ fn broker_config(config: &Config, boot: Nonce) -> hawser_broker::Config {
             .collect(),
         controllers: config.voters(),
         security: config.broker_security(),
-        settings: config.broker.clone(),
+        settings: crate::dynamic::broker_settings(config),
     }
 }

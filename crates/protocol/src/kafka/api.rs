@@ -132,6 +132,10 @@ served! {
     DescribeProducers 0..=0, m::DescribeProducersRequest => m::DescribeProducersResponse;
     DescribeClientQuotas 0..=1, m::DescribeClientQuotasRequest => m::DescribeClientQuotasResponse;
     AlterClientQuotas 0..=1, m::AlterClientQuotasRequest => m::AlterClientQuotasResponse;
+    DescribeQuorum 0..=2, m::DescribeQuorumRequest => m::DescribeQuorumResponse;
+    ListConfigResources 0..=1, m::ListConfigResourcesRequest => m::ListConfigResourcesResponse;
+    DescribeTopicPartitions 0..=0,
+        m::DescribeTopicPartitionsRequest => m::DescribeTopicPartitionsResponse;
 }
 
 pub fn is_served(key: ApiKey, version: i16) -> bool {

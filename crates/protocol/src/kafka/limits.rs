@@ -45,6 +45,7 @@ pub(super) fn check(request: &RequestBody) -> Result<(), Malformed> {
         ListGroups(it) => check_filters(it.states_filter.len().max(it.types_filter.len())),
         ListTransactions(it) => check_filters(it.state_filters.len()),
         DescribeClientQuotas(it) => check_filters(it.components.len()),
+        ListConfigResources(it) => check_filters(it.resource_types.len()),
         Produce(it) => {
             let names = it.partitions.iter().map(|partition| partition.topic.name_bytes());
             at_most(names.sum(), MAX_REPEATED_NAME_BYTES, "bytes of topic names in its partitions")

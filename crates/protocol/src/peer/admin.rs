@@ -1,5 +1,6 @@
 //! What a broker asks of the controller on a client's or an operator's behalf.
 
+mod configs;
 mod in_doubt;
 mod metadata_wait;
 mod mirror;
@@ -8,12 +9,13 @@ mod status;
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{AccessChange, LogStart, Quota, Throttle};
+use hawser_model::metadata::{AccessChange, LogStart, Quota};
 use hawser_model::{NodeId, PartitionId, ProducerId, Retention, TopicId, TopicSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::kafka::ErrorCode;
 
+pub use configs::{ActiveController, SettingsChange};
 pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
 pub use metadata_wait::{MetadataWait, Recovery};
 pub use mirror::{MirrorChange, SourceTopic};
@@ -45,9 +47,15 @@ pub enum Request {
         topics: Vec<ConfigChange>,
         validate_only: bool,
     },
+    /// Answered with a plan for each change, which says what it does to topics.
+    AlterSettings {
+        changes: Vec<SettingsChange>,
+        validate_only: bool,
+    },
+    /// A barrier that is answered with [`Reply::Controller`].
+    DescribeController,
     /// Sent only by partition leaders. The metadata then shows which proposals were granted.
     AdvanceLogStarts(Vec<StartProposal>),
-    SetThrottles(Vec<Throttle>),
     /// Changes users and ACLs. Each inner list takes effect atomically.
     ChangeAccess(Vec<Vec<AccessChange>>),
     /// Changes client quotas. There is one inner list for each entity.
@@ -74,6 +82,7 @@ pub enum Reply {
     Each(Vec<Result<(), Rejection>>),
     Plans(Vec<Result<Plan, Rejection>>),
     Status(Box<Status>),
+    Controller(Box<ActiveController>),
     /// Made by the broker and not the controller: the client is not authorized.
     Forbidden(Rejection),
     /// Made by the broker: no controller serves it, and they say why.
@@ -174,7 +183,6 @@ hawser_format::schema! {
         3 CreatePartitions { 0 topics: Vec<NewPartitions>, 1 validate_only: bool },
         4 AlterTopics { 0 topics: Vec<ConfigChange>, 1 validate_only: bool },
         5 AdvanceLogStarts(list: Vec<StartProposal>),
-        6 SetThrottles(list: Vec<Throttle>),
         7 ChangeAccess(list: Vec<Vec<AccessChange>>),
         8 SetQuotas(list: Vec<Vec<Quota>>),
         9 Operate { 0 operations: Vec<Operation>, 1 dry_run: bool },
@@ -182,6 +190,8 @@ hawser_format::schema! {
         20 Recover(consent: Box<Recovery>),
         21 TransactionsInDoubt(producer: ProducerId),
         30 Mirror(name: String, change: MirrorChange),
+        60 AlterSettings { 0 changes: Vec<SettingsChange>, 1 validate_only: bool },
+        61 DescribeController,
     }
     enum Reply {
         0 Done,
@@ -192,6 +202,7 @@ hawser_format::schema! {
         5 Forbidden(rejection: Rejection),
         20 Waiting(wait: Box<MetadataWait>),
         21 TransactionsInDoubt(list: Vec<TransactionInDoubt>),
+        60 Controller(active: Box<ActiveController>),
     }
     struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
     enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords, 2 Source }

@@ -96,6 +96,62 @@ fn configs() -> Result<()> {
 }
 
 #[test]
+fn configs_of_the_cluster_and_of_loggers() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let configs = |options: &str| format!("ConfigCommand {options}");
+    let all = |options: &str| configs(&format!("--entity-type brokers --entity-default {options}"));
+    shell.run(&all("--alter --add-config log.retention.ms=3600000,max.connections=5000"))?;
+    shell.eventually(&all("--describe"), "log.retention.ms=3600000")?;
+    shell.eventually(&configs("--topic scans --describe --all"), " retention.ms=3600000")?;
+    shell.eventually(&configs("--broker 2 --describe --all"), " num.partitions=1 ")?;
+    assert!(shell.run(&all("--alter --add-config log.retention.ms=soon")).is_err());
+    shell.run(&all("--alter --delete-config log.retention.ms"))?;
+    shell.eventually(&configs("--topic scans --describe --all"), " retention.ms=604800000")?;
+
+    shell.run(&configs("--broker-logger 1 --alter --add-config root=DEBUG"))?;
+    shell.eventually(&configs("--broker-logger 1 --describe"), "root=DEBUG")?;
+    shell.0.finish()
+}
+
+#[test]
+fn configs_of_groups() -> Result<()> {
+    let shell = Shell::new(1)?;
+    let groups = |options: &str| format!("ConfigCommand --entity-type groups {options}");
+    let alter =
+        |options: &str| shell.run(&groups(&format!("--entity-name billing --alter {options}")));
+    let session = "consumer.session.timeout.ms=50000";
+    alter(&format!("--add-config {session}"))?;
+    // The group has no members, so only ListConfigResources knows of it.
+    shell.eventually(&groups("--describe"), &format!("billing are: {session}"))?;
+    assert!(alter("--add-config consumer.heartbeat.interval.ms=60000").is_err());
+
+    alter(
+        "--delete-config consumer.session.timeout.ms --add-config consumer.heartbeat.interval.ms=6000",
+    )?;
+    let describe = groups("--entity-name billing --describe --all");
+    shell.eventually(&describe, "consumer.session.timeout.ms=45000")?;
+    shell.0.finish()
+}
+
+#[test]
+fn metadata_quorum() -> Result<()> {
+    let mut shell = Shell(Subject::hawser(3)?);
+    let leader = |shell: &Shell| -> Result<u32> {
+        let status = shell.run("MetadataQuorumCommand describe --status")?;
+        let (voters, observers) = status.split_once("CurrentObservers").unwrap_or_default();
+        ensure!(voters.matches("CONTROLLER://127.0.0.1:").count() == 3, "{status}");
+        ensure!(observers.matches(r#""id""#).count() == 3, "{status}");
+        Ok(status.split(' ').skip_while(|it| *it != "LeaderId:").nth(1).unwrap_or("").parse()?)
+    };
+    let first = retry(|| leader(&shell))?;
+    shell.0.kill(first)?;
+    assert_ne!(retry(|| leader(&shell))?, first);
+    let unknown_end = format!("{first} AAAAAAAAAAAAAAAAAAAAAA -1 ");
+    shell.eventually("MetadataQuorumCommand describe --replication", &unknown_end)?;
+    shell.0.finish()
+}
+
+#[test]
 fn reading_by_offset_and_by_time() -> Result<()> {
     let shell = Shell::with_records(10)?;
     shell.pipe(&numbers(10..20), "kcat -P -t scans")?;

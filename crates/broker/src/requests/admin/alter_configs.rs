@@ -1,7 +1,11 @@
-//! AlterConfigs and IncrementalAlterConfigs: a topic's settings, or a broker's throttles.
+//! AlterConfigs and IncrementalAlterConfigs: the configs of a topic, a group or the cluster, or a
+//! broker's throttles.
+
+use std::num::NonZeroU64;
 
 use hawser_access::Operation::AlterConfigs;
 use hawser_access::Rights;
+use hawser_model::dynamic::{DynamicSetting, LOG_LEVEL};
 use hawser_model::metadata::Throttle;
 use hawser_protocol::kafka::messages::{
     AlterConfigsRequest, AlterConfigsResponse, IncrementalAlterConfigsRequest,
@@ -9,11 +13,12 @@ use hawser_protocol::kafka::messages::{
     incremental_alter_configs_request, incremental_alter_configs_response,
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Reply, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Rejection, Request, SettingsChange};
 
-use super::broker_settings::{self, THROTTLES};
+use super::broker_settings::{self, ROOT_LOGGER, THROTTLES};
 use super::controller::{self, Admin, Checked, NO_TIMEOUT};
-use super::describe_configs::{BROKER, TOPIC, owner, unknown_resource};
+use super::describe_configs::{BROKER, GROUP, LOGGERS, TOPIC, owner, unknown_resource};
+use super::group_settings::check_group_change;
 use super::parts::{Parts, in_parts};
 use crate::view::View;
 
@@ -32,7 +37,7 @@ struct ResourceEdit {
 
 enum Change {
     Topic(ConfigChange),
-    Throttles(Vec<Throttle>),
+    Settings(SettingsChange),
 }
 
 /// Builds the rows of either response. The two have the same fields, but of different types.
@@ -130,6 +135,7 @@ fn alter_all<Resource>(
     admin.route(|admin| {
         // The controller rate-limits changes to topics per request, so a part's are sent in one.
         let (topics_slot, mut topics) = (admin.new_slot(None), Vec::new());
+        let (settings_slot, mut changes) = (admin.new_slot(None), Vec::new());
         let routes = resources.into_iter().map(|resource| {
             let resource_edit = edit_of(resource?);
             Ok(match freshness.qualify(change_for(admin.view, admin.rights, resource_edit))? {
@@ -137,19 +143,22 @@ fn alter_all<Resource>(
                     topics.push(change);
                     topics_slot
                 }
-                Change::Throttles(_) if validate_only => {
-                    admin.new_slot(Some(Reply::Each(vec![Ok(())])))
-                }
-                Change::Throttles(throttles) => {
-                    let slot = admin.new_slot(None);
-                    admin.send(slot, Request::SetThrottles(throttles), NO_TIMEOUT);
-                    slot
+                Change::Settings(change) => {
+                    changes.push(change);
+                    settings_slot
                 }
             })
         });
         let routes = routes.collect();
         if !topics.is_empty() {
             admin.send(topics_slot, Request::AlterTopics { topics, validate_only }, NO_TIMEOUT);
+        }
+        if !changes.is_empty() {
+            admin.send(
+                settings_slot,
+                Request::AlterSettings { changes, validate_only },
+                NO_TIMEOUT,
+            );
         }
         routes
     })
@@ -163,25 +172,63 @@ fn change_for(view: &View, rights: &Rights, resource_edit: ResourceEdit) -> Chec
             let topic = controller::topic_id(view, &TopicRef::Name(name))?;
             Ok(Change::Topic(ConfigChange { topic, replace_all, edits: edits? }))
         }
-        BROKER => {
-            let lifted = THROTTLES.map(|(name, _)| (name.to_owned(), Edit::Delete));
-            let edits = lifted.into_iter().filter(|_| replace_all).chain(edits?);
-            edits.map(|it| throttle(&name, it)).collect::<Checked<_>>().map(Change::Throttles)
+        BROKER => of_brokers(&name, replace_all, edits?).map(Change::Settings),
+        LOGGERS => of_loggers(edits?).map(Change::Settings),
+        GROUP if !name.is_empty() => {
+            let (group, throttles) = (Some(name.to_string()), Vec::new());
+            let change = SettingsChange { group, replace_all, edits: edits?, throttles };
+            check_group_change(view, &change).map(|()| Change::Settings(change))
         }
         _ => Err(unknown_resource()),
     }
 }
 
-fn throttle(broker: &str, (name, edit): (String, Edit)) -> Checked<Throttle> {
-    let invalid = |advice| Rejection::new(ErrorCode::InvalidConfig, format!("{name} {advice}"));
-    let known = THROTTLES.iter().find(|(known, _)| *known == name);
-    let &(_, flow) = known.ok_or_else(|| {
-        invalid("cannot be changed here: a broker's settings are in its configuration file")
-    })?;
-    let bytes_per_second = match edit {
-        Edit::Delete => None,
-        Edit::Set(value) if let Ok(cap) = value.trim().parse() => Some(cap),
-        _ => return Err(invalid("must be set to a positive number of bytes a second")),
-    };
-    Ok(Throttle { broker: broker_settings::broker_named(broker)?, flow, bytes_per_second })
+fn invalid(why: String) -> Rejection {
+    Rejection::new(ErrorCode::InvalidConfig, why)
+}
+
+fn of_brokers(
+    name: &str,
+    replace_all: bool,
+    asked: Vec<(String, Edit)>,
+) -> Checked<SettingsChange> {
+    let broker = broker_settings::broker_named(name)?;
+    let lifted = THROTTLES.map(|(name, _)| (name.to_owned(), Edit::Delete));
+    let (mut edits, mut throttles) = (Vec::new(), Vec::new());
+    for (name, edit) in lifted.into_iter().filter(|_| replace_all).chain(asked) {
+        if let Some(&(_, flow)) = THROTTLES.iter().find(|(known, _)| *known == name) {
+            throttles.push(Throttle { broker, flow, bytes_per_second: rate(&name, edit)? });
+            continue;
+        }
+        DynamicSetting::named(false, &name).map_err(invalid)?;
+        if broker.is_some() {
+            return Err(invalid(format!("{name} is set for all brokers; use --entity-default")));
+        }
+        edits.push((name, edit));
+    }
+    Ok(SettingsChange {
+        group: None,
+        replace_all: replace_all && broker.is_none(),
+        edits,
+        throttles,
+    })
+}
+
+fn rate(name: &str, edit: Edit) -> Checked<Option<NonZeroU64>> {
+    match edit {
+        Edit::Delete => Ok(None),
+        Edit::Set(value) if let Ok(cap) = value.trim().parse() => Ok(Some(cap)),
+        _ => Err(invalid(format!("{name} must be set to a positive number of bytes a second"))),
+    }
+}
+
+/// Whichever broker is named, the level is that of every node.
+fn of_loggers(mut edits: Vec<(String, Edit)>) -> Checked<SettingsChange> {
+    for (name, _) in &mut edits {
+        if name != ROOT_LOGGER {
+            return Err(invalid(format!("the only logger is {ROOT_LOGGER}, not {name}")));
+        }
+        *name = LOG_LEVEL.to_owned();
+    }
+    Ok(SettingsChange { edits, ..Default::default() })
 }

@@ -10,7 +10,7 @@ use hawser_model::metadata::AccessChange;
 use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
-use hawser_protocol::peer::admin::{Operation, Plan, Rejection, Reply, Request};
+use hawser_protocol::peer::admin::{ActiveController, Operation, Plan, Rejection, Reply, Request};
 use hawser_protocol::peer::control::LEASE;
 
 use crate::disks::Disks;
@@ -19,13 +19,13 @@ use crate::requests::wire::text;
 use crate::view::View;
 
 /// Some clients send a timeout of zero to mean "do not wait", which is no reason to fail.
-const MIN_TIMEOUT: Duration = Duration::from_secs(5);
+pub const MIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For requests that have no timeout field, and so get `MIN_TIMEOUT`.
 pub const NO_TIMEOUT: i32 = 0;
 /// The controller may first wait for a silent broker's lease on its users and ACLs to end.
 const ACCESS_TIMEOUT_MS: i32 = LEASE.saturating_add(MIN_TIMEOUT).as_millis() as i32;
-const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
+pub const WAIT_FOR_METADATA: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(1);
 
 pub type Checked<T> = Result<T, Rejection>;
@@ -37,7 +37,11 @@ pub trait Outcome: Sized {
 
 impl Outcome for () {
     fn list_in(reply: Reply) -> Option<Vec<Checked<Self>>> {
-        if let Reply::Each(results) = reply { Some(results) } else { None }
+        match reply {
+            Reply::Each(results) => Some(results),
+            Reply::Plans(plans) => Some(plans.into_iter().map(|it| it.map(drop)).collect()),
+            _ => None,
+        }
     }
 }
 
@@ -120,12 +124,24 @@ impl<'a, 'b> Admin<'a, 'b> {
 
     /// Whether the controller answered a barrier, which must be the handler's first question.
     fn barrier(&mut self, timeout: Duration) -> Option<bool> {
+        Some(self.ask_first(Request::Barrier, timeout)?.is_some())
+    }
+
+    /// It must be the handler's first question, and then serves as its barrier too.
+    pub fn describe_controller(&mut self, timeout: Duration) -> Option<Checked<ActiveController>> {
+        Some(match self.ask_first(Request::DescribeController, timeout)? {
+            Some(Reply::Controller(active)) => Ok(ActiveController::clone(active)),
+            _ => Err(silence()),
+        })
+    }
+
+    fn ask_first(&mut self, request: Request, timeout: Duration) -> Option<&Option<Reply>> {
         if self.exchange.replies.is_empty() {
             let slot = self.new_slot(None);
-            self.cx.ask(Some(slot), Request::Barrier, timeout);
+            self.cx.ask(Some(slot), request, timeout);
             return None;
         }
-        Some(self.exchange.replies[0].is_some())
+        self.exchange.replies.first()
     }
 
     pub fn operate(

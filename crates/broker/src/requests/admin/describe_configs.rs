@@ -1,9 +1,12 @@
-//! DescribeConfigs, for topics and brokers.
+//! DescribeConfigs, for topics, groups and brokers.
 //!
 //! A few bytes of the request make kilobytes of the answer, so that is built over many steps.
 
+mod types;
+
 use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
+use hawser_model::dynamic::{self, DynamicSetting, Field, Kind, LOG_LEVEL, Values};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
@@ -13,12 +16,15 @@ use hawser_protocol::kafka::messages::describe_configs_response::{
 use hawser_protocol::kafka::{ConfigRows, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
-use super::broker_settings::{self, IDENTITY, THROTTLES};
-use super::controller::{self, Admin, Checked, Freshness};
+use super::broker_settings::{self, IDENTITY, ROOT_LOGGER, THROTTLES};
+use super::controller::{self, Admin, Checked, Freshness, WAIT_FOR_METADATA};
+use super::group_settings;
 use crate::requests::wire::{distinct, text};
 
 pub const TOPIC: i8 = 2;
 pub const BROKER: i8 = 4;
+pub const LOGGERS: i8 = 8;
+pub const GROUP: i8 = 32;
 
 /// What `hawser verify` asks of a topic. It is given only when asked for alone, since no tool that
 /// copies a topic's configs could set it.
@@ -37,6 +43,8 @@ enum Source {
     AllBrokers = 3,
     ConfigurationFile = 4,
     Default = 5,
+    Logger = 6,
+    Group = 8,
 }
 
 pub fn handle(
@@ -45,6 +53,16 @@ pub fn handle(
     request: &mut DescribeConfigsRequest,
     built: &mut Option<ConfigRows>,
 ) -> Option<Response> {
+    let is_of_a_broker = |it: &DescribeConfigsResource| {
+        it.resource_type == BROKER && !it.resource_name.is_empty() && !is_own_identity(it)
+    };
+    // If no controller answers, its settings are left out.
+    let of_controller = match request.resources.iter().any(is_of_a_broker) {
+        true => {
+            admin.describe_controller(WAIT_FOR_METADATA)?.map(|it| it.settings).unwrap_or_default()
+        }
+        false => Values::new(),
+    };
     let freshness = match &request.resources[..] {
         [only] if is_own_identity(only) => Freshness::UNCONFIRMED,
         _ => admin.refresh_metadata()?,
@@ -61,7 +79,7 @@ pub fn handle(
             return None;
         }
         let found = authorize(admin.rights, resource).and_then(|()| match rows.bytes() {
-            ..MOST_BYTES => freshness.qualify(settings_of(admin, resource)),
+            ..MOST_BYTES => freshness.qualify(settings_of(admin, &of_controller, resource)),
             _ => Err(too_large("the answer is full; describe fewer resources at once")),
         });
         if rows.push(&row(request, resource, found)).is_err() {
@@ -121,10 +139,18 @@ fn asks_only_for(broker_config: &str, asked: &DescribeConfigsResource) -> bool {
 
 /// The resource whose ACLs guard these configs.
 pub fn owner(kind: i8, name: &str) -> Resource<'_> {
-    if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
+    match kind {
+        TOPIC => Resource::Topic(name),
+        GROUP => Resource::Group(name),
+        _ => Resource::Cluster,
+    }
 }
 
-fn settings_of(admin: &Admin, resource: &DescribeConfigsResource) -> Checked<Vec<Setting>> {
+fn settings_of(
+    admin: &Admin,
+    of_controller: &Values,
+    resource: &DescribeConfigsResource,
+) -> Checked<Vec<Setting>> {
     match resource.resource_type {
         TOPIC => {
             let id =
@@ -140,13 +166,30 @@ fn settings_of(admin: &Admin, resource: &DescribeConfigsResource) -> Checked<Vec
         BROKER if asks_only_for(IDENTITY, resource) => {
             Ok(vec![setting(IDENTITY, broker_settings::identity(admin.view), Source::Default)])
         }
-        BROKER => of_broker(admin, broker_settings::broker_named(&resource.resource_name)?),
+        BROKER => {
+            of_broker(admin, of_controller, broker_settings::broker_named(&resource.resource_name)?)
+        }
+        LOGGERS => {
+            let set = admin.view.cluster.configs().of_cluster().get(LOG_LEVEL);
+            let level = set.or(admin.view.config.settings.in_file.get(LOG_LEVEL));
+            Ok(Vec::from_iter(level.map(|it| setting(ROOT_LOGGER, it.clone(), Source::Logger))))
+        }
+        GROUP if !resource.resource_name.is_empty() => {
+            let own = admin.view.cluster.configs().of(Some(&resource.resource_name));
+            let source =
+                |name| if own.contains_key(name) { Source::Group } else { Source::Default };
+            let times = group_settings::in_force(admin.view, own);
+            Ok(times.map(|(name, time)| setting(name, time.get(), source(name))).into())
+        }
         _ => Err(unknown_resource()),
     }
 }
 
 pub fn unknown_resource() -> Rejection {
-    Rejection::new(ErrorCode::InvalidRequest, "only topics and brokers have settings")
+    Rejection::new(
+        ErrorCode::InvalidRequest,
+        "only topics, named groups, brokers and loggers have settings",
+    )
 }
 
 pub fn of_topic(settings: &TopicSettings) -> impl Iterator<Item = Setting> {
@@ -162,7 +205,7 @@ pub fn of_topic(settings: &TopicSettings) -> impl Iterator<Item = Setting> {
     })
 }
 
-fn of_broker(admin: &Admin, id: Option<NodeId>) -> Checked<Vec<Setting>> {
+fn of_broker(admin: &Admin, of_controller: &Values, id: Option<NodeId>) -> Checked<Vec<Setting>> {
     let throttles = admin.view.cluster.throttles();
     let caps = THROTTLES.iter().filter_map(|&(name, flow)| {
         let own = id.and_then(|_| throttles.set_on(id, flow)).map(|cap| (cap, Source::Broker));
@@ -180,53 +223,38 @@ fn of_broker(admin: &Admin, id: Option<NodeId>) -> Checked<Vec<Setting>> {
     let fixed = fixed
         .into_iter()
         .map(|(name, value)| setting(name, value, Source::ConfigurationFile).with_read_only(true));
-    Ok(fixed.chain(caps).collect())
+    let dynamic = dynamic::OF_CLUSTER.iter().filter_map(|it| {
+        let (value, source) = match admin.view.cluster.configs().of_cluster().get(&it.key) {
+            Some(value) => (value.clone(), Source::AllBrokers),
+            None => id.and_then(|_| unless_set(admin, of_controller, it))?,
+        };
+        let row = setting(&it.name, it.show(&it.name, &value), source);
+        Some(row.with_config_type(types::of_dynamic(it) as i8))
+    });
+    Ok(fixed.chain(dynamic).chain(caps).collect())
+}
+
+/// The value of a dynamic setting that has not been set at run time.
+fn unless_set(
+    Admin { view, .. }: &Admin,
+    of_controller: &Values,
+    DynamicSetting { key, kind, .. }: &DynamicSetting,
+) -> Option<(String, Source)> {
+    let in_file = match kind {
+        Kind::TopicDefault(config) => match view.cluster.founding_defaults()?.get(config.name) {
+            Some(value) => value,
+            None => return Some((config.value_in(&TopicSettings::default()), Source::Default)),
+        },
+        _ => view.config.settings.in_file.get(key).or(of_controller.get(key))?,
+    };
+    Some((in_file.clone(), Source::ConfigurationFile))
 }
 
 fn setting(name: &str, value: String, source: Source) -> Setting {
     Setting::default()
         .with_name(text(name))
-        .with_config_type(type_of(name) as i8)
+        .with_config_type(types::of_name(name) as i8)
         .with_value(Some(text(value)))
         .with_config_source(source as i8)
         .with_documentation(None)
-}
-
-/// Kafka's `ConfigType`.
-enum Type {
-    Boolean = 1,
-    Text = 2,
-    Int = 3,
-    Long = 5,
-    Double = 6,
-    List = 7,
-}
-
-/// Kafka's names mostly end with what says their type.
-fn type_of(name: &str) -> Type {
-    const INTS: [&str; 9] = [
-        ".id",
-        ".level",
-        ".message.bytes",
-        "index.interval.bytes",
-        "segment.bytes",
-        "segment.index.bytes",
-        "min.insync.replicas",
-        "heartbeat.interval.ms",
-        "id.expiration.ms",
-    ];
-    let ends_with = |endings: &[&str]| endings.iter().any(|it| name.ends_with(it));
-    if ends_with(&INTS) {
-        Type::Int
-    } else if ends_with(&[".ms", ".bytes", ".messages", ".rate", ".second"]) {
-        Type::Long
-    } else if ends_with(&[".policy", ".replicas", ".listeners", ".dirs"]) {
-        Type::List
-    } else if ends_with(&[".ratio"]) {
-        Type::Double
-    } else if ends_with(&[".enable", ".disable", "preallocate"]) {
-        Type::Boolean
-    } else {
-        Type::Text
-    }
 }

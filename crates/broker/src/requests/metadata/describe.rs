@@ -105,7 +105,7 @@ pub fn describe_topic(view: &View, topic: &Topic, listener: ListenerId) -> Metad
         .with_partitions(partitions.collect())
 }
 
-fn describe_partition(
+pub fn describe_partition(
     view: &View,
     partition: &Partition,
     listener: ListenerId,

@@ -165,7 +165,6 @@ impl EventText {
             | Operation::RemoveController(_) => (Severity::Warning, "remove"),
             Operation::Resume(_) => (Severity::Warning, "end the wait of offline partitions, by"),
             Operation::Rebalance => (Severity::Routine, "rebalance"),
-            Operation::ApplyTopicDefaults => (Severity::Warning, "apply the topic defaults of"),
             Operation::TrustClocks => (Severity::Warning, "trust the clocks of"),
             Operation::RaiseFeatureLevel(_) => (Severity::Warning, "raise the feature level of"),
         };

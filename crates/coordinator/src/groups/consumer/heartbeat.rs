@@ -335,7 +335,8 @@ impl Consumer {
     }
 
     fn interval(&self, scope: &Scope, profile: &Profile) -> Duration {
-        let usual = scope.settings.consumer_heartbeat_interval;
+        let usual =
+            scope.settings.heartbeat_interval(scope.cluster.configs().of(Some(scope.group)));
         let recent = self.reassigned_at.is_some_and(|at| scope.now.instant - at < usual);
         let settled =
             !recent && self.advance_at.is_none() && profile.is_settled(self.revision.epoch);

@@ -18,11 +18,11 @@ use hawser_protocol::kafka::messages::consumer_protocol_assignment::TopicPartiti
 
 use super::assignor::Assignor;
 use super::subscription::Subscription;
+use crate::Name;
 use crate::groups::scope::Scope;
 use crate::groups::{Client, classic};
 use crate::memory_budget::of_item;
 use crate::wire::{by_topic, name, text};
-use crate::{Name, Settings};
 
 /// The member epoch that a static member sends when it leaves temporarily, in order to restart.
 pub const LEAVE_TEMPORARILY: i32 = -2;
@@ -79,13 +79,13 @@ impl Member {
         self.revoke_by.map_or(self.expires_at, |time| time.min(self.expires_at))
     }
 
-    pub fn session_timeout(&self, settings: &Settings) -> Duration {
+    pub fn session_timeout(&self, scope: &Scope) -> Duration {
         let own = self.profile.classic_member.as_ref().map(|it| it.session_timeout);
-        own.unwrap_or(settings.consumer_session_timeout)
+        own.unwrap_or(scope.settings.session_timeout(scope.cluster.configs().of(Some(scope.group))))
     }
 
     pub fn renew(&mut self, scope: &mut Scope) {
-        self.expires_at = scope.now.instant + self.session_timeout(scope.settings);
+        self.expires_at = scope.now.instant + self.session_timeout(scope);
         scope.wake_by(self.expires_at);
     }
 

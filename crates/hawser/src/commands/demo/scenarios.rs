@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use hawser_model::NodeId;
 use hawser_model::metadata::{BrokerState, DiskState, Flow, Throttle};
 use hawser_node::api::{self, Injection};
-use hawser_protocol::peer::admin::{BrokerStatus, Operation, Plan, Reply, Request, Status};
+use hawser_protocol::peer::admin::{
+    BrokerStatus, Operation, Plan, Reply, Request, SettingsChange, Status,
+};
 use hawser_storage::fs::Fault;
 
 use super::fleet::BUSY_PARTITION;
@@ -87,7 +89,8 @@ pub fn move_a_busy_replica(stage: &mut Stage) -> Result<()> {
     stage.say(&format!("Its leader's replica, of {size}, goes from broker {from} to broker {to}."));
     if let Some(cap) = bytes.checked_div(stage.pause.as_secs()).and_then(NonZeroU64::new) {
         let throttle = Throttle { broker: None, flow: Flow::In, bytes_per_second: Some(cap) };
-        let request = Request::SetThrottles(vec![throttle]);
+        let change = SettingsChange { throttles: vec![throttle], ..Default::default() };
+        let request = Request::AlterSettings { changes: vec![change], validate_only: false };
         stage.retry("the throttle", || stage.target.ask(&request).map(Some))?;
         stage.say(&format!(
             "The move is throttled to {}/s, only so that you can watch.",

@@ -148,6 +148,12 @@ fn topics(walk: &mut Walk) -> Result<()> {
         with!(CreatePartitionsRequest { topics: vec![topic] })
     })?;
     settings(walk, 2, "scans", |operation| on_topic(operation, "scans"))?;
+    walk.check(&[on_topic(Describe, "scans")], |_| {
+        let topic = with!(describe_topic_partitions_request::TopicRequest { name: name("scans") });
+        with!(DescribeTopicPartitionsRequest { topics: vec![topic] })
+    })?;
+    settings(walk, 32, "g", |operation| on_group(operation, "g"))?;
+    settings(walk, 8, "1", on_cluster)?;
     settings(walk, 4, "1", on_cluster)
 }
 
@@ -311,6 +317,8 @@ fn operations(walk: &mut Walk) -> Result<()> {
     })?;
     walk.check(&operator, |_| AlterPartitionReassignmentsRequest::default())?;
     walk.check(&onlooker, |_| ListPartitionReassignmentsRequest::default())?;
+    walk.check(&onlooker, |_| DescribeQuorumRequest::default())?;
+    walk.check(&[on_cluster(DescribeConfigs)], |_| ListConfigResourcesRequest::default())?;
     walk.check(&[on_cluster(DescribeConfigs)], |_| DescribeClientQuotasRequest::default())?;
     walk.check(&[on_cluster(AlterConfigs)], |_| {
         with!(AlterClientQuotasRequest { entries: vec![Default::default()] })

@@ -1,4 +1,4 @@
-//! The size of the metadata that clients control: topic configs, ACLs, users, quotas and throttles.
+//! The size of the metadata that clients control: configs, ACLs, users, quotas and throttles.
 //!
 //! # Invariant
 //!
@@ -30,6 +30,7 @@ impl Cluster {
             .chain(acls)
             .chain(passwords)
             .chain(quotas)
+            .chain(self.configs().groups().map(of_group))
             .chain(self.mirrors().map(of_mirror))
             .sum::<usize>()
             + throttles
@@ -54,6 +55,9 @@ impl Cluster {
             Record::Throttle(it) => {
                 self.throttles().set_on(it.broker, it.flow).map(|_| ENTRY_BYTES)
             }
+            Record::Configs { group: Some(group), .. } => {
+                (!self.configs().of(Some(group)).is_empty()).then(|| of_group(group))
+            }
             Record::Mirror(it) => self.mirror(&it.name).map(of_mirror),
             Record::RemoveMirror(name) => self.mirror(name).map(of_mirror),
             _ => None,
@@ -75,6 +79,8 @@ pub(super) fn config_bytes_of(record: &Record) -> usize {
         },
         Record::Quota(quota) => quota.per_second.map_or(0, |_| of_quota(&quota.entity)),
         Record::Throttle(throttle) => throttle.bytes_per_second.map_or(0, |_| ENTRY_BYTES),
+        // The cluster's own are few and short, and the limit on this sum is one of them.
+        Record::Configs { group: Some(group), values } if !values.is_empty() => of_group(group),
         Record::Mirror(mirror) => of_mirror(mirror),
         _ => 0,
     }
@@ -82,6 +88,10 @@ pub(super) fn config_bytes_of(record: &Record) -> usize {
 
 fn of_mirror(mirror: &Mirror) -> usize {
     ENTRY_BYTES + mirror.bytes()
+}
+
+fn of_group(name: &str) -> usize {
+    ENTRY_BYTES + name.len()
 }
 
 fn of_acl(acl: &Acl) -> usize {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
-    Access, Broker, ClusterSecret, Controller, Mirror, Position, Quotas, ReusedNames, Throttles,
+    Access, Broker, ClusterSecret, Configs, Controller, Mirror, Position, Quotas, ReusedNames,
+    Throttles,
 };
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, ReplicaId, TopicId};
 
@@ -31,6 +32,7 @@ struct ClusterSnapshot {
     used_ranges: UsedRanges,
     earlier_ranges: Option<UsedRanges>,
     topic_defaults: Option<BTreeMap<String, String>>,
+    configs: Configs,
     mirrors: Vec<Mirror>,
 }
 
@@ -50,6 +52,7 @@ hawser_format::schema! {
         25 newcomers: Vec<NodeId> [optional],
         30 mirrors: Vec<Mirror> [optional],
         31 earlier_ranges: Option<UsedRanges> [optional],
+        60 configs: Configs [optional],
     }
 }
 
@@ -76,7 +79,8 @@ impl From<&Cluster> for ClusterSnapshot {
             history: cluster.history.clone(),
             used_ranges: cluster.used_ranges.clone(),
             earlier_ranges: cluster.earlier_ranges.clone(),
-            topic_defaults: cluster.topic_defaults.clone(),
+            topic_defaults: cluster.founding_defaults.clone(),
+            configs: cluster.configs.clone(),
             mirrors: cluster.mirrors().cloned().collect(),
         }
     }
@@ -106,10 +110,13 @@ impl From<ClusterSnapshot> for Cluster {
             history: snapshot.history,
             used_ranges: snapshot.used_ranges,
             earlier_ranges: snapshot.earlier_ranges,
-            topic_defaults: snapshot.topic_defaults,
+            founding_defaults: snapshot.topic_defaults,
+            configs: snapshot.configs,
+            topic_defaults: None,
             mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
             config_bytes: 0,
         };
-        Self { config_bytes: cluster.count_config_bytes(), ..cluster }
+        let topic_defaults = cluster.work_out_topic_defaults();
+        Self { config_bytes: cluster.count_config_bytes(), topic_defaults, ..cluster }
     }
 }

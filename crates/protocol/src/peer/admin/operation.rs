@@ -61,8 +61,6 @@ pub enum Operation {
     Rebalance,
     /// Adds the last outage, as the wall clocks measure it, to the age of what was written before it.
     TrustClocks,
-    /// Makes the topic defaults in the controllers' files those of the cluster, and of every topic.
-    ApplyTopicDefaults,
     /// Raises the cluster's feature level, if every node supports the new one. It cannot be undone.
     RaiseFeatureLevel(u16),
     /// Ends the wait of offline partitions for absent holders.
@@ -144,7 +142,6 @@ hawser_format::schema! {
         12 TrustClocks,
         13 RaiseFeatureLevel(level: u16),
         14 RemoveDisk(place: Place),
-        15 ApplyTopicDefaults,
         16 Resume(resume: Resume),
         50 DecideTransaction {
             0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
