@@ -16,8 +16,12 @@ pub type Environment = Vec<(&'static str, OsString)>;
 
 /// Makes sure that `program` is on the path, installing Debian's `package` if we may.
 pub fn require(program: &str, package: &str) -> Result<()> {
+    require_unless(|| is_on_path(program), program, package)
+}
+
+pub fn require_unless(is_installed: impl Fn() -> bool, program: &str, package: &str) -> Result<()> {
     let _lock = once::lock("debian")?;
-    if is_on_path(program) {
+    if is_installed() {
         return Ok(());
     }
     ensure!(is_root() && is_on_path("apt-get"), advice(program, package));

@@ -45,14 +45,32 @@ pub fn chromium_environment() -> Result<Environment> {
 /// A class path with all of Apache Kafka: broker, clients, tools and Streams.
 pub fn kafka_class_path() -> Result<PathBuf> {
     require("javac", "default-jdk-headless")?;
-    let pom = sources("java").join("pom.xml");
-    let folder = install_once("java", &[&pom], |folder| {
+    Ok(jars("java")?.join("*"))
+}
+
+/// A folder with Debezium's connector for PostgreSQL.
+pub fn debezium() -> Result<PathBuf> {
+    jars("debezium")
+}
+
+/// The folder of PostgreSQL's programs, which Debian keeps off the path.
+pub fn postgres() -> Result<PathBuf> {
+    let find = || {
+        let releases = fs::read_dir("/usr/lib/postgresql").ok()?.flatten();
+        releases.map(|it| it.path().join("bin")).filter(|it| it.join("postgres").is_file()).max()
+    };
+    debian::require_unless(|| find().is_some(), "postgres", "postgresql")?;
+    find().context("Debian's postgresql has no server")
+}
+
+fn jars(name: &str) -> Result<PathBuf> {
+    let pom = sources(name).join("pom.xml");
+    install_once(name, &[&pom], |folder| {
         require("mvn", "maven")?;
         let mut maven = Command::new("mvn");
         maven.args(["--batch-mode", "--quiet", "dependency:copy-dependencies", "--file"]).arg(&pom);
         run(maven.arg(format!("-DoutputDirectory={}", folder.display())))
-    })?;
-    Ok(folder.join("*"))
+    })
 }
 
 /// `java` with all of Kafka and our own programs on its class path, logging warnings to standard
@@ -145,7 +163,8 @@ pub fn install() -> Result<()> {
     kcat()?;
     chromium_environment()?;
     can_install_minio().then(minio).transpose()?;
-    let parts = [java_programs, python_path, aiokafka_path, node_path, go_programs];
+    let parts =
+        [java_programs, python_path, aiokafka_path, node_path, go_programs, debezium, postgres];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))

@@ -3,6 +3,7 @@
 mod aborts;
 mod bad_input;
 mod beside_kafka;
+mod connect;
 mod franz_suite;
 mod internal_topics;
 mod last_replica;
