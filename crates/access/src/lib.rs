@@ -4,6 +4,7 @@
 //! numbers. The users and ACLs themselves are part of the cluster's metadata.
 
 mod accounts;
+pub mod audit;
 mod decoy;
 pub mod http;
 mod node_secret;

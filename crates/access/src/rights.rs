@@ -13,7 +13,7 @@ use hawser_model::metadata::{Access, Acl, Grants, Matching, Operation, Permissio
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
-use crate::{User, subject};
+use crate::{User, audit, subject};
 
 /// A user's rights under the ACLs as they were when this value was made. It is cheap to clone.
 #[derive(Clone, Debug)]
@@ -69,14 +69,24 @@ impl Rights {
         self.0.as_ref().is_none_or(|limits| limits.allows(operation, resource))
     }
 
-    /// If the operation is denied, fails with Kafka's error code for this kind of resource.
+    /// If the operation is denied, logs that, and fails with Kafka's error code for this kind of resource.
     #[inline]
     pub fn check(&self, operation: Operation, resource: Resource) -> Result<(), ErrorCode> {
         if self.allows(operation, resource) {
             return Ok(());
         }
-        tracing::debug!("denied: {}", self.explain(operation, resource));
-        Err(resource.refusal())
+        Err(self.deny(operation, resource))
+    }
+
+    #[cold]
+    fn deny(&self, operation: Operation, resource: Resource) -> ErrorCode {
+        let (user, host) = self.user_and_host().expect("only limited rights refuse");
+        audit::log_denial(
+            user,
+            host,
+            fmt::from_fn(|f| f.write_str(&self.explain(operation, resource))),
+        );
+        resource.refusal()
     }
 
     /// Like [`Self::check`], for responses that have a field for an error message. The message

@@ -182,7 +182,8 @@ impl Broker {
             {
                 env.out.push(Effect::Answer { id, reply: None })
             }
-            Event::Ask { id, rights, request } => {
+            Event::Ask { id, rights, author, request } => {
+                author.inspect(|it| it.asks(&env.view.cluster, &request));
                 operator::ask(env, id, &rights, request, |view, producer| {
                     self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
                 })

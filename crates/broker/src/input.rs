@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use hawser_access::audit::Author;
 use hawser_access::{Rights, User};
 use hawser_mirror::calls;
 use hawser_model::{NodeId, Nonce};
@@ -38,6 +39,8 @@ pub enum Event {
     Ask {
         id: u64,
         rights: Rights,
+        /// `None` if the node asks on its own behalf.
+        author: Option<Author>,
         request: admin::Request,
     },
     /// From a mirror's threads, answered by [`Effect::MirrorAnswer`](crate::Effect::MirrorAnswer).

@@ -6,6 +6,7 @@
 //! [`Purgatory`].
 
 mod admin;
+mod audit;
 mod connections;
 mod context;
 mod describe_producers;
@@ -248,6 +249,7 @@ fn handle(
         }
         cx.out().push(Effect::Close(ConnectionId(source.connection)));
     }
+    audit::note(cx.view, sender, &rights, &request.body);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
         Metadata(it) => metadata

@@ -28,7 +28,6 @@ use crate::pacing::Pacing;
 use crate::publisher::Publisher;
 use crate::quorum::{Complaint, Quorum};
 use crate::refusals::Refusals;
-use crate::served::is_harmless_to_repeat;
 use crate::state_machine::{Admission, Clocks, PendingImage, StateMachine, overview};
 use crate::{Effect, waits};
 
@@ -200,7 +199,7 @@ impl Active {
     }
 
     fn is_repeat(&self, id: AskId, request: &Request) -> bool {
-        !is_harmless_to_repeat(request) && self.state_machine.pending().notes().has_served(id)
+        !request.is_harmless_to_repeat() && self.state_machine.pending().notes().has_served(id)
     }
 
     fn admit_creations(&mut self, now: Instant, quorum: &Quorum) {

@@ -14,7 +14,6 @@ use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::Heartbeat;
 
 use crate::broker_quorum::is_counted;
-use crate::served::is_harmless_to_repeat;
 
 /// A leader proposes a refused replica again at once, so its proposal is left unanswered for this long.
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -105,6 +104,6 @@ pub fn must_count(request: &Request) -> bool {
         matches!(it, ElectPreferred(_) | ElectSurvivor(_) | ElectUnclean(_))
             || matches!(it, RemoveBroker(_) | RemoveDisk(_) | Resume(_))
     };
-    !is_harmless_to_repeat(request)
+    !request.is_harmless_to_repeat()
         && !matches!(request, Request::Operate { operations, .. } if operations.iter().all(is_exempt))
 }

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hawser_model::FeatureLevel;
-use hawser_protocol::peer::admin::{MirrorChange, Reply, Request};
+use hawser_protocol::peer::admin::Reply;
 use hawser_protocol::peer::control::AskId;
 
 pub const REMEMBERED_REPLIES: usize = 256;
@@ -39,26 +39,6 @@ impl Forgotten {
 
     pub fn may_include(&self, id: AskId) -> bool {
         self.latest.iter().any(|it| it.boot == id.boot && it.serial >= id.serial)
-    }
-}
-
-/// Whether a request changes nothing, or only moves a value in one direction.
-pub fn is_harmless_to_repeat(request: &Request) -> bool {
-    match request {
-        Request::Barrier
-        | Request::Status
-        | Request::DescribeController
-        | Request::Recover(_)
-        | Request::TransactionsInDoubt(_)
-        | Request::AdvanceLogStarts(_) => true,
-        Request::CreateTopics { validate_only, .. }
-        | Request::CreatePartitions { validate_only, .. }
-        | Request::AlterSettings { validate_only, .. }
-        | Request::AlterTopics { validate_only, .. } => *validate_only,
-        Request::Operate { dry_run, .. } => *dry_run,
-        // The broker's next survey of the source corrects a stale one.
-        Request::Mirror(_, change) => matches!(change, MirrorChange::Follow(_)),
-        Request::DeleteTopics(_) | Request::ChangeAccess(_) | Request::SetQuotas(_) => false,
     }
 }
 

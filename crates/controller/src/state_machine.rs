@@ -80,7 +80,7 @@ pub use self::time::Clocks;
 use crate::heard::{HeardControllers, full_controllers};
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::Note;
-use crate::served::{self, is_harmless_to_repeat};
+use crate::served;
 
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(50);
 const POSITION_INTERVAL: Duration = Duration::from_secs(2);
@@ -276,7 +276,7 @@ impl StateMachine {
     ) -> Reply {
         self.pending.advance(now);
         self.pending.full_controllers = full_controllers(heard);
-        let must_remember = !is_harmless_to_repeat(&request);
+        let must_remember = !request.is_harmless_to_repeat();
         let reply = self.serve(request, heard);
         if must_remember {
             let kept = served::to_keep(&reply, self.pending.cluster().feature_level());

@@ -24,7 +24,6 @@ use tokio::sync::Semaphore;
 
 use self::throttle::LoginThrottle;
 use crate::config::Config;
-use crate::log::LogThrottle;
 use crate::metrics::Metrics;
 use crate::{secrets, threads};
 
@@ -41,7 +40,6 @@ pub struct Authenticator {
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
     metrics: Arc<Metrics>,
-    complaints: LogThrottle,
 }
 
 #[derive(Clone)]
@@ -81,7 +79,6 @@ impl Authenticator {
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
             metrics,
-            complaints: LogThrottle::default(),
         })
     }
 
@@ -188,9 +185,7 @@ impl Authenticator {
     async fn note_outcome<T>(&self, client: IpAddr, outcome: Result<T, Refused>) -> Option<T> {
         if let Err(why) = &outcome {
             self.metrics.logins_refused.inc();
-            if self.complaints.allows() {
-                tracing::info!(%client, "refusing a login: {why}");
-            }
+            hawser_access::audit::log_denial("", client, format_args!("refusing a login: {why}"));
             tokio::time::sleep(REFUSAL_DELAY).await;
         }
         outcome.ok()

@@ -17,6 +17,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hawser_access::Rights;
+use hawser_access::audit::Author;
 use hawser_model::Nonce;
 use hawser_protocol::peer::admin;
 use hawser_storage::Owner;
@@ -155,11 +156,12 @@ async fn ask(
     State(node): Node,
     addressee: Addressee,
     Extension(rights): Extension<Rights>,
+    Extension(author): Extension<Author>,
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
     node.ensure_is(addressee)?;
     let silence = "no controller answered in time; the request may or may not have taken effect";
-    match node.broker()?.0.ask(rights, request).await {
+    match node.broker()?.0.ask_for(author, rights, request).await {
         Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),
         Some(reply) => Ok(Json(reply)),
         None => Err((StatusCode::SERVICE_UNAVAILABLE, silence.to_owned())),
@@ -169,9 +171,11 @@ async fn ask(
 async fn open_disk(
     State(node): Node,
     addressee: Addressee,
+    Extension(author): Extension<Author>,
     Json(disk): Json<DiskToOpen>,
 ) -> Result<Json<()>, Refusal> {
     node.ensure_is(addressee)?;
+    author.asks_to(format_args!("open the disk {:?}", disk.path));
     if !disk.path.is_absolute() {
         return Err(refuse("give the folder's absolute path on the broker's machine"));
     }

@@ -8,6 +8,7 @@
 //! An event is one line, and is escaped here, so no name that a client chose can forge another line
 //! or act on the reader's terminal.
 
+mod audit;
 mod throttle;
 
 use std::io::{self, Write};
@@ -38,7 +39,7 @@ pub fn start(level: Level, as_json: bool) {
     DROPPED.get_or_init(|| queue.error_counter());
     let (filter, handle) = reload::Layer::new(filter(level));
     LEVEL.get_or_init(|| (level, handle));
-    let log = Registry::default().with(filter);
+    let log = Registry::default().with(filter).with(audit::AuditLimit::start());
     let lines = fmt::layer().with_target(false).with_writer(queue).log_internal_errors(false);
     match as_json {
         true => log.with(lines.json().flatten_event(true)).init(),
@@ -54,8 +55,12 @@ pub fn follow(values: &Values) {
 }
 
 /// Libraries log no details, since those may hold the headers of requests, and so credentials.
+/// No level silences the audit log.
 fn filter(level: Level) -> Targets {
-    Targets::new().with_default(level.min(Level::INFO)).with_target("hawser", level)
+    Targets::new()
+        .with_default(level.min(Level::INFO))
+        .with_target("hawser", level)
+        .with_target("audit", Level::INFO)
 }
 
 /// Escapes each log event into one line. Every call to `write` is given one whole event.

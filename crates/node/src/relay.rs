@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_access::Rights;
+use hawser_access::audit::{self, Author};
 use hawser_broker::Event;
 use hawser_model::Map;
 use hawser_protocol::peer::admin;
@@ -25,10 +26,32 @@ impl Relay {
 
     /// `None` if no controller answered in time.
     pub async fn ask(&self, rights: Rights, request: admin::Request) -> Option<admin::Reply> {
+        self.pass_on(None, rights, request).await
+    }
+
+    /// The same for a client, whose changes are audited.
+    pub async fn ask_for(
+        &self,
+        author: Author,
+        rights: Rights,
+        request: admin::Request,
+    ) -> Option<admin::Reply> {
+        let author = audit::is_change(&request).then_some(author);
+        let reply = self.pass_on(author.clone(), rights, request).await;
+        author.inspect(|it| it.hears(reply.as_ref()));
+        reply
+    }
+
+    async fn pass_on(
+        &self,
+        author: Option<Author>,
+        rights: Rights,
+        request: admin::Request,
+    ) -> Option<admin::Reply> {
         let (id, (sender, reply)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, sender);
-        self.events.send(Event::Ask { id, rights, request });
+        self.events.send(Event::Ask { id, rights, author, request });
         reply.await.ok()
     }
 

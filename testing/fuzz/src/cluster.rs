@@ -165,7 +165,7 @@ impl Cluster {
 
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.now.wall.get() as u64;
-        self.tell([Event::Ask { id, rights: Rights::UNLIMITED, request }]);
+        self.tell([Event::Ask { id, rights: Rights::UNLIMITED, author: None, request }]);
     }
 
     fn tell(&mut self, events: impl IntoIterator<Item = Event>) {

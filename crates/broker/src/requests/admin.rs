@@ -30,6 +30,7 @@ mod scram_credentials;
 use std::fmt;
 use std::net::IpAddr;
 
+use hawser_access::audit::Author;
 use hawser_access::{Rights, User};
 use hawser_protocol::kafka::messages::create_topics_response::CreatableTopicResult;
 use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
@@ -97,7 +98,11 @@ impl Forwarded {
         outcome: Outcome,
     ) -> Progress<Box<Self>> {
         if !matches!(outcome, Outcome::Due) {
-            self.exchange.take_reply(place, outcome.answer());
+            let reply = outcome.answer();
+            if self.exchange.is_audited {
+                Author::new(&self.author, self.client).hears(reply.as_ref());
+            }
+            self.exchange.take_reply(place, reply);
         }
         if cx.waits() > 0 {
             return Progress::Wait(self);
@@ -119,7 +124,8 @@ impl Forwarded {
 
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {
         use RequestBody::*;
-        let admin = &mut Admin::new(cx, &self.author.name, &self.rights, &mut self.exchange);
+        let author = Author::new(&self.author, self.client);
+        let admin = &mut Admin::new(cx, author, &self.rights, &mut self.exchange);
         Some(match &mut self.body {
             CreateTopics(it) => create_topics::handle(admin, it, &mut self.created)?.into(),
             DeleteTopics(it) => delete_topics::handle(admin, it)?.into(),

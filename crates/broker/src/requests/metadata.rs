@@ -262,6 +262,22 @@ impl Extras {
     }
 }
 
+/// The topics that a request will have created, for the audit log.
+pub fn to_be_created<'a>(
+    view: &View,
+    rights: &Rights,
+    request: &'a MetadataRequest,
+) -> impl Iterator<Item = &'a str> {
+    let may_create = request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
+    let named = request.topics.iter().filter(move |_| may_create).flatten();
+    named.filter_map(|it| Some(it.name.as_ref()?.as_str())).filter(|name| {
+        is_missing(view, name)
+            && [Resource::Cluster, Resource::Topic(name)]
+                .iter()
+                .any(|&it| rights.allows(Create, it))
+    })
+}
+
 fn is_missing(view: &View, name: &str) -> bool {
     view.cluster.topic_named(name).is_none() && !Topic::is_internal_name(name)
 }

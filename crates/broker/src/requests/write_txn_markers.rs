@@ -24,8 +24,10 @@ pub fn handle(
     rights: &Rights,
     request: WriteTxnMarkersRequest,
 ) -> WriteTxnMarkersResponse {
-    let permitted = (rights.check(Alter, Resource::Cluster))
-        .or_else(|_| rights.check(ClusterAction, Resource::Cluster));
+    let permitted = match rights.allows(ClusterAction, Resource::Cluster) {
+        true => Ok(()),
+        false => rights.check(Alter, Resource::Cluster),
+    };
     let mut places = 0..;
     let markers = request.markers.into_iter().map(|asked| {
         let producer = ProducerIdentity::from_wire(*asked.producer_id, asked.producer_epoch);

@@ -1,5 +1,6 @@
 //! Clusters that ask who is calling.
 
+mod audit;
 mod changes;
 mod commands;
 mod every_request;

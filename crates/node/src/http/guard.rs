@@ -16,6 +16,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
+use hawser_access::audit::Author;
 use hawser_access::{Operation, Resource, Rights, User};
 use hawser_model::Nonce;
 
@@ -55,7 +56,7 @@ impl Guard {
         Self { path_ending: Some(api::meant_for("", &boot.to_string())), ..self }
     }
 
-    /// Handlers find the visitor's [`Rights`] among the request's extensions.
+    /// Handlers find the visitor's [`Rights`] and [`Author`] among the request's extensions.
     pub fn around(self, routes: Router) -> Router {
         routes.layer(middleware::from_fn_with_state(Arc::new(self), pass))
     }
@@ -66,7 +67,7 @@ impl Guard {
         request: &Parts,
         body: &mut Body,
         reply: &mut HeaderMap,
-    ) -> Result<Rights, Refusal> {
+    ) -> Result<(User, Rights), Refusal> {
         let (path, only_reads) = (request.uri.path(), request.method.is_safe());
         if !only_reads && browsers::is_from_another_page(&request.headers) {
             return Err(forbid("this request comes from another web page"));
@@ -88,7 +89,7 @@ impl Guard {
             ));
         }
         let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
-            return Ok(Rights::UNLIMITED);
+            return Ok((User::anonymous(), Rights::UNLIMITED));
         };
         let Listener { anonymous, tls, mechanisms, .. } = &*self.listener;
         let user = match anonymous {
@@ -102,7 +103,7 @@ impl Guard {
         visitor.note_login();
         let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
         *body = whole.map_err(refuse)?.into();
-        authorize(authenticator, &user, visitor, request)
+        authorize(authenticator, &user, visitor, request).map(|rights| (user, rights))
     }
 }
 
@@ -119,13 +120,17 @@ fn authorize(
     let revoked = || (StatusCode::UNAUTHORIZED, "that password is no longer valid".to_owned());
     let rights = authenticator.rights(user, visitor.address).ok_or_else(revoked)?;
     // The rights that an admin request needs depend on its body, so the broker checks them.
-    let after_admin = request.uri.path().strip_prefix(api::ADMIN);
-    if !after_admin.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+    if !is_for_controller(request) {
         let only_reads = request.method.is_safe();
         let operation = if only_reads { Operation::Describe } else { Operation::Alter };
         rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
     }
     Ok(rights)
+}
+
+fn is_for_controller(request: &Parts) -> bool {
+    let after_admin = request.uri.path().strip_prefix(api::ADMIN);
+    after_admin.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
 async fn pass(
@@ -137,10 +142,15 @@ async fn pass(
     let (mut head, mut body) = request.into_parts();
     let mut reply = HeaderMap::new();
     let mut response = match guard.admit(&visitor, &head, &mut body, &mut reply).await {
-        Ok(rights) => {
+        Ok((user, rights)) => {
             if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
                 visitor.note_login();
             }
+            let author = Author::new(&user, visitor.address);
+            if !head.method.is_safe() && !is_for_controller(&head) {
+                author.asks_to(format_args!("{} {:?}", head.method, head.uri.path()));
+            }
+            head.extensions.insert(author);
             head.extensions.insert(rights);
             next.run(Request::from_parts(head, body)).await
         }

@@ -6,6 +6,7 @@ use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use hawser_access::Rights;
+use hawser_access::audit::Author;
 use hawser_mirror::progress::Report;
 use hawser_mirror::survey::Survey;
 
@@ -45,10 +46,14 @@ async fn create(
     State(node): Node,
     addressee: Addressee,
     Extension(rights): Extension<Rights>,
+    Extension(author): Extension<Author>,
     Json(new): Json<NewMirror>,
 ) -> Result<Json<MirrorPlan>, Refusal> {
     if !rights.are_unlimited() {
-        return Err(forbid("only a super user may create a mirror"));
+        return Err(forbid(author.is_denied("only a super user may create a mirror")));
+    }
+    if !new.is_plan {
+        author.asks_to(format_args!("create the mirror {:?}", new.name));
     }
     answer(mirrors(&node, addressee)?.create(new).await)
 }

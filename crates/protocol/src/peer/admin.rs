@@ -74,6 +74,28 @@ pub enum Request {
     Mirror(String, MirrorChange),
 }
 
+impl Request {
+    /// Whether it changes nothing, or only moves a value in one direction.
+    pub fn is_harmless_to_repeat(&self) -> bool {
+        match self {
+            Self::Barrier
+            | Self::Status
+            | Self::DescribeController
+            | Self::Recover(_)
+            | Self::TransactionsInDoubt(_)
+            | Self::AdvanceLogStarts(_) => true,
+            Self::CreateTopics { validate_only, .. }
+            | Self::CreatePartitions { validate_only, .. }
+            | Self::AlterSettings { validate_only, .. }
+            | Self::AlterTopics { validate_only, .. } => *validate_only,
+            Self::Operate { dry_run, .. } => *dry_run,
+            // The broker's next survey of the source corrects a stale one.
+            Self::Mirror(_, change) => matches!(change, MirrorChange::Follow(_)),
+            Self::DeleteTopics(_) | Self::ChangeAccess(_) | Self::SetQuotas(_) => false,
+        }
+    }
+}
+
 /// The answer to a [`Request`]. Lists are in the order of the request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {

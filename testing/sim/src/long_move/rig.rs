@@ -119,7 +119,10 @@ impl Rig {
 
     pub fn ask(&mut self, request: admin::Request) {
         let id = self.dice.seed();
-        self.step_broker(A, Some(Event::Ask { id, rights: Rights::UNLIMITED, request }));
+        self.step_broker(
+            A,
+            Some(Event::Ask { id, rights: Rights::UNLIMITED, author: None, request }),
+        );
     }
 
     /// Each of the partition's brokers comes back as if it had been written so many batches.

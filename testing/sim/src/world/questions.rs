@@ -21,7 +21,10 @@ impl Sim {
         let is_recovery = matches!(request, admin::Request::Recover(_));
         if self.is_ready(node) || is_recovery && self.broker_if_running(node).is_some() {
             let tell = move |sim: &mut Self| {
-                sim.tell_broker(node, Event::Ask { id, rights: Rights::UNLIMITED, request })
+                sim.tell_broker(
+                    node,
+                    Event::Ask { id, rights: Rights::UNLIMITED, author: None, request },
+                )
             };
             self.in_process(node, millis(1), tell);
         }

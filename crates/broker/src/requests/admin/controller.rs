@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use hawser_access::Rights;
+use hawser_access::audit::Author;
 use hawser_model::metadata::AccessChange;
 use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
@@ -61,6 +62,8 @@ pub struct Exchange {
     access_changes: Option<Vec<Checked<Vec<AccessChange>>>>,
     /// Kept for the later parts of the request.
     freshness: Option<Freshness>,
+    /// Whether the audit log has its changes, and so is to have their refusals.
+    pub is_audited: bool,
 }
 
 impl Exchange {
@@ -78,7 +81,7 @@ impl Exchange {
 pub struct Admin<'a, 'b> {
     pub view: &'a View,
     pub rights: &'a Rights,
-    author: &'a str,
+    author: Author,
     cx: &'a mut Context<'b>,
     exchange: &'a mut Exchange,
 }
@@ -86,7 +89,7 @@ pub struct Admin<'a, 'b> {
 impl<'a, 'b> Admin<'a, 'b> {
     pub fn new(
         cx: &'a mut Context<'b>,
-        author: &'a str,
+        author: Author,
         rights: &'a Rights,
         exchange: &'a mut Exchange,
     ) -> Self {
@@ -155,21 +158,13 @@ impl<'a, 'b> Admin<'a, 'b> {
         })
     }
 
-    /// Forwards changes to users and ACLs, and logs who asked for them. Each list of changes is
-    /// applied atomically, and is returned if it was.
+    /// Forwards changes to users and ACLs. Each list of changes is applied atomically,
+    /// and is returned if it was.
     pub fn change_access(
         &mut self,
         lists: impl Iterator<Item = Checked<Vec<AccessChange>>>,
     ) -> Option<Vec<Checked<Vec<AccessChange>>>> {
-        let lists = self.exchange.access_changes.get_or_insert_with(|| {
-            let lists: Vec<_> = lists.collect();
-            let changes: Vec<_> =
-                lists.iter().flatten().flatten().map(AccessChange::to_string).collect();
-            if !changes.is_empty() {
-                tracing::info!("{:?} asks to {}", self.author, changes.join("; "));
-            }
-            lists
-        });
+        let lists = self.exchange.access_changes.get_or_insert_with(|| lists.collect());
         let lists = lists.clone();
         let results =
             self.forward::<_, ()>(lists.iter().cloned(), ACCESS_TIMEOUT_MS, Request::ChangeAccess)?;
@@ -221,6 +216,8 @@ impl<'a, 'b> Admin<'a, 'b> {
     }
 
     pub fn send(&mut self, slot: usize, request: Request, timeout_ms: i32) {
+        self.author.asks(&self.view.cluster, &request);
+        self.exchange.is_audited |= hawser_access::audit::is_change(&request);
         self.cx.ask(Some(slot), request, kafka::timeout(timeout_ms).max(MIN_TIMEOUT));
     }
 }

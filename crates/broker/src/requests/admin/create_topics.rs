@@ -97,8 +97,8 @@ fn row(
     let Ok(created) = result else { return row };
     let uuid = created.id.map(|id| view.cluster.uuid_of(id));
     let row = row.with_topic_id(uuid.unwrap_or_default());
-    if let Err(code) = rights.check(DescribeConfigs, Resource::Topic(&row.name)) {
-        return row.with_topic_config_error_code(code.code());
+    if !rights.allows(DescribeConfigs, Resource::Topic(&row.name)) {
+        return row.with_topic_config_error_code(ErrorCode::TopicAuthorizationFailed.code());
     }
     row.with_num_partitions(created.partitions as i32)
         .with_replication_factor(created.replicas as i16)

@@ -1,0 +1,104 @@
+//! The audit log: who asked for each administrative change, and who was denied what.
+//!
+//! # Invariant
+//!
+//! A change is logged before it is sent to the controller, and again if that refuses it. Text that a
+//! client chose is quoted, a line's length is bounded, and no line holds a secret. The I/O layer
+//! bounds the rate, before a line is formatted.
+
+mod wording;
+
+use std::fmt::{self, Display};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use hawser_model::metadata::Cluster;
+use hawser_protocol::peer::admin::{Rejection, Reply, Request};
+
+pub use self::wording::is_change;
+use crate::User;
+
+/// The targets of the two kinds of line. Each has the field `user`.
+pub const CHANGES: &str = "audit::changes";
+pub const DENIALS: &str = "audit::denials";
+
+const LONGEST_TEXT_BYTES: usize = 1000;
+
+/// Who made a request, and from where.
+#[derive(Clone, Debug)]
+pub struct Author {
+    user: Arc<str>,
+    client: IpAddr,
+}
+
+impl Author {
+    pub fn new(user: &User, client: IpAddr) -> Self {
+        Self { user: Arc::clone(&user.name), client }
+    }
+
+    pub fn asks_to(&self, change: impl Display) {
+        self.log("change", format_args!("asks to {change}"));
+    }
+
+    /// Logs each of the request's changes.
+    pub fn asks(&self, cluster: &Cluster, request: &Request) {
+        if is_change(request) {
+            wording::describe(self, cluster, request);
+        }
+    }
+
+    /// Logs which of the changes that were asked for have not been made.
+    pub fn hears(&self, reply: Option<&Reply>) {
+        match reply {
+            Some(Reply::Created(results)) => self.log_refusals(results),
+            Some(Reply::Each(results)) => self.log_refusals(results),
+            Some(Reply::Plans(results)) => self.log_refusals(results),
+            Some(Reply::Forbidden(why)) => self.is_refused(&why.message),
+            Some(Reply::Waiting(wait)) => self.is_refused(&wait.text),
+            Some(_) => {}
+            None => self.log("timeout", "has no answer; the change may still take effect"),
+        }
+    }
+
+    /// Logs a denial that no ACL has caused, and returns the reason.
+    pub fn is_denied(&self, why: &'static str) -> &'static str {
+        log_denial(&self.user, self.client, why);
+        why
+    }
+
+    fn log_refusals<T>(&self, results: &[Result<T, Rejection>]) {
+        let refusals = results.iter().filter_map(|it| it.as_ref().err());
+        refusals.for_each(|why| self.is_refused(&why.message));
+    }
+
+    fn is_refused(&self, why: &str) {
+        self.log("refusal", format_args!("is refused: {why:?}"));
+    }
+
+    fn log(&self, audit: &str, what: impl Display) {
+        let (user, client) = (beginning(&self.user), self.client);
+        tracing::info!(target: CHANGES, audit, user, %client, "{user:?} {}", clipped(what));
+    }
+}
+
+/// `user` is empty for a client that has not logged in.
+pub fn log_denial(user: &str, client: IpAddr, what: impl Display) {
+    let user = beginning(user);
+    tracing::info!(target: DENIALS, audit = "denial", user, %client, "{}", clipped(what));
+}
+
+fn beginning(text: &str) -> &str {
+    &text[..text.floor_char_boundary(LONGEST_TEXT_BYTES)]
+}
+
+fn clipped(what: impl Display) -> impl Display {
+    fmt::from_fn(move |f| {
+        let whole = what.to_string();
+        write!(
+            f,
+            "{}{}",
+            beginning(&whole),
+            if whole.len() > LONGEST_TEXT_BYTES { "…" } else { "" }
+        )
+    })
+}

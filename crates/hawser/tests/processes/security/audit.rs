@@ -1,0 +1,92 @@
+//! What the log says of changes and denials.
+
+use anyhow::Result;
+use hawser_harness::{run, wait_until};
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::*;
+use serde_json::Value;
+
+use super::{Locked, name, one_broker, password, scan, with};
+
+fn start() -> Result<Locked> {
+    let locked = Locked::with_truck(one_broker().set("process.log_json", true))?;
+    run(&mut locked.hawser("admin", "config set process.log_level=error"))?;
+    Ok(locked)
+}
+
+/// The messages of one kind about one user.
+fn messages(locked: &Locked, kind: &str, user: &str) -> Vec<String> {
+    let log = locked.cluster.node(1).log_text();
+    let whole = log.split_inclusive('\n').filter(|it| it.ends_with('\n'));
+    let lines = whole.map(|it| serde_json::from_str::<Value>(it).expect("each line is JSON"));
+    let wanted = lines.filter(|it| it["audit"] == kind && it["user"] == user);
+    wanted.map(|it| it["message"].as_str().unwrap().to_owned()).collect()
+}
+
+fn expect(locked: &Locked, kind: &str, user: &str, words: &str) -> Result<()> {
+    wait_until(words, || messages(locked, kind, user).iter().any(|it| it.contains(words)))
+}
+
+#[test]
+fn changes_are_logged_with_their_author_at_any_level_and_without_secrets() -> Result<()> {
+    let locked = start()?;
+    let changes = [
+        ("topic create bills --partitions 1", r#"create the topic "bills""#),
+        (
+            "topic settings bills --set retention.ms=5",
+            r#"retention.ms of the topic "bills" to "5""#,
+        ),
+        ("topic delete bills", r#"delete the topic "bills""#),
+        ("config set num.partitions=2", r#"set num.partitions of the cluster to "2""#),
+        ("quota set --for-user van request_rate=9", r#"request_rate to 9 for {"user": "van"}"#),
+        ("user delete truck", r#"password of "truck""#),
+        ("rebalance", "Rebalance"),
+    ];
+    run(&mut locked.hawser("admin", "config set log.retention.ms=77 --plan"))?;
+    for (words, logged) in changes {
+        run(&mut locked.hawser("admin", words))?;
+        expect(&locked, "change", "admin", logged)?;
+    }
+    assert!(!messages(&locked, "change", "admin").concat().contains("log.retention.ms"));
+    for words in ["config set", "topic settings scans --set", "topic create keys --set"] {
+        let words = format!("{words} ssl.key.password={}", password("of-a-key"));
+        assert!(run(&mut locked.hawser("admin", &words)).is_err());
+    }
+    wait_until("three refusals", || messages(&locked, "refusal", "admin").len() == 3)?;
+
+    let mut admin = locked.log_in("admin")?;
+    let topic = with!(MetadataRequestTopic { name: Some(name("used")) });
+    admin.call(&with!(MetadataRequest { topics: Some(vec![topic]) }), 12)?;
+    expect(&locked, "change", "admin", r#"create the topic "used""#)?;
+    let groups = vec![name(&"ü".repeat(15_000)), name("a\"\n\"van\" asks")];
+    admin.call(&with!(DeleteGroupsRequest { groups_names: groups }), 2)?;
+    expect(&locked, "change", "admin", r#"delete the group "a\"\n\"van\" asks""#)?;
+    assert!(messages(&locked, "change", "admin").iter().all(|it| it.len() < 1100));
+    locked.finish()
+}
+
+#[test]
+fn a_flood_of_denials_is_counted_and_hides_nobody_elses() -> Result<()> {
+    const DENIED: usize = 5000;
+    let locked = start()?;
+    locked.log_in("admin")?.add_user("van")?;
+    let groups = (0..DENIED).map(|number| name(&number.to_string())).collect();
+    locked.log_in("truck")?.call(&with!(DescribeGroupsRequest { groups: groups }), 5)?;
+
+    locked.log_in("van")?.call(&scan(), 9)?;
+    expect(&locked, "denial", "van", r#"127.0.0.1 lacks the right to Write on the topic "scans""#)?;
+    assert!(run(&mut locked.hawser("van", "config set num.partitions=2")).is_err());
+    expect(&locked, "denial", "van", "AlterConfigs on the cluster")?;
+    assert!(locked.log_in("stranger").is_err());
+    expect(&locked, "denial", "", "refusing a login")?;
+
+    let logged = || messages(&locked, "denial", "truck").len();
+    wait_until("each denial to be logged or counted", || {
+        let counts = messages(&locked, "overflow", "truck");
+        let counts =
+            counts.iter().map(|it| it.split(' ').next().unwrap().parse::<usize>().unwrap());
+        logged() + counts.sum::<usize>() == DENIED
+    })?;
+    assert!((50..=150).contains(&logged()));
+    locked.finish()
+}
