@@ -9,13 +9,14 @@ import * as broker from "./pages/broker.js";
 import * as clients from "./pages/clients.js";
 import * as group from "./pages/group.js";
 import * as groups from "./pages/groups.js";
+import * as mirrors from "./pages/mirrors.js";
 import * as overview from "./pages/overview.js";
 import * as events from "./pages/events.js";
 import * as records from "./pages/records.js";
 import * as topic from "./pages/topic.js";
 import * as topics from "./pages/topics.js";
 
-const PAGES = { overview, broker, topics, topic, records, groups, group, clients, events };
+const PAGES = { overview, broker, topics, topic, records, groups, group, clients, mirrors, events };
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
 const GRACE_MS = 200;

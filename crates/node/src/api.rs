@@ -19,6 +19,8 @@ pub const READY: &str = "/ready";
 pub const CLUSTER: &str = "/api/cluster";
 /// GET, for the console: every group's lag.
 pub const GROUPS: &str = "/api/groups";
+/// GET, for the console: every broker's share of each mirror's lag.
+pub const MIRROR_LAGS: &str = "/api/mirror-lags";
 /// GET, for the console: a page of a topic's partitions.
 pub const PARTITIONS: &str = "/api/partitions/{topic}/{first}";
 /// GET, for the console: a topic's configs, from any broker.

@@ -6,6 +6,7 @@
 
 mod assets;
 mod details;
+mod mirrors;
 mod packed;
 mod traffic;
 mod usage;
@@ -45,6 +46,7 @@ pub struct Console {
     traffic: Mutex<Traffic>,
     cluster: Cache<Packed>,
     groups: Cache<Packed>,
+    mirrors: Cache<Packed>,
     usage: usage::Reports,
 }
 
@@ -101,6 +103,7 @@ impl Console {
             traffic: Mutex::default(),
             cluster: Cache::new(CLUSTER_FRESHNESS),
             groups: Cache::new(GROUPS_FRESHNESS),
+            mirrors: Cache::new(GROUPS_FRESHNESS),
             usage: usage::Reports::default(),
         })
     }
@@ -111,6 +114,7 @@ impl Console {
             .route("/console/{*file}", get(assets::file))
             .route(api::CLUSTER, get(cluster))
             .route(api::GROUPS, get(groups))
+            .route(api::MIRROR_LAGS, get(mirror_lags))
             .route(api::PARTITIONS, get(partitions))
             .merge(details::routes())
             .with_state(self)
@@ -196,6 +200,10 @@ async fn groups(State(console): State<Arc<Console>>, request: HeaderMap) -> Resp
     let thread = console.status_collector.thread.clone();
     let report = async move { console.groups.get(console.report_on_groups()).await };
     thread.spawn(report).await.unwrap_or_default().respond_to(&request)
+}
+
+async fn mirror_lags(State(console): State<Arc<Console>>, request: HeaderMap) -> Response {
+    console.mirrors.get(console.report_on_mirrors()).await.respond_to(&request)
 }
 
 async fn partitions(

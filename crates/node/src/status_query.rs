@@ -10,12 +10,14 @@ mod cache;
 mod details;
 mod recorder;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_broker::{Broker, BrokerMetrics};
 use hawser_controller::Controller;
+use hawser_mirror::progress::Lags;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer;
@@ -23,6 +25,7 @@ use hawser_protocol::peer::status_query::{
     Answer, GroupLag, Load, Message, Overview, Question, Subject,
 };
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -45,13 +48,15 @@ const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
 const MOST_ANSWER_BYTES: usize = 4 << 20;
 
+type MirrorLags = Box<dyn Fn() -> Vec<(String, Lags)> + Send + Sync>;
+
 pub struct StatusCollector {
     pub thread: Handle,
     peers: Arc<Peers>,
     machines: Machines,
     metrics: Arc<Metrics>,
-    /// The way to this node's broker, and threads for long work.
-    broker: OnceLock<(Arc<Clients>, Handle)>,
+    /// The way to this node's broker, its mirrors, and threads for long work.
+    broker: OnceLock<(Arc<Clients>, MirrorLags, Handle)>,
     recorder: Recorder,
     overview: Cache<Option<Arc<Overview>>>,
     lags: Cache<Option<Vec<GroupLag>>>,
@@ -93,8 +98,13 @@ impl StatusCollector {
     }
 
     /// Starts to answer the questions about this node's broker's clients, topics and groups.
-    pub fn look_up_with(self: &Arc<Self>, clients: Arc<Clients>, helpers: Handle) {
-        self.broker.get_or_init(|| (clients, helpers));
+    pub fn look_up_with(
+        self: &Arc<Self>,
+        clients: Arc<Clients>,
+        mirrors: MirrorLags,
+        helpers: Handle,
+    ) {
+        self.broker.get_or_init(|| (clients, mirrors, helpers));
         self.thread.spawn(Arc::clone(self).end_periods());
     }
 
@@ -107,8 +117,18 @@ impl StatusCollector {
         }
     }
 
+    async fn mirror_lags(&self) -> Option<Answer> {
+        let (cluster, (_, mirrors, _)) = (self.own_metadata().await?, self.broker.get()?);
+        let lags = BTreeMap::from_iter(mirrors());
+        let shares = cluster.mirrors().map(|it| {
+            let lag = lags.get(&it.name).copied().unwrap_or_default();
+            json!({ "name": it.name, "state": it.state, "lag": lag })
+        });
+        Some(Answer::Details(Value::from_iter(shares).to_string()))
+    }
+
     async fn details(&self, subject: Subject) -> Option<Answer> {
-        let (broker, helpers) = self.broker.get()?;
+        let (broker, _, helpers) = self.broker.get()?;
         Some(match details::look_up(broker, helpers, subject).await.map(|it| it.to_string()) {
             Ok(json) if json.len() <= MOST_ANSWER_BYTES => Answer::Details(json),
             Ok(_) => Answer::Failed("that is too large to show; use the command line".to_owned()),
@@ -220,6 +240,7 @@ impl StatusCollector {
             Question::Usage { topic } => {
                 Answer::Usage(self.metrics.traffic.accounts.usage(topic.as_deref()))
             }
+            Question::Mirrors => self.mirror_lags().await?,
             Question::Details(subject) => self.details(subject).await?,
         })
     }

@@ -126,3 +126,18 @@ fn the_console_shows_a_groups_members_and_lag_whatever_it_is_called() -> Result<
     assert_eq!(browser.crashes, [Value::Null; 0]);
     cluster.finish()
 }
+
+#[test]
+fn the_console_shows_a_mirrors_lag_over_all_brokers() -> Result<()> {
+    let (source, copy) = (one_broker().start()?, Cluster::builder().controllers(1).start()?);
+    say(&source, "topic create scans --partitions 6")?;
+    feed(&mut command(&source, "produce scans"), numbers(0..100))?;
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    let mut browser = Browser::start()?;
+    browser.open(&format!("http://{}/#/mirrors", copy.node(1001).http))?;
+    browser.expect("[data-card=mirrors] tbody", &["old running 6 0 "])?;
+    say(&copy, "mirror pause old")?;
+    browser.expect("[data-card=mirrors] tbody", &["old paused"])?;
+    assert_eq!(browser.crashes, [Value::Null; 0]);
+    source.finish().and(copy.finish())
+}

@@ -8,6 +8,7 @@ const TABS = {
   topics: ["topic", "records"],
   groups: ["group"],
   clients: [],
+  mirrors: [],
   events: [],
 };
 

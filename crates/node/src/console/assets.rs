@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = embed![
     "pages/events.js",
     "pages/group.js",
     "pages/groups.js",
+    "pages/mirrors.js",
     "pages/overview.js",
     "pages/records.js",
     "pages/topic.js",

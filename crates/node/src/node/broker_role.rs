@@ -65,17 +65,19 @@ impl Node<'_> {
             metrics,
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
-        status.look_up_with(Arc::clone(&clients), self.helpers.clone());
         let awaits_operator = Arc::new(Notify::new());
         let relay = Relay::new(events.clone());
         let to_broker = (events.clone(), Arc::clone(&relay));
         let mirrors = Mirrors::new(
             self.config.id,
             to_broker,
-            status,
+            Arc::clone(&status),
             self.helpers.clone(),
             self.tiering.clone(),
         );
+        let watched = Arc::clone(&mirrors);
+        let lags = Box::new(move || watched.lags());
+        status.look_up_with(Arc::clone(&clients), lags, self.helpers.clone());
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay,

@@ -46,6 +46,8 @@ pub enum Question {
     Usage { topic: Option<String> },
     /// For a broker. The asker has checked its visitor's rights.
     Details(Subject),
+    /// For a broker: each mirror's lag in the partitions that it leads.
+    Mirrors,
 }
 
 #[derive(Clone, Debug)]
@@ -114,6 +116,7 @@ hawser_format::schema! {
         4 Extents(list: Vec<PartitionId>),
         5 Usage { 0 topic: Option<String> },
         6 Details(subject: Subject),
+        7 Mirrors,
     }
     enum Subject {
         0 Configs { 0 topic: String },
