@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision, written when it was made: the problem, the options with their numbers,
-and the wrong guesses. Entries are not kept up to date. For how things are now, see [docs/](../docs/architecture.md).
+and the wrong guesses. Entries are not kept up to date. For how things are now, see [docs/](../docs/internals/architecture.md).
 
 Each entry begins with its date and status: current, or superseded by another. A new entry also names the commands that
 measured it and the commit of each design that was built, and keeps its raw results in `results/`, in a folder of its own name.

@@ -98,7 +98,7 @@ In the other eight we judged that the checks demanded more than is promised. [Ha
 |---|---|
 | 13137395, 13212028, 13434443 | A full disk lost power with a trim waiting, and its copy lost its state. That was a stated limit |
 | 13107097, 13127625 | One controller's disk died for good before another had received anything. An empty controller waits for both others, which is stated too |
-| 13311536 | The journal's last round rotted just after a recovery, and passed for [a torn tail](../docs/storage.md#recovery) |
+| 13311536 | The journal's last round rotted just after a recovery, and passed for [a torn tail](../docs/internals/storage.md#recovery) |
 | 13038156, 13200668 | Rot struck a copy that was about to be deleted, and it reopened shorter. The check overlooked a report of damage for such a copy |
 
 ## In 204,000 more

@@ -27,7 +27,7 @@ We probed the capped device before building anything (`results/log-structured/de
 Group commits space themselves by the stalls that they meet. Large appends still bypass the journal: the firehose ran at 242,000 a second with that, and 117,000 without.
 
 **(b) Log-structured.** A batch stays where its group commit put it, and each journal file gets an index. A background job sorts the journal into a file for each segment, with spare bandwidth only.
-[docs/storage.md](../docs/storage.md) describes it.
+[docs/storage.md](../docs/internals/storage.md) describes it.
 
 Six four-core brokers and four generators on separate machines, default settings, nothing deleted, every event checked. Waits are ack p50 / p99 in ms.
 **Each cell is one run.** Those of (a) were held for 120 s, and these first ones of (b), on 333b430, for 40 s.

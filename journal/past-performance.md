@@ -9,7 +9,7 @@ acknowledges. Apache Kafka 4.4.0 is tuned, and fsyncs nothing. On cloud volumes,
   **But none of those rates stayed within 100 ms three times**, and on a second set of machines even 120,000 did not.
   On a third set, where Kafka was not run, `6074437` held 130,000 three times (85, 59, 78), and missed 170,000 (230) and 200,000 (177; `d5e044f` had 369 in the next run).
 - With 16 producers, both come close to the volume's bandwidth: Hawser held 230,000 events a second within 100 ms in three runs of four. Kafka held 200,000 every time, and up to 230,000 at times.
-- At such rates Hawser's journal stays [unsorted](../docs/storage.md#segments-and-sorting), and **cold history is then slow to read**. That is so even on uncapped disks.
+- At such rates Hawser's journal stays [unsorted](../docs/internals/storage.md#segments-and-sorting), and **cold history is then slow to read**. That is so even on uncapped disks.
 
 The machines are VMs on shared hosts, and their network is tunnelled through their own cores. Near the limit the same run can give several times the p99, so a rate in the tables is shown with each
 of its runs that was read to its end; [some were stopped or left unread](benchmark.md). Waits are in ms. [The raw figures](results/log-structured), in the files named `final-*.csv`, add p99.9, requests, stalls and the generators' lag.

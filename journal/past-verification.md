@@ -4,7 +4,7 @@
 
 ## The promises, checked from outside
 
-The outside review of `ab53891` came with a black-box checker for [the list of promises](../docs/promises.md). It is not in this repository. In each of its 50 scenarios every node is a
+The outside review of `ab53891` came with a black-box checker for [the list of promises](../docs/internals/promises.md). It is not in this repository. In each of its 50 scenarios every node is a
 process of its own, and every disk a loop-mounted ext4. It records what clients send and get back under faults, then undoes the faults, reads every replica, and compares.
 A seed fixes the faults and the workload, but not the timing.
 
@@ -303,7 +303,7 @@ Someone who wrote none of the code or the fixes ran the checker on 8 of 32 cores
 | `cold-history`, `sorting-power-cut`, `journal-recycled` | **Invalid:** some disks did not sort, or reuse a journal file, in time, so the later faults were not injected | None | Slow fsyncs under the load; see below |
 | Two scenarios of restored controllers | **Invalid:** they started a broker that was already running | None | **The scenarios' own fault.** Once corrected, they passed |
 
-**The invalid scenarios were run again to find the cause,** with the same seed, while the brokers' metrics were sampled. Under the same load `journal-recycled` was invalid again: 98% of the waits for an fsync took over 10 ms, and sorting stopped, [as it is meant to on a device that stalls](../docs/storage.md#sharing-the-device).
+**The invalid scenarios were run again to find the cause,** with the same seed, while the brokers' metrics were sampled. Under the same load `journal-recycled` was invalid again: 98% of the waits for an fsync took over 10 ms, and sorting stopped, [as it is meant to on a device that stalls](../docs/internals/storage.md#sharing-the-device).
 With the cores to themselves, between 1% and 40% took that long, and all three passed.
 
 **Not run:** the reproductions' controls, the other 42 scenarios with a second seed, upgrades, TLS, clients other than Java's and librdkafka outside the reproductions, P63 to P79 beyond what these runs touch, and any later commit.

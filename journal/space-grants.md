@@ -8,7 +8,7 @@ and [a segment of 1 GiB could not be copied](bugs/full-disk-cannot-copy-a-large-
 
 ## The design
 
-[storage.md](../docs/storage.md#free-space) describes it. The allocator decides, and `Reserve::spend` is the one function that takes space. A grant is only a floor:
+[storage.md](../docs/internals/storage.md#free-space) describes it. The allocator decides, and `Reserve::spend` is the one function that takes space. A grant is only a floor:
 how much of the reserve and the free space together a write must leave. So no job knows which of the two it gets.
 
 | Question | Options | Choice |

@@ -16,7 +16,7 @@ The released replica had also happened to cover some cases of [a broker that the
 The model's `restored_controllers_use_no_offset_of_an_absent_holder_again` checks the narrower rule.
 
 **Review.** Three brokers with the default settings were stopped idle and under load, and started in every order, 1 s and 15 s apart, with and without a dead one. None skipped or waited.
-With four, [a partition waited needlessly](election-waits-after-the-last-other-broker.md), which is fixed, and [the other costs](../../docs/promises.md#the-wait-after-a-restart-of-everything) remain.
+With four, [a partition waited needlessly](election-waits-after-the-last-other-broker.md), which is fixed, and [the other costs](../../docs/internals/promises.md#the-wait-after-a-restart-of-everything) remain.
 Where the second replica's disk is gone, a skip has become a wait, and [ending that by a removal made no skip](removed-rival-leaves-no-skip.md).
 By reading, a released follower whose disk went back together with the controllers no longer causes a skip. That cannot be told from a clean restart.
 

@@ -4,7 +4,7 @@ No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c
 
 **How it showed.** A tombstone was reported as overdue, although every replica had ended its purge.
 
-**Cause.** The last record [is never removed](../../docs/storage.md), as in Kafka. So the check writes one more record before it waits. A write without idempotence, which the network had delayed, came 0.1 s after that one, and ended with a tombstone.
+**Cause.** The last record [is never removed](../../docs/internals/storage.md), as in Kafka. So the check writes one more record before it waits. A write without idempotence, which the network had delayed, came 0.1 s after that one, and ended with a tombstone.
 
 **Fix.** If the log ends with a tombstone or a marker, the check writes another record behind it. Every tombstone must then go.
 

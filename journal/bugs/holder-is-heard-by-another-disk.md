@@ -10,7 +10,7 @@ Another replica was elected at once. When the second disk opened the metadata wa
 **Fix.** When an unheard broker registers a new process, each of its disks is noted as unheard until it has been shown, and so are the replicas on it (`controller/src/state_machine/unheard.rs`).
 A process that has kept running still speaks for all its disks. So does any disk for a broker that has no replica of the partition, since a move is written to every disk.
 
-**Cost.** After a restart of everything, a replica whose disk has not opened costs its partition [what an absent holder does](../../docs/promises.md#the-wait-after-a-restart-of-everything). With the defaults that is nothing by itself.
+**Cost.** After a restart of everything, a replica whose disk has not opened costs its partition [what an absent holder does](../../docs/internals/promises.md#the-wait-after-a-restart-of-everything). With the defaults that is nothing by itself.
 Beside a second broker or disk that is absent, or beside one replica that stopped and one that crashed, it is a skip or a wait. `hawser status` names the disk, and the `hawser remove-disk` that ends the wait.
 Feature level 3 has a new note in the metadata log.
 

@@ -10,7 +10,7 @@ A replica that had stopped cleanly then led, and gave out the offsets of those r
 **Fix.** A partition without a leader that has been heard records that a holder's disk was gone before its broker had been heard (`Evidence::has_lost_rival`, new in feature level 3). Its election then judges that holder like one that is absent,
 but does not wait for it. The mark outlasts restarts and ends with that election, so a removed replica that stays in the partition makes no later restart skip.
 
-**Cost.** Where [an absent holder would have cost a skip](../../docs/promises.md#the-wait-after-a-restart-of-everything), so does a removed one, even if the controllers were not restored.
+**Cost.** Where [an absent holder would have cost a skip](../../docs/internals/promises.md#the-wait-after-a-restart-of-everything), so does a removed one, even if the controllers were not restored.
 [One case is still open](removed-rival-replaced-uncommitted-batches.md).
 
 **Tests.** `restored_controllers_do_not_use_the_offsets_of_a_holder_that_was_removed_unheard_again` was the expected failure. See also `nor_those_of_a_holder_whose_disk_is_removed`

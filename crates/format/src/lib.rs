@@ -2,7 +2,7 @@
 //!
 //! A value is written as CBOR, with a number for each field and each enum variant. A [`schema!`]
 //! gives those numbers, apart from the Rust type, so no edit to a type changes its format unnoticed.
-//! `docs/formats.md` says how to add a field.
+//! `docs/internals/formats.md` says how to add a field.
 //!
 //! # Invariant
 //!

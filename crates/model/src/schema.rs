@@ -1,4 +1,4 @@
-//! The formats in which this crate's types are stored and sent. See `docs/formats.md`.
+//! The formats in which this crate's types are stored and sent. See `docs/internals/formats.md`.
 //!
 //! A type with private fields has its schema beside it.
 

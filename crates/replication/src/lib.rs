@@ -5,7 +5,7 @@
 //!
 //! Throughout, `committed` is the high watermark and `start` is the log start offset. A *step* is
 //! one instruction from a leader to a follower, such as to truncate or to append. The glossary in
-//! `docs/architecture.md` defines holder, doubtful, adopt, jump, gap and backfill.
+//! `docs/internals/architecture.md` defines holder, doubtful, adopt, jump, gap and backfill.
 
 mod backfill;
 pub mod commit;

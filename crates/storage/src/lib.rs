@@ -3,7 +3,7 @@
 //!
 //! This is plain blocking code over [`fs::FileSystem`]. It keeps no thread and reads no clock: the
 //! node gives each [`WorkQueue`] a thread, and the simulator runs the queues in any order it likes.
-//! `docs/storage.md` describes the files and the behaviour. This page is a map of the code.
+//! `docs/internals/storage.md` describes the files and the behaviour. This page is a map of the code.
 //!
 //! `disk` is the interface, and `recovery` opens it. The state `machine` makes every decision, in
 //! three parts: `commits`, `reads` and `maintenance`, among which the [`pacer`] shares the device's

@@ -86,7 +86,7 @@ fn compare(name: &str, actual: &str) {
     assert!(
         expected == actual,
         "a format has changed, at {}:{}\n  was: {old}\n  now: {new}\n\
-         If that is intended, read docs/formats.md, and run this test with HAWSER_UPDATE_GOLDEN=1.",
+         If that is intended, read docs/internals/formats.md, and run this test with HAWSER_UPDATE_GOLDEN=1.",
         path.display(),
         same + 1
     );

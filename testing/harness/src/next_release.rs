@@ -54,7 +54,9 @@ fn apply_patch(folder: &Path, options: &[&str]) -> Result<()> {
     let above = folder.canonicalize()?.parent().context("no parent folder")?.to_owned();
     let mut git = Command::new("git");
     git.current_dir(folder).env("GIT_CEILING_DIRECTORIES", above).arg("apply").args(options);
-    run(git.arg(PATCH)).map(drop).context("update next-release.patch, as docs/formats.md says")
+    run(git.arg(PATCH))
+        .map(drop)
+        .context("update next-release.patch, as docs/internals/formats.md says")
 }
 
 /// Cargo goes by modification times, so this spares it from compiling everything at each run.

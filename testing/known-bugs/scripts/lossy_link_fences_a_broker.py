@@ -1,4 +1,4 @@
-"""Overload must not be mistaken for failure (docs/architecture.md, "Detecting failures").
+"""Overload must not be mistaken for failure (docs/internals/architecture.md, "Detecting failures").
 
 Six brokers lose three in ten of their packets to the controllers, as on a saturated link. Most heartbeats would still arrive, so none of them
 may be fenced within two minutes. All settings are the defaults. Needs root and nft, in a network namespace of its own. CONTROL=1 loses no packets.

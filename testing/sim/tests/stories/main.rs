@@ -1,5 +1,5 @@
 //! The known ways in which a replicated log goes wrong, each told as a story that must end well.
-//! `docs/hazards.md` is their index.
+//! `docs/internals/hazards.md` is their index.
 
 mod absent_holders;
 mod aiokafka;
@@ -72,7 +72,8 @@ fn a_seed_replays_exactly_and_another_goes_differently() {
 fn every_test_in_the_index_of_hazards_exists() {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let sources = ["crates", "testing/sim"].map(|folder| read_sources(&repository.join(folder)));
-    let (sources, index) = (sources.concat(), include_str!("../../../../docs/hazards.md"));
+    let (sources, index) =
+        (sources.concat(), include_str!("../../../../docs/internals/hazards.md"));
     let quoted = index.split('`').skip(1).step_by(2);
     for name in quoted.filter(|text| !text.contains('.')) {
         assert!(sources.contains(&format!("fn {name}()")), "there is no test named {name}");
