@@ -85,6 +85,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 
 ## Speed and scale
 
+- [Memory under floods](memory-floods.md)
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark.md)
 - [Speed against the targets](speed-against-the-targets.md)

@@ -118,7 +118,7 @@ In the earlier run, every node was killed and started again under the full load.
 producers, which give up on a request after 1 s, kept its link full with their retries, and had not got through two minutes
 later. We saw no wrong answer, but 64 of the 75 generators could not finish their check.
 
-We reproduced that among six brokers, with a narrowed link, and brokers now [make such writes take turns](../docs/limits.md#a-saturated-link).
+We reproduced that among six brokers, with a narrowed link, and brokers now [make such writes take turns](../docs/internals/budgets.md#a-saturated-link).
 There, a storm that never ended is over in 14 s. That cure has since become part of the [admission queue](admission.md), which was also measured on a link that replication shares.
 The later run passed the same restart, but **does not show that the cure works at full size**: its brokers were in sync again
 after 7 s, so the backlog was half as large, and none of them saw a saturated link.

@@ -1,5 +1,5 @@
 //! The most memory that hostile clients make a broker and a controller use, with the default limits.
-//! `docs/limits.md` derives the bounds, and has the results.
+//! `docs/internals/budgets.md` derives the bounds.
 
 mod floods;
 mod hostile;

@@ -136,7 +136,7 @@ fn attack(address: &str, extreme: &Bytes) -> Result<[TcpStream; 2]> {
 
 #[test]
 fn clients_that_stall_hang_up_or_never_read_stay_within_the_documented_memory() -> Result<()> {
-    /// Under a third of the most that docs/limits.md allows for requests and answers.
+    /// Under a third of the most that docs/internals/budgets.md allows for requests and answers.
     const MOST_BYTES: usize = 1536 << 20;
     let builder = hawser_harness::Cluster::builder().brokers(1).controllers(1);
     // The other test counts the steps, and shows that no broker is fenced. Here a busy machine must not be taken for a dead broker.
