@@ -129,7 +129,8 @@ impl Accounts {
         self.admin.as_ref().filter(|admin| *admin.user.name == *name)
     }
 
-    fn user(&self, name: &str, proof: Proof) -> User {
+    /// The user whose name `proof` has shown to be its own.
+    pub fn user(&self, name: &str, proof: Proof) -> User {
         User { name: name.into(), proof, is_super: self.super_users.contains(name) }
     }
 }

@@ -10,18 +10,28 @@ use crate::{Accounts, Random, Refused, Secret, User};
 pub enum Mechanism {
     Scram(ScramHash),
     Plain,
+    OAuthBearer,
 }
 
 impl Mechanism {
-    pub const ALL: [Self; 3] =
-        [Self::Scram(ScramHash::Sha256), Self::Scram(ScramHash::Sha512), Self::Plain];
+    pub const ALL: [Self; 4] = [
+        Self::Scram(ScramHash::Sha256),
+        Self::Scram(ScramHash::Sha512),
+        Self::Plain,
+        Self::OAuthBearer,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Scram(ScramHash::Sha256) => "SCRAM-SHA-256",
             Self::Scram(ScramHash::Sha512) => "SCRAM-SHA-512",
             Self::Plain => "PLAIN",
+            Self::OAuthBearer => "OAUTHBEARER",
         }
+    }
+
+    pub fn takes_password(&self) -> bool {
+        *self != Self::OAuthBearer
     }
 
     pub fn named(name: &str) -> Option<Self> {
@@ -35,6 +45,8 @@ pub enum Step {
     Challenge(String, Proving),
     /// Give these to [`Accounts::check_password`], which is slow.
     Check { name: String, password: Secret },
+    /// Check this token. If the client has named a user, it must be the token's.
+    Token { token: Secret, named: Option<String> },
 }
 
 /// A SCRAM login that is half done.
@@ -54,7 +66,11 @@ pub fn begin(
     random: &Random,
 ) -> Result<Step, Refused> {
     let message = str::from_utf8(message).map_err(|_| Refused::Malformed)?;
-    let Mechanism::Scram(hash) = mechanism else { return plain(message).ok_or(Refused::Malformed) };
+    let hash = match mechanism {
+        Mechanism::Scram(hash) => hash,
+        Mechanism::Plain => return plain(message).ok_or(Refused::Malformed),
+        Mechanism::OAuthBearer => return bearer(message).ok_or(Refused::Malformed),
+    };
     let greeting = Greeting::parse(message).ok_or(Refused::Malformed)?;
     let (user, credential) = accounts.credential(access, &greeting.user, hash);
     let (message, challenge) = greeting.challenge(hash, credential, random);
@@ -71,6 +87,23 @@ fn plain(message: &str) -> Option<Step> {
     let (name, password) = rest.split_once('\0')?;
     let step = Step::Check { name: name.to_owned(), password: Secret::new(password) };
     (on_behalf_of.is_empty() || on_behalf_of == name).then_some(step)
+}
+
+/// Parses an OAUTHBEARER message (RFC 7628). Its extensions are ignored, since nobody has signed them.
+fn bearer(message: &str) -> Option<Step> {
+    let (header, pairs) = message.strip_suffix("\x01\x01")?.split_once(",\x01")?;
+    let named = match header.strip_prefix("n,")? {
+        "" | "a=" => None,
+        name => Some(name.strip_prefix("a=")?.replace("=2C", ",").replace("=3D", "=")),
+    };
+    let authorization = pairs.split('\x01').find_map(|it| it.strip_prefix("auth="))?;
+    Some(Step::Token { token: bearer_token(authorization)?, named })
+}
+
+/// The token in `Bearer TOKEN`, which is also how HTTP carries it.
+pub fn bearer_token(authorization: &str) -> Option<Secret> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| Secret::new(token.trim()))
 }
 
 impl Proving {
@@ -142,7 +175,7 @@ mod tests {
         fn plain(&self, message: &str) -> Result<User, Refused> {
             match begin(Mechanism::Plain, message.as_bytes(), &self.0, &self.1, &[0; 32])? {
                 Step::Check { name, password } => self.0.check_password(&self.1, &name, &password),
-                Step::Challenge(..) => panic!("PLAIN has one message"),
+                _ => panic!("PLAIN has one message, with a password"),
             }
         }
     }
@@ -200,6 +233,20 @@ mod tests {
         assert_eq!(node.plain("admin\0truck\0diesel"), Err(Refused::Malformed));
         assert!(Greeting::parse("n,a=truck,n=truck,r=x").is_some());
         assert!(Greeting::parse("n,a=admin,n=truck,r=x").is_none());
+    }
+
+    #[test]
+    fn a_token_is_found_among_extensions_with_the_user_that_the_client_names() {
+        for (message, expected) in [
+            ("n,,\x01auth=Bearer a.b.c\x01\x01", None),
+            ("n,a=x=2Cy,\x01pool=7\x01auth=bearer a.b.c\x01zone=1\x01\x01", Some("x,y")),
+        ] {
+            let Some(Step::Token { token, named }) = bearer(message) else { panic!("{message:?}") };
+            assert_eq!((token.expose(), named.as_deref()), (&b"a.b.c"[..], expected));
+        }
+        for message in ["", "\x01", "n,,\x01auth=Basic a\x01\x01", "n,,\x01auth=Bearer a"] {
+            assert!(bearer(message).is_none(), "{message:?}");
+        }
     }
 
     #[test]

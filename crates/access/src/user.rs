@@ -1,6 +1,7 @@
 //! The authenticated user of a connection, which Kafka calls its principal.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{Access, AccessVersion, Credential};
 
@@ -16,9 +17,14 @@ pub struct User {
 /// How a user authenticated.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Proof {
-    /// Authentication is off.
+    /// Its listener asks for nothing.
     Nothing,
     Certificate,
+    /// An OAuth token.
+    Token {
+        /// How long the login holds.
+        lifetime: Duration,
+    },
     /// The admin's password, from the node's configuration.
     AdminPassword,
     /// A password from the cluster's metadata.

@@ -7,23 +7,28 @@
 //! hashed on a thread that serves connections, nor on more than a few cores at once. No client
 //! learns whether its password was right before the [`LoginThrottle`] allows it.
 
+mod jwks;
 mod throttle;
+mod tokens;
 
+use std::fmt::Display;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
-use hawser_access::{Accounts, Refused, Rights, Secret, User};
+use hawser_access::{Accounts, Proof, Refused, Rights, Secret, User};
 use hawser_model::metadata::{Access, AccessVersion, Cluster};
 use hawser_protocol::peer::control::LEASE;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use self::jwks::Jwks;
 use self::throttle::LoginThrottle;
-use crate::config::Config;
+pub use self::tokens::BadToken;
+use crate::config::{Config, OAuth};
 use crate::metrics::Metrics;
 use crate::{secrets, threads};
 
@@ -34,6 +39,7 @@ const MAX_HASHING_THREADS: usize = 4;
 
 pub struct Authenticator {
     known: RwLock<Known>,
+    issuer: Option<(Arc<OAuth>, Jwks)>,
     /// When this node last knew its users and ACLs to be in force.
     vouched_at: Mutex<Option<Instant>>,
     throttle: LoginThrottle,
@@ -64,16 +70,28 @@ impl Authenticator {
             let password = secrets::read("security.admin_password_file", path)?;
             accounts = accounts.with_admin(&security.admin_user, password);
         }
-        Ok(Some(Self::new(accounts, hashers, metrics)))
+        let jwks = config
+            .oauth
+            .jwks_url
+            .as_ref()
+            .map(|url| Jwks::start(url, &config.oauth, Arc::clone(&metrics)));
+        let issuer = jwks.transpose()?.map(|jwks| (Arc::new(config.oauth.clone()), jwks));
+        Ok(Some(Self::new(accounts, issuer, hashers, metrics)))
     }
 
-    fn new(accounts: Accounts, hashers: Handle, metrics: Arc<Metrics>) -> Arc<Self> {
+    fn new(
+        accounts: Accounts,
+        issuer: Option<(Arc<OAuth>, Jwks)>,
+        hashers: Handle,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             known: RwLock::new(Known {
                 accounts: Arc::new(accounts),
                 access: Access::default(),
                 has_cluster_secret: false,
             }),
+            issuer,
             vouched_at: Mutex::default(),
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
@@ -136,7 +154,7 @@ impl Authenticator {
     ) -> Option<Step> {
         let Known { accounts, access, .. } = self.known.read().clone();
         let step = sasl::begin(mechanism, message, &accounts, &access, &rand::random());
-        self.note_outcome(client, step).await
+        self.note_outcome(client, step).await.ok()
     }
 
     /// Verifies a SCRAM client's proof. Returns the user, and the final message to send to the
@@ -155,19 +173,51 @@ impl Authenticator {
     /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
     /// thread costs no hashing.
     pub async fn check_password(
-        &self,
+        self: &Arc<Self>,
         client: IpAddr,
         name: String,
         password: Secret,
     ) -> Option<User> {
-        let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
-        let Known { accounts, access, .. } = self.known.read().clone();
+        let this = Arc::clone(self);
         let check = move || {
-            let _turn = turn;
+            let Known { accounts, access, .. } = this.known.read().clone();
             (accounts.check_password(&access, &name, &password), name)
         };
-        let (verdict, name) = self.hashers.spawn_blocking(check).await.ok()?;
+        let (verdict, name) = self.in_turn(check).await?;
         self.release_verdict(client, &name, verdict).await
+    }
+
+    /// Checks an OAuth token, whose user must be `named` if that is given.
+    pub async fn check_token(
+        &self,
+        client: IpAddr,
+        token: Secret,
+        named: Option<String>,
+    ) -> Result<User, BadToken> {
+        let verdict = async {
+            let (settings, jwks) = self.issuer.as_ref().ok_or(BadToken::Undecided)?;
+            let header =
+                jsonwebtoken::decode_header(token.expose()).or(Err(BadToken::Malformed))?;
+            let keys = jwks.keys_for(&header).await.ok_or(BadToken::Undecided)?;
+            let settings = Arc::clone(settings);
+            let check = move || tokens::check(&settings, &token, (header.alg, &keys));
+            let (name, lifetime) = self.in_turn(check).await.ok_or(BadToken::Undecided)??;
+            let user = self.known.read().accounts.user(&name, Proof::Token { lifetime });
+            named.is_none_or(|it| it == name).then_some(user).ok_or(BadToken::OtherUser)
+        };
+        self.note_outcome(client, verdict.await).await
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
+        let work = move || {
+            let _turn = turn;
+            work()
+        };
+        self.hashers.spawn_blocking(work).await.ok()
     }
 
     async fn release_verdict<T>(
@@ -177,18 +227,21 @@ impl Authenticator {
         verdict: Result<T, Refused>,
     ) -> Option<T> {
         self.throttle.await_turn(client, name, verdict.is_ok()).await;
-        self.note_outcome(client, verdict).await
+        self.note_outcome(client, verdict).await.ok()
     }
 
-    /// Logs and delays a refusal, and returns when the client may be told the outcome. Only the log
-    /// learns the reason for a refusal.
-    async fn note_outcome<T>(&self, client: IpAddr, outcome: Result<T, Refused>) -> Option<T> {
+    /// Logs and delays a refusal, and returns when the client may be told the outcome.
+    async fn note_outcome<T, E: Display>(
+        &self,
+        client: IpAddr,
+        outcome: Result<T, E>,
+    ) -> Result<T, E> {
         if let Err(why) = &outcome {
             self.metrics.logins_refused.inc();
             hawser_access::audit::log_denial("", client, format_args!("refusing a login: {why}"));
             tokio::time::sleep(REFUSAL_DELAY).await;
         }
-        outcome.ok()
+        outcome
     }
 }
 
@@ -198,6 +251,6 @@ impl Authenticator {
     pub fn with_admin(password: &Secret) -> Arc<Self> {
         let password = Secret::new(password.expose());
         let accounts = Accounts::new(Default::default(), [0; 16]).with_admin("admin", password);
-        Self::new(accounts, Handle::current(), Arc::default())
+        Self::new(accounts, None, Handle::current(), Arc::default())
     }
 }

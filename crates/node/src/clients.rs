@@ -19,6 +19,7 @@ mod own_calls;
 mod pipeline;
 mod quotas;
 mod screen;
+mod session;
 mod shares;
 mod token_buckets;
 mod unread;

@@ -7,6 +7,7 @@
 mod check;
 mod keys;
 mod listeners;
+mod oauth;
 mod security;
 mod source;
 mod super_users;
@@ -14,6 +15,7 @@ mod tiering;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use hawser_model::NodeId;
 use hawser_model::metadata::{Address, Controller};
 
 pub use listeners::{ListenerSettings, NamedListener};
+pub use oauth::OAuth;
 pub use security::Security;
 pub use source::{Override, Source};
 pub use tiering::{Cloud, StoreLocation, TieringSettings};
@@ -42,6 +45,7 @@ pub struct Config {
     pub listeners: BTreeMap<String, NamedListener>,
     pub tls: TlsFiles,
     pub security: Security,
+    pub oauth: OAuth,
     pub clients: ClientLimits,
     pub process: ProcessSettings,
     pub testing: Testing,
@@ -176,6 +180,10 @@ type Checked = Result<(), BadSetting>;
 
 fn require(holds: bool, key: &str, advice: &str) -> Checked {
     if holds { Ok(()) } else { Err(BadSetting::new(key, advice)) }
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
 }
 
 impl Config {

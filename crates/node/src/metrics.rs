@@ -78,6 +78,9 @@ metrics! {
     /// Failed logins, on the Kafka port or over HTTP. If it rises, a client has a wrong password or
     /// someone is guessing passwords.
     logins_refused: Counter,
+    /// Failed fetches of oauth.jwks_url. While it rises, tokens that are signed with a new key cannot
+    /// log in. The log has the cause.
+    jwks_fetches_failed: Counter,
     /// Connections on the peer port that were refused. If it rises, some caller has the wrong
     /// cluster name, node secret or certificate, or shares no feature level with this node.
     peer_links_refused: Counter,

@@ -115,13 +115,22 @@ fn python_packages(name: &str) -> Result<PathBuf> {
 
 /// A `NODE_PATH` with KafkaJS.
 pub fn node_path() -> Result<PathBuf> {
+    Ok(npm_packages("node", &[sources("node").join("package.json")])?.join("node_modules"))
+}
+
+/// A script for `node` that serves OAuth tokens.
+pub fn token_issuer() -> Result<PathBuf> {
+    let files = ["package.json", "issuer.mjs"].map(|it| sources("oauth").join(it));
+    Ok(npm_packages("oauth", &files)?.join("issuer.mjs"))
+}
+
+/// A folder with these files, and what the manifest among them asks for.
+fn npm_packages(name: &str, files: &[PathBuf]) -> Result<PathBuf> {
     require("npm", "npm")?;
-    let manifest = sources("node").join("package.json");
-    let folder = install_once("node", &[&manifest], |folder| {
-        fs::copy(&manifest, folder.join("package.json"))?;
+    install_once(name, files, |folder| {
+        run(Command::new("cp").args(files).arg(folder))?;
         run(Command::new("npm").args(["install", "--no-audit", "--no-fund"]).current_dir(folder))
-    })?;
-    Ok(folder.join("node_modules"))
+    })
 }
 
 /// `go`, in a module that requires franz-go and sarama.
@@ -163,8 +172,16 @@ pub fn install() -> Result<()> {
     kcat()?;
     chromium_environment()?;
     can_install_minio().then(minio).transpose()?;
-    let parts =
-        [java_programs, python_path, aiokafka_path, node_path, go_programs, debezium, postgres];
+    let parts = [
+        java_programs,
+        python_path,
+        aiokafka_path,
+        node_path,
+        token_issuer,
+        go_programs,
+        debezium,
+        postgres,
+    ];
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))

@@ -120,7 +120,10 @@ impl Client {
         };
         let &Mechanism::Scram(hash) = mechanism else {
             let token = BASE64_STANDARD.encode([user.as_bytes(), password.expose()].join(&b':'));
-            let authorization = format!("Basic {token}");
+            let authorization = match mechanism {
+                Mechanism::OAuthBearer => format!("Bearer {}", str::from_utf8(password.expose())?),
+                _ => format!("Basic {token}"),
+            };
             return Ok(Some(Signature { authorization, expected_proof: None }));
         };
         // The agent keeps this connection for the request that answers the challenge.

@@ -28,17 +28,24 @@ pub struct Login {
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_SASL", value_name = "MECHANISM")]
     #[arg(value_parser = mechanism)]
     sasl: Option<Mechanism>,
+    /// Log in with the OAuth token in this file, and not as --user
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
     #[command(flatten)]
     pub tls: TlsFiles,
 }
 
 impl Login {
     pub fn mechanism(&self) -> Mechanism {
-        self.sasl.unwrap_or(Mechanism::Scram(ScramHash::Sha512))
+        let for_token = self.token_file.as_ref().map(|_| Mechanism::OAuthBearer);
+        for_token.or(self.sasl).unwrap_or(Mechanism::Scram(ScramHash::Sha512))
     }
 
-    /// `None` if no user was named.
+    /// The user and its password, or no name and a token. `None` if neither was given.
     pub fn credentials(&self) -> Result<Option<(&str, Secret)>> {
+        if let Some(path) = &self.token_file {
+            return Ok(Some(("", read_secret(path, "--token-file")?)));
+        }
         let Some(user) = &self.user else { return Ok(None) };
         let file = (self.password_file.as_deref(), "--password-file");
         Ok(Some((user, read_password(user, PASSWORD_VARIABLE, file)?)))
@@ -61,10 +68,16 @@ pub fn read_password(
         let advice = || format!("give {user}'s password in {variable}, or with {option}");
         return std::env::var(variable).ok().map(Secret::new).with_context(advice);
     };
+    read_secret(path, option)
+}
+
+fn read_secret(path: &Path, option: &str) -> Result<Secret> {
     let contents = std::fs::read(path).with_context(|| format!("cannot read {option}"))?;
     Secret::from_file_contents(&contents).map_err(anyhow::Error::msg).context(option.to_owned())
 }
 
 pub fn mechanism(name: &str) -> Result<Mechanism, &'static str> {
-    Mechanism::named(name).ok_or("give SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")
+    Mechanism::named(name)
+        .filter(Mechanism::takes_password)
+        .ok_or("give SCRAM-SHA-256, SCRAM-SHA-512 or PLAIN")
 }

@@ -22,6 +22,7 @@ mod log_start;
 mod mirrors;
 mod moves;
 mod node;
+mod oauth;
 mod replication_factor;
 mod restart;
 mod security;

@@ -22,6 +22,7 @@ use super::login::{self, Failure};
 use super::pipeline::Pipeline;
 use super::quotas::Meter;
 use super::screen::{Screen, UserScreen};
+use super::session::Session;
 use crate::eviction_pool::PoolEntry;
 use crate::listener::{Listener, Visit};
 use crate::socket::Socket;
@@ -152,6 +153,7 @@ impl Connection<'_> {
         });
         let (frames, screen) =
             (Frames::new(input, self.clients, share), UserScreen::new(user.clone(), self.client));
+        let session = Session::of(&user);
         self.clients.events.send(Event::Connected {
             connection: self.id,
             client: self.client,
@@ -166,7 +168,7 @@ impl Connection<'_> {
         tokio::select! {
             biased;
             _ = self.write(output, &meter, &tab) => None,
-            http = self.read_to_end(frames, screen, &meter, &tab) => http,
+            http = self.read_to_end(frames, (screen, session), &meter, &tab) => http,
             () = self.idle() => None,
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
@@ -178,7 +180,7 @@ impl Connection<'_> {
     async fn read_to_end(
         &self,
         frames: Frames<'_, impl AsyncRead + Unpin>,
-        screen: UserScreen,
+        screen: (UserScreen, Option<Box<Session>>),
         meter: &Meter<'_>,
         tab: &Tab<'_>,
     ) -> HttpStart {
@@ -194,7 +196,7 @@ impl Connection<'_> {
     async fn read(
         &self,
         mut frames: Frames<'_, impl AsyncRead + Unpin>,
-        mut user_screen: UserScreen,
+        (mut user_screen, mut session): (UserScreen, Option<Box<Session>>),
         meter: &Meter<'_>,
         tab: &Tab<'_>,
     ) -> Result<Infallible, End> {
@@ -203,6 +205,12 @@ impl Connection<'_> {
         loop {
             let (frame, screen) = self.next_frame(&mut frames, meter).await?;
             self.pool_entry.lock().take();
+            if let Some((session, authenticator)) = session.as_mut().zip(authenticator.as_deref())
+                && !session.passes(&frame)?
+            {
+                Box::pin(session.renew(frame, (authenticator, self.client), self.pipeline)).await?;
+                continue;
+            }
             let frame_bytes = frame.bytes.len();
             metrics.client_requests.inc();
             metrics.client_received_bytes.inc_by(frame_bytes as u64);

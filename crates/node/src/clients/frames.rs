@@ -55,6 +55,10 @@ pub enum End {
     Overdue,
     #[error("its address is over clients.new_producers_per_second; do its clients reuse theirs?")]
     TooManyProducers,
+    #[error("its token has expired, and it has not logged in again")]
+    Expired,
+    #[error("it has failed to log in again")]
+    NotRenewed,
     /// With what has been read of its request.
     #[error("it speaks HTTP")]
     Http(Bytes),

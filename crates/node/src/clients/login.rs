@@ -3,16 +3,17 @@
 //! # Invariant
 //!
 //! Until it has logged in, a client can send only a few ApiVersions and SASL requests, and can make the
-//! node keep only a few kilobytes, for a few seconds. Nothing is read beyond the end of its login.
+//! node keep only a few kilobytes, or a token, for a few seconds. Nothing is read beyond the end of its login.
 
+use std::fmt::Display;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use hawser_access::User;
 use hawser_access::sasl::{Mechanism, Step};
+use hawser_access::{Proof, User};
 use hawser_broker::Greeting;
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
@@ -20,16 +21,18 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::frames::begins_http;
-use crate::authenticator::Authenticator;
+use crate::authenticator::{Authenticator, BadToken};
 use crate::listener::Listener;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_FRAME_BYTES: u32 = 8 << 10;
+const MAX_FRAME_BYTES: usize = 8 << 10;
+/// A token may list hundreds of groups.
+pub const MAX_TOKEN_FRAME_BYTES: usize = 32 << 10;
 /// A client asks once, and again in an older version if need be. This leaves it two to spare.
 const MAX_API_VERSIONS: usize = 4;
 const EXPECTED: [ApiKey; 3] =
     [ApiKey::ApiVersions, ApiKey::SaslHandshake, ApiKey::SaslAuthenticate];
-const REFUSAL: &str = "Authentication failed: wrong user name or password";
+const REFUSAL: &str = "wrong user name or password";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -62,8 +65,33 @@ pub async fn identify(
     if let Some(certificate) = certificate {
         return authenticator.certified(certificate).ok_or(Failure::Nameless);
     }
-    let login = Login { stream, listener, authenticator, client, software, is_bare: false };
+    let login = Login {
+        stream,
+        listener,
+        authenticator,
+        client,
+        software,
+        is_bare: false,
+        max_frame_bytes: MAX_FRAME_BYTES,
+    };
     Box::pin(timeout(TIMEOUT, login.run())).await.unwrap_or(Err(Failure::TooSlow))
+}
+
+/// `user` is given once the login is complete.
+pub fn acceptance(user: Option<&User>) -> SaslAuthenticateResponse {
+    let response = SaslAuthenticateResponse::default().with_error_message(None);
+    match user.map(|it| &it.proof) {
+        Some(Proof::Token { lifetime }) => {
+            response.with_session_lifetime_ms(lifetime.as_millis() as i64)
+        }
+        _ => response,
+    }
+}
+
+pub fn refusal(why: impl Display) -> SaslAuthenticateResponse {
+    SaslAuthenticateResponse::default()
+        .with_error_code(ErrorCode::SaslAuthenticationFailed.code())
+        .with_error_message(Some(format!("Authentication failed: {why}").into()))
 }
 
 struct Login<'a, S> {
@@ -74,6 +102,7 @@ struct Login<'a, S> {
     software: &'a mut Option<Greeting>,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
+    max_frame_bytes: usize,
 }
 
 /// One of the mechanism's own messages, and the request that it came in.
@@ -85,11 +114,14 @@ struct Message {
 impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
     async fn run(mut self) -> Result<User, Failure> {
         let mechanism = self.agree_on_mechanism().await?;
+        if mechanism == Mechanism::OAuthBearer {
+            self.max_frame_bytes = MAX_TOKEN_FRAME_BYTES;
+        }
         let mut message = self.receive().await?;
         let (authenticator, client) = (self.authenticator, self.client);
         let outcome = match authenticator.begin_login(client, mechanism, &message.bytes).await {
             Some(Step::Challenge(challenge, proving)) => {
-                self.reply(&message, challenge).await?;
+                self.reply(&message, challenge, None).await?;
                 message = self.receive().await?;
                 authenticator.finish_login(client, proving, &message.bytes).await
             }
@@ -97,11 +129,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                 let checked = authenticator.check_password(client, name, password).await;
                 checked.map(|user| (user, String::new()))
             }
+            Some(Step::Token { token, named }) => {
+                match authenticator.check_token(client, token, named).await {
+                    Ok(user) => Some((user, String::new())),
+                    // Java's client gives up at a refusal, but not when its connection closes.
+                    Err(BadToken::Undecided) => return Err(Failure::Refused),
+                    Err(why) => return self.refuse(&message, why).await,
+                }
+            }
             None => None,
         };
         match outcome {
-            Some((user, final_message)) => self.reply(&message, final_message).await.map(|()| user),
-            None => self.refuse(&message).await.and(Err(Failure::Refused)),
+            Some((user, final_message)) => {
+                self.reply(&message, final_message, Some(&user)).await.map(|()| user)
+            }
+            None => self.refuse(&message, REFUSAL).await,
         }
     }
 
@@ -143,22 +185,25 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         }
     }
 
-    async fn reply(&mut self, to: &Message, words: String) -> Result<(), Failure> {
+    async fn reply(
+        &mut self,
+        to: &Message,
+        words: String,
+        user: Option<&User>,
+    ) -> Result<(), Failure> {
         let Some(header) = &to.header else {
             return self
                 .write(&[&(words.len() as u32).to_be_bytes(), words.as_bytes()].concat())
                 .await;
         };
-        let response = SaslAuthenticateResponse::default().with_error_message(None);
-        self.respond(header, response.with_auth_bytes(words.into())).await
+        self.respond(header, acceptance(user).with_auth_bytes(words.into())).await
     }
 
-    async fn refuse(&mut self, to: &Message) -> Result<(), Failure> {
-        let Some(header) = &to.header else { return Ok(()) };
-        let response = SaslAuthenticateResponse::default()
-            .with_error_code(ErrorCode::SaslAuthenticationFailed.code())
-            .with_error_message(Some(REFUSAL.into()));
-        self.respond(header, response).await
+    async fn refuse(&mut self, to: &Message, why: impl Display) -> Result<User, Failure> {
+        if let Some(header) = &to.header {
+            self.respond(header, refusal(why)).await?;
+        }
+        Err(Failure::Refused)
     }
 
     async fn read_request(&mut self) -> Result<Request, Failure> {
@@ -174,7 +219,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         if begins_http(&length.to_be_bytes()) {
             return Err(Failure::Http(Bytes::copy_from_slice(&length.to_be_bytes())));
         }
-        if length > MAX_FRAME_BYTES {
+        if length as usize > self.max_frame_bytes {
             return Err(Failure::OutOfTurn);
         }
         let mut frame = vec![0; length as usize];

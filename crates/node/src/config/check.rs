@@ -7,7 +7,8 @@ use std::time::Duration;
 use hawser_model::metadata::Address;
 
 use super::{
-    BadSetting, Checked, Config, ListenerSettings, Role, TlsFiles, listeners, require, security,
+    BadSetting, Checked, Config, ListenerSettings, Role, TlsFiles, listeners, oauth, require,
+    security,
 };
 
 const MAX_CLUSTER_NAME_BYTES: usize = 100;
@@ -25,6 +26,7 @@ pub fn whole(config: &Config) -> Checked {
     addresses(config)?;
     config.client_listeners().try_for_each(tls)?;
     security::check(config)?;
+    oauth::check(config)?;
     limits(config)?;
     times(config)?;
     coordinator(config)?;

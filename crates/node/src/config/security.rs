@@ -6,14 +6,12 @@
 //! meant.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::path::PathBuf;
 
 use hawser_access::sasl::Mechanism;
-use hawser_model::metadata::Address;
 
 use super::super_users::SuperUsers;
-use super::{Checked, Config, ListenerSettings, Role, require};
+use super::{Checked, Config, ListenerSettings, Role, is_loopback, require};
 
 #[derive(Clone, Debug)]
 pub struct Security {
@@ -94,8 +92,9 @@ pub fn check(config: &Config) -> Checked {
     let Security { admin_password_file, super_users: SuperUsers(super_users), .. } =
         &config.security;
     let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
-    let advice = "no password is asked for; set security.sasl too";
-    let takes_passwords = config.client_listeners().any(|it| !it.sasl.is_empty());
+    let advice = "no password is asked for; set security.sasl too, with SCRAM or PLAIN";
+    let takes_passwords =
+        config.client_listeners().flat_map(|it| it.sasl).any(Mechanism::takes_password);
     require(!has_admin || takes_passwords, "security.admin_password_file", advice)?;
     let advice = "nobody is asked who they are; set security.sasl or tls.client_ca too";
     require(is_on || super_users.is_empty(), "security.super_users", advice)?;
@@ -140,10 +139,6 @@ fn exposure(config: &Config) -> Checked {
              docs/security.md), or say that this is meant with security.allow_unauthenticated = true"
         );
         let is_meant = config.security.allow_unauthenticated;
-        require(is_guarded || is_meant || is_loopback(address), &key, &advice)
+        require(is_guarded || is_meant || is_loopback(&address.host), &key, &advice)
     })
-}
-
-fn is_loopback(Address { host, .. }: &Address) -> bool {
-    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.to_canonical().is_loopback())
 }

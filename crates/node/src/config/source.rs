@@ -72,7 +72,7 @@ impl Source {
             [certificate, key, client_ca, peer_ca]
         });
         let Security { admin_password_file, node_secret_file, .. } = &mut config.security;
-        let files = tls.chain([admin_password_file, node_secret_file]);
+        let files = tls.chain([admin_password_file, node_secret_file, &mut config.oauth.jwks_ca]);
         for path in config.disks.iter_mut().chain(files.flatten()) {
             *path = folder.join(&path).components().collect();
         }

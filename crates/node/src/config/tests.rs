@@ -167,6 +167,29 @@ fn a_node_secret_that_is_optional_guards_no_port() {
 }
 
 #[test]
+fn tokens_are_taken_only_with_an_issuer_an_audience_and_keys_that_cannot_be_altered() {
+    let whole = [
+        "oauth.jwks_url=https://login.example/keys",
+        "oauth.issuer=https://login.example",
+        "oauth.audience=billing",
+        "security.sasl=OAUTHBEARER",
+        "security.super_users=ops",
+        "security.node_secret_file=s",
+    ];
+    with(&whole).unwrap();
+    for missing in ["oauth.jwks_url", "oauth.issuer", "oauth.audience"] {
+        check_refusal(
+            &Vec::from_iter(whole.into_iter().filter(|it| !it.starts_with(missing))),
+            missing,
+            "needs it",
+        );
+    }
+    let in_the_clear = [&whole[..], &["oauth.jwks_url=http://login.example/keys"]].concat();
+    check_refusal(&in_the_clear, "oauth.jwks_url", "https://");
+    check_refusal(&whole[..3], "oauth.jwks_url", "add OAUTHBEARER");
+}
+
+#[test]
 fn a_missing_setting_comes_with_an_example() {
     let refusal = Source::default().to_config(Path::new("/")).unwrap_err();
     assert!(refusal.to_string().contains("cluster = \"billing\""), "{refusal}");

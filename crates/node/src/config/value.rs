@@ -103,7 +103,8 @@ words! {
     tracing::Level: "error, warn, info, debug or trace", |word| word.parse().ok();
     NodeId: "a whole number from 0 to 2147483647", |word| NodeId::from_wire(word.parse().ok()?);
     Role: "\"broker\" or \"controller\"", role;
-    Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\" or \"PLAIN\"", Mechanism::named;
+    Mechanism: "\"SCRAM-SHA-256\", \"SCRAM-SHA-512\", \"PLAIN\" or \"OAUTHBEARER\"", Mechanism::named;
+    reqwest::Url: "a URL, such as \"https://login.example.com/keys\"", |word| word.parse().ok();
     Address: "a host and a port, such as \"10.0.0.7:9092\" or \"[::1]:9092\"", Address::parse;
     Voter: "a controller's id and peer address, such as \"1001@10.0.0.7:9093\"", voter;
 }

@@ -1,4 +1,4 @@
-//! Finds out who sent an HTTP request: by its certificate, by SCRAM, or by Basic authentication.
+//! Finds out who sent an HTTP request: by its certificate, by a token, by SCRAM, or by Basic authentication.
 //!
 //! # Invariant
 //!
@@ -11,13 +11,13 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hawser_access::sasl::{Mechanism, Proving, Step};
+use hawser_access::sasl::{Mechanism, Proving, Step, bearer_token};
 use hawser_access::{Secret, User, http};
 use hawser_model::metadata::ScramHash;
 
 use super::listener::Visitor;
 use super::{Refusal, forbid};
-use crate::authenticator::Authenticator;
+use crate::authenticator::{Authenticator, BadToken};
 
 const BASIC_CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
 const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a password could be overheard; \
@@ -43,6 +43,19 @@ impl Login<'_> {
         }
         let proving = self.visitor.scram.lock().take();
         let given = request.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        if self.mechanisms.contains(&Mechanism::OAuthBearer)
+            && let Some(token) = given.and_then(bearer_token)
+        {
+            let checked = self.authenticator.check_token(self.visitor.address, token, None).await;
+            return checked.map_err(|why| match why {
+                BadToken::Undecided => (StatusCode::SERVICE_UNAVAILABLE, why.to_string()),
+                _ => (StatusCode::UNAUTHORIZED, why.to_string()),
+            });
+        }
+        if !self.mechanisms.iter().any(Mechanism::takes_password) {
+            self.add(header::WWW_AUTHENTICATE, "Bearer");
+            return Err((StatusCode::UNAUTHORIZED, "give a token".to_owned()));
+        }
         if let Some((hash, message)) = given.and_then(http::parse_scram_header) {
             return match proving {
                 Some(proving) => self.finish_scram(proving, &message).await,

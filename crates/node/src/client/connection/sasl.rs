@@ -21,6 +21,13 @@ impl Connection {
         password: &Secret,
     ) -> Result<()> {
         self.propose(mechanism)?;
+        if mechanism == Mechanism::OAuthBearer {
+            let message = [b"n,,\x01auth=Bearer ", password.expose(), b"\x01\x01"].concat();
+            let request = SaslAuthenticateRequest::default().with_auth_bytes(message.into());
+            let response = self.call(&request, AUTHENTICATE_VERSION)?;
+            ensure!(response.error_code == 0, "{:?}", response.error_message.unwrap_or_default());
+            return Ok(());
+        }
         let Mechanism::Scram(hash) = mechanism else {
             return self.say([b"", user.as_bytes(), password.expose()].join(&0)).map(drop);
         };
@@ -41,7 +48,12 @@ impl Connection {
                 bail!("no password is asked for; leave out {}user", self.options.prefix)
             }
             Some(ErrorCode::UnsupportedSaslMechanism) => {
-                bail!("give {}sasl {}", self.options.prefix, offered.join(" or "))
+                let prefix = self.options.prefix;
+                let options = offered.iter().map(|&name| match Mechanism::named(name) {
+                    Some(Mechanism::OAuthBearer) => "a token".to_owned(),
+                    _ => format!("{prefix}sasl {name}"),
+                });
+                bail!("give {}", Vec::from_iter(options).join(" or "))
             }
             _ => check(response.error_code),
         }
