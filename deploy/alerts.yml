@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: The broker's state machine thread on {{ $labels.instance }} is nearly always busy
           action: Add brokers, or have producers send larger batches.
+      - alert: HawserCertificateExpiring
+        expr: hawser_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.setting }} on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          action: Replace its file. If that has been done, the node's log says why it keeps the old one.
       - alert: HawserConnectionsRefused
         expr: rate(hawser_client_connections_refused_total[5m]) > 0
         for: 10m

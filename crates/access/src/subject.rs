@@ -6,8 +6,8 @@
 //! over. Earlier releases spelt some subjects differently, and what was granted or denied under that
 //! spelling still holds.
 
-use x509_cert::Certificate;
 use x509_cert::attr::AttributeTypeAndValue;
+use x509_cert::certificate::{CertificateInner, Raw};
 use x509_cert::der::{Decode, Encode, Tag, Tagged};
 use x509_cert::name::{Name, RelativeDistinguishedName};
 
@@ -28,7 +28,7 @@ const TEXT_TAGS: [Tag; 4] =
 
 /// `None` if the certificate is malformed or has no subject.
 pub fn name_in(certificate: &[u8]) -> Option<String> {
-    spell(Certificate::from_der(certificate).ok()?.tbs_certificate().subject())
+    spell(CertificateInner::<Raw>::from_der(certificate).ok()?.tbs_certificate().subject())
 }
 
 /// How releases before feature level 3 spelt this name, if they spelt it differently.

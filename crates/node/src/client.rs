@@ -55,6 +55,8 @@ pub fn tls_config(
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);
     let Some((chain, key)) = identity else { return Ok(config.with_no_client_auth().into()) };
+    pem_files::ensure_client_can_show(&chain)
+        .with_context(|| format!("{prefix}tls-certificate"))?;
     let key = pem_files::private_key(&key).with_context(|| format!("{prefix}tls-key"))?;
     let advice =
         || format!("give {prefix}tls-key a PEM file with the certificate's unencrypted key");

@@ -82,7 +82,7 @@ pub struct Advertise {
     pub peer: Option<Address>,
 }
 
-/// PEM files. With a certificate, clients must speak TLS.
+/// With a certificate, clients must speak TLS.
 #[derive(Clone, Debug, Default)]
 pub struct TlsFiles {
     /// Turns on TLS for clients, which hides records and passwords from the network. It is off by
@@ -90,7 +90,10 @@ pub struct TlsFiles {
     /// traffic. Mutual TLS on every connection, with ACLs, cost about 24% more CPU at 100,000
     /// events a second. See journal/security.md.
     pub certificate: Option<PathBuf>,
+    /// By default the key is in the certificate's file.
     pub key: Option<PathBuf>,
+    /// Opens those of the files that are encrypted.
+    pub password_file: Option<PathBuf>,
     /// If set, a client can authenticate with a certificate signed by this authority.
     ///
     /// That gives clients identities and ACLs without passwords. It is off by default because it

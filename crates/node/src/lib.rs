@@ -63,4 +63,4 @@ mod usage;
 pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;
 pub use preflight::check;
-pub use tls::{crypto_provider, pem_files};
+pub use tls::{crypto_provider, key_stores, pem_files};

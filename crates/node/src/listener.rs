@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::config::{Config, Role};
 use crate::eviction_pool::PoolEntry;
+use crate::metrics::Metrics;
 use crate::tls::Tls;
 
 #[derive(Default)]
@@ -43,7 +44,7 @@ pub struct Visit {
 
 impl Listener {
     /// The main one comes first. A node without a broker has only that, for its HTTP port.
-    pub fn all(config: &Config) -> Result<Vec<Arc<Self>>> {
+    pub fn all(config: &Config, metrics: &Metrics) -> Result<Vec<Arc<Self>>> {
         let is_super = config.security.allow_unauthenticated || !config.authenticates_clients();
         let used = config
             .client_listeners()
@@ -51,7 +52,7 @@ impl Listener {
         let listeners = used.zip(0..).map(|(settings, id)| {
             Ok(Arc::new(Self {
                 id: ListenerId(id),
-                tls: Tls::start(config, settings)?,
+                tls: Tls::start(config, settings, metrics)?,
                 mechanisms: settings.sasl.clone(),
                 anonymous: (!settings.authenticates())
                     .then(|| User { is_super, ..User::anonymous() }),

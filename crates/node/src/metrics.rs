@@ -20,6 +20,7 @@ use hawser_model::metadata::Cluster;
 use hawser_model::text::escape_lines;
 use hawser_protocol::peer::status_query::{GroupLag, Overview};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
@@ -75,6 +76,9 @@ metrics! {
     /// TLS handshakes on the Kafka port that failed. If it rises, some client does not speak TLS,
     /// does not trust this node, or has no valid certificate.
     client_handshakes_failed: Counter,
+    /// When a certificate of this node expires, or an intermediate of it, in Unix seconds. From then on
+    /// new connections fail. Replace its file, which is read again within seconds.
+    certificate_expiry_timestamp_seconds: Family<[(&'static str, String); 1], Gauge>,
     /// Failed logins, on the Kafka port or over HTTP. If it rises, a client has a wrong password or
     /// someone is guessing passwords.
     logins_refused: Counter,

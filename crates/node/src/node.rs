@@ -94,7 +94,7 @@ impl<'a> Node<'a> {
         let kafka_ports = kafka_ports.collect::<Result<_>>()?;
         let threads = is_broker.then(|| BrokerThreads::start(&config.process)).transpose()?;
 
-        let node = Self::new(config, threads.as_ref(), Listener::all(config)?)?;
+        let node = Self::new(config, threads.as_ref())?;
         node.folders.vet(&node.owner)?;
         tokio::spawn(Arc::clone(&node.peers).accept(peer_port.open()?));
         node.start_controller()?;
@@ -105,11 +105,7 @@ impl<'a> Node<'a> {
         Ok(node)
     }
 
-    fn new(
-        config: &'a Config,
-        threads: Option<&BrokerThreads>,
-        listeners: Vec<Arc<Listener>>,
-    ) -> Result<Self> {
+    fn new(config: &'a Config, threads: Option<&BrokerThreads>) -> Result<Self> {
         let roles = Roles {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
@@ -136,6 +132,7 @@ impl<'a> Node<'a> {
             control,
         };
         let metrics = Arc::new(Metrics::default());
+        let listeners = Listener::all(config, &metrics)?;
         let owner = Owner { cluster: config.cluster.clone(), node: config.id };
         let folders = Folders::new(config);
         let store = || {

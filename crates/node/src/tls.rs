@@ -7,7 +7,10 @@
 //! old one in service. No stranger's handshake runs on a thread that carries requests or heartbeats.
 
 mod callers;
+mod certificate;
+mod client_trust;
 mod credentials;
+pub mod key_stores;
 pub mod pem_files;
 mod proof;
 mod renewal;
@@ -18,6 +21,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::BufReader;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -27,10 +31,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use self::certificate::Certificate;
 use self::credentials::Credentials;
 pub use self::credentials::crypto_provider;
 use self::renewal::Loader;
 use crate::config::{Config, ListenerSettings};
+use crate::metrics::Metrics;
 use crate::socket::Socket;
 use crate::threads;
 
@@ -52,14 +58,21 @@ pub struct Tls {
 
 impl Tls {
     /// `None` if the listener does not ask for TLS.
-    pub fn start(config: &Config, listener: ListenerSettings) -> Result<Option<Arc<Self>>> {
+    pub fn start(
+        config: &Config,
+        listener: ListenerSettings,
+        metrics: &Metrics,
+    ) -> Result<Option<Arc<Self>>> {
         if listener.tls.certificate.is_none() {
             return Ok(None);
         }
         let mut loader = Loader::new(config, listener);
         let tls = Arc::new(Self::new(loader.load(None)?.expect("none were loaded before"))?);
         let reloaded = Arc::clone(&tls);
-        let reload = move || reloaded.reload(loader);
+        let setting = [("setting", listener.key("tls.certificate"))];
+        let expiry = metrics.certificate_expiry_timestamp_seconds.get_or_create(&setting).clone();
+        expiry.set(tls.expiry());
+        let reload = move || reloaded.reload(loader, &expiry);
         threads::spawn_small("certificates".to_owned(), reload)?;
         Ok(Some(tls))
     }
@@ -113,7 +126,17 @@ impl Tls {
         self.current.read().peers.clone().expect("links ask only if they are covered")
     }
 
-    fn reload(&self, mut loader: Loader) {
+    /// When the first certificate of the chain in use expires, in Unix seconds.
+    fn expiry(&self) -> i64 {
+        let current = self.current.read();
+        let chain = current.chain.iter().flat_map(|it| Certificate::parse(it));
+        chain
+            .map(|it| it.body().validity().not_after.to_unix_duration().as_secs() as i64)
+            .min()
+            .unwrap_or(0)
+    }
+
+    fn reload(&self, mut loader: Loader, expiry: &Gauge) {
         let mut refusals = 0u64;
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
@@ -122,6 +145,7 @@ impl Tls {
             match outcome {
                 Ok(Some(credentials)) => {
                     *self.current.write() = credentials;
+                    expiry.set(self.expiry());
                     tracing::info!("reloaded the TLS files");
                 }
                 Err(error) if refusals % REFUSALS_PER_WARNING == 1 => {
@@ -164,7 +188,11 @@ pub mod tests {
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
     use tokio_rustls::rustls::client::Resumption;
-    use tokio_rustls::rustls::{ClientConfig, ClientConnection, HandshakeKind, Stream};
+    use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
+    use tokio_rustls::rustls::{
+        ALL_VERSIONS, ClientConfig, ClientConnection, HandshakeKind, RootCertStore,
+        ServerConnection, Stream,
+    };
 
     use super::credentials::{Alternatives, Pems};
     use super::*;
@@ -181,7 +209,7 @@ pub mod tests {
             &TlsFiles { certificate, key, client_ca, peer_ca, ..TlsFiles::default() },
         )
         .unwrap();
-        let alternatives = Alternatives { passwords: false, node_secret: true };
+        let alternatives = Alternatives { passwords: false, node_secret: true, links_nodes: true };
         Tls::new(pems.credentials(alternatives).unwrap()).unwrap()
     }
 
@@ -215,6 +243,33 @@ pub mod tests {
         called.flush().await.unwrap();
         Stream::new(&mut client, &mut caller).read_exact(&mut [0]).unwrap();
         client.handshake_kind().unwrap()
+    }
+
+    #[test]
+    fn a_trusted_certificate_is_worth_nothing_without_its_key() {
+        let tls = tls();
+        let Credentials { chain, clients, .. } = &*tls.current.read();
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(chain.clone());
+        let other_key = rcgen::KeyPair::generate().unwrap().serialize_der().try_into().unwrap();
+        let other_key = crypto_provider().key_provider.load_private_key(other_key).unwrap();
+        let stolen = Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain.clone(), other_key)));
+        let own = Arc::clone(&tls.for_peers().1.config().client_auth_cert_resolver);
+        for version in ALL_VERSIONS {
+            let outcomes = [own.clone(), stolen.clone()].map(|identity| {
+                let config = ClientConfig::builder_with_provider(crypto_provider())
+                    .with_protocol_versions(&[version])
+                    .unwrap();
+                let config = config
+                    .with_root_certificates(roots.clone())
+                    .with_client_cert_resolver(identity);
+                let client =
+                    ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+                let server = ServerConnection::new(Arc::clone(clients.config())).unwrap();
+                proof::shake_hands([client.into(), server.into()]).is_ok()
+            });
+            assert_eq!(outcomes, [true, false], "{version:?}");
+        }
     }
 
     #[tokio::test]

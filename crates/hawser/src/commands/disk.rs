@@ -15,7 +15,7 @@ use crate::remote::{Brokers, Target};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add a disk to a running broker, or bring back one that failed and was repaired or replaced
-    Open(Open),
+    Open(Box<Open>),
     /// Show what a stopped broker's disk holds: its replicas, their batches, or their records
     Dump(dump::Arguments),
 }
@@ -37,7 +37,7 @@ pub struct Open {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Open(arguments) => open(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Open(arguments) => open(*arguments).map(|()| ExitCode::SUCCESS),
         Command::Dump(arguments) => dump::run(&arguments),
     }
 }

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod browser;
+mod certificates;
 mod client;
 mod command_line;
 mod configs;

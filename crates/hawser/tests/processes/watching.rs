@@ -113,14 +113,18 @@ fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Res
         assert!(names.len() > 10, "{file} names hardly any metric");
         missing.extend(names);
     }
+    let authority = hawser_harness::Authority::new()?;
+    let with_tls = one_broker().set("tls.certificate", authority.issue("node")?).start()?;
     let scraped = wait_until("every metric to be seen", || {
-        for metrics in cluster.nodes().iter().filter_map(|node| node.metrics().ok()) {
+        for metrics in
+            cluster.nodes().iter().chain(with_tls.nodes()).filter_map(|node| node.metrics().ok())
+        {
             missing.retain(|name| metrics.sum(name).is_none());
         }
         missing.is_empty()
     });
     assert!(scraped.is_ok(), "no node has {missing:?}");
-    cluster.finish()
+    cluster.finish().and(with_tls.finish())
 }
 
 #[test]

@@ -87,16 +87,16 @@ fn overlap(one: &Address, other: &Address) -> bool {
 }
 
 fn tls(listener: ListenerSettings) -> Checked {
-    let TlsFiles { certificate, key, client_ca, peer_ca, peer_ca_optional } = listener.tls;
+    let TlsFiles { certificate, key, password_file, client_ca, peer_ca, peer_ca_optional } =
+        listener.tls;
     let require = |holds, field, advice| require(holds, &listener.key(field), advice);
-    let is_wanted = [key, client_ca, peer_ca].iter().any(|it| it.is_some());
+    let is_wanted = [key, password_file, client_ca, peer_ca].iter().any(|it| it.is_some());
     require(
         certificate.is_some() || !is_wanted,
         "tls.certificate",
         "TLS needs one; give its file",
     )?;
-    require(peer_ca.is_some() || !peer_ca_optional, "tls.peer_ca_optional", "set tls.peer_ca too")?;
-    require(key.is_some() || certificate.is_none(), "tls.key", "give the certificate's key file")
+    require(peer_ca.is_some() || !peer_ca_optional, "tls.peer_ca_optional", "set tls.peer_ca too")
 }
 
 fn limits(config: &Config) -> Checked {

@@ -27,6 +27,7 @@ keys! {
     sasl,
     tls.certificate,
     tls.key,
+    tls.password_file,
     tls.client_ca,
 }
 
@@ -45,6 +46,7 @@ keys! {
     advertise.peer,
     tls.certificate,
     tls.key,
+    tls.password_file,
     tls.client_ca,
     tls.peer_ca,
     tls.peer_ca_optional,

@@ -68,9 +68,11 @@ impl Source {
             return Err(BadSetting::new(key, format!("it is missing; add, say, {example}")));
         }
         let tls = config.listeners.values_mut().map(|it| &mut it.tls).chain([&mut config.tls]);
-        let tls = tls.flat_map(|TlsFiles { certificate, key, client_ca, peer_ca, .. }| {
-            [certificate, key, client_ca, peer_ca]
-        });
+        let tls = tls.flat_map(
+            |TlsFiles { certificate, key, password_file, client_ca, peer_ca, .. }| {
+                [certificate, key, password_file, client_ca, peer_ca]
+            },
+        );
         let Security { admin_password_file, node_secret_file, .. } = &mut config.security;
         let files = tls.chain([admin_password_file, node_secret_file, &mut config.oauth.jwks_ca]);
         for path in config.disks.iter_mut().chain(files.flatten()) {

@@ -9,11 +9,28 @@ use anyhow::{Context, Result, bail, ensure};
 use pem::Pem;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use super::certificate::Certificate;
+
 pub fn certificates(file: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
-    let found = sections(file)?.into_iter().filter(|it| it.tag() == "CERTIFICATE");
+    let sections = sections(file)?;
+    ensure!(
+        sections.iter().all(|it| it.tag() != "PKCS7"),
+        "this is a PKCS#7 bundle; convert it with `openssl pkcs7 -print_certs -in FILE -out chain.pem`"
+    );
+    let found = sections.into_iter().filter(|it| it.tag() == "CERTIFICATE");
     let found = Vec::from_iter(found.map(|it| it.into_contents().into()));
     ensure!(!found.is_empty(), "give a PEM file of certificates");
     Ok(found)
+}
+
+/// A node takes more than rustls's client, which cannot show a certificate of version 1.
+pub fn ensure_client_can_show(chain: &[CertificateDer]) -> Result<()> {
+    ensure!(
+        !chain.iter().take(1).flat_map(|it| Certificate::parse(it)).any(|it| it.is_version_1()),
+        "the certificate is of X.509 version 1; reissue it with `openssl req -x509 -key KEY -subj \
+         SUBJECT -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE`"
+    );
+    Ok(())
 }
 
 pub fn private_key(file: &[u8]) -> Result<PrivateKeyDer<'static>> {
@@ -29,17 +46,22 @@ fn key_section(file: &[u8]) -> Result<Pem> {
     let key = sections(file)?.into_iter().find(|it| it.tag().ends_with("PRIVATE KEY"));
     let key = key.context("give a PEM file with a private key")?;
     ensure!(
-        !key.tag().starts_with("ENCRYPTED") && key.headers().get("DEK-Info").is_none(),
+        key.headers().get("DEK-Info").is_none(),
+        "the key has OpenSSL's obsolete encryption; encrypt it anew with `openssl pkcs8 -topk8 -v2 \
+         aes256 -in FILE -out key.pem`"
+    );
+    ensure!(
+        !key.tag().starts_with("ENCRYPTED"),
         "the key is encrypted; decrypt it with `openssl pkey -in FILE -out key.pem`"
     );
     Ok(key)
 }
 
-fn sections(file: &[u8]) -> Result<Vec<Pem>> {
+pub(super) fn sections(file: &[u8]) -> Result<Vec<Pem>> {
     match file {
         [0xfe, 0xed, 0xfe, 0xed, ..] => bail!(
             "this is a Java key store; convert it with `keytool -importkeystore -srckeystore FILE \
-             -destkeystore store.p12`, and then `openssl pkcs12 -in store.p12 -noenc -out store.pem`"
+             -destkeystore store.p12`"
         ),
         [0x30, 0x80..=0x84, ..] => bail!(
             "this is PKCS#12 or DER, not PEM; convert it with `openssl pkcs12 -in FILE -noenc -out \

@@ -8,11 +8,10 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use tokio_rustls::rustls::{ClientConnection, Connection, ServerConnection};
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
 use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
 use x509_cert::ext::pkix::ExtendedKeyUsage;
 
+use super::certificate::Certificate;
 use super::credentials::Credentials;
 use super::names_host;
 
@@ -25,12 +24,12 @@ pub fn links_nodes(credentials: &Credentials, peer_host: &str) -> Result<()> {
     shake_hands([caller.into(), called.into()]).with_context(|| {
         format!(
             "setting `tls.certificate`: nodes cannot link with it; it must be signed under \
-             tls.peer_ca, be valid now, name {peer_host}, and allow serverAuth"
+             tls.peer_ca, be of version 3 and valid now, name {peer_host}, and allow serverAuth"
         )
     })
 }
 
-fn shake_hands(mut ends: [Connection; 2]) -> Result<()> {
+pub(super) fn shake_hands(mut ends: [Connection; 2]) -> Result<()> {
     while ends.iter().any(|end| end.is_handshaking()) {
         let ([from, to], mut flight) = (&mut ends, Vec::new());
         while from.wants_write() {
@@ -49,11 +48,11 @@ fn shake_hands(mut ends: [Connection; 2]) -> Result<()> {
 
 /// What a client checks, but for the authority, since only the client knows which it trusts.
 pub fn serves_clients(credentials: &Credentials, kafka_host: &str) -> Result<()> {
-    let certificate = Certificate::from_der(&credentials.certificate)?;
-    let (signed, now) = (certificate.tbs_certificate(), SystemTime::now());
+    let certificate = Certificate::parse(&credentials.chain[0])?;
+    let (signed, now) = (certificate.body(), SystemTime::now());
     let (from, until) = (signed.validity().not_before, signed.validity().not_after);
     ensure!(
-        (from.to_system_time()..=until.to_system_time()).contains(&now),
+        certificate.is_valid_at(now),
         "the certificate is valid only from {from} until {until}"
     );
     let uses = signed.get_extension::<ExtendedKeyUsage>()?;
@@ -62,7 +61,7 @@ pub fn serves_clients(credentials: &Credentials, kafka_host: &str) -> Result<()>
         "the certificate does not allow serverAuth"
     );
     ensure!(
-        names_host(&credentials.certificate, kafka_host),
+        names_host(&credentials.chain[0], kafka_host),
         "the certificate does not name {kafka_host}"
     );
     Ok(())

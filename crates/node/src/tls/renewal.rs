@@ -25,12 +25,19 @@ pub struct Loader {
 impl Loader {
     pub fn new(config: &Config, listener: ListenerSettings) -> Self {
         let as_voter = config.controllers.iter().find(|voter| voter.id == config.id);
+        // A named listener's clients must not be able to join as nodes either.
+        let needs_peer_ca = listener.name.is_none()
+            || listener.tls.client_ca.is_some() && !config.demands_node_secret();
         Self {
             table: listener.key("tls"),
-            files: listener.tls.clone(),
+            files: TlsFiles {
+                peer_ca: config.tls.peer_ca.clone().filter(|_| needs_peer_ca),
+                ..listener.tls.clone()
+            },
             alternatives: Alternatives {
                 passwords: !listener.sasl.is_empty(),
                 node_secret: config.demands_node_secret(),
+                links_nodes: listener.name.is_none(),
             },
             peer_host: as_voter.map_or(config.advertised_peer(), |it| &it.address).host.clone(),
             kafka_host: listener.advertised.host.clone(),

@@ -5,23 +5,27 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hawser_node::client::{self, Certificates, Options};
+use hawser_node::key_stores::Password;
 use hawser_node::{crypto_provider, pem_files};
 use rustls::ClientConfig;
 use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
 
-use super::HEADING;
+use super::{HEADING, read_secret};
 
 #[derive(Default, clap::Args)]
 pub struct TlsFiles {
-    /// Use TLS, and trust the authorities in this PEM file
+    /// Use TLS, and trust the authorities in this file
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
-    /// Authenticate with the client certificate in this PEM file
+    /// Authenticate with the client certificate in this file
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_CERTIFICATE", value_name = "FILE")]
     tls_certificate: Option<PathBuf>,
     /// The client certificate's private key [default: in the certificate's file]
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_KEY", value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    /// A file that holds the password of those that are encrypted
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TLS_PASSWORD_FILE", value_name = "FILE")]
+    tls_password_file: Option<PathBuf>,
 }
 
 /// The contents of the TLS files.
@@ -31,7 +35,7 @@ pub struct Tls {
     identity: Option<(Certificates, Vec<u8>)>,
 }
 
-const BAD_KEY: &str = "give --tls-key a PEM file with the certificate's unencrypted key";
+const BAD_KEY: &str = "give --tls-key the certificate's key";
 
 impl TlsFiles {
     /// `None` if TLS was not asked for.
@@ -40,11 +44,20 @@ impl TlsFiles {
             anyhow::ensure!(self.tls_certificate.is_none(), "--tls-certificate needs --tls-ca too");
             return Ok(None);
         };
+        let source = "--tls-password-file";
+        let secret =
+            self.tls_password_file.as_ref().map(|it| read_secret(it, source)).transpose()?;
+        let password = Password { secret: secret.as_ref(), source };
         let identity = self.tls_certificate.as_ref().map(|path| {
-            let key = std::fs::read(self.tls_key.as_ref().unwrap_or(path)).context(BAD_KEY)?;
-            anyhow::Ok((certificates(path)?, key))
+            let chain = read(path, |it| pem_files::certificates(&password.open_identity(it)?))?;
+            anyhow::Ok((
+                chain,
+                read(self.tls_key.as_ref().unwrap_or(path), |it| password.open_identity(it))?,
+            ))
         });
-        Ok(Some(Tls { authorities: certificates(authorities)?, identity: identity.transpose()? }))
+        let authorities =
+            read(authorities, |it| pem_files::certificates(&password.open_authorities(it)?))?;
+        Ok(Some(Tls { authorities, identity: identity.transpose()? }))
     }
 }
 
@@ -68,7 +81,7 @@ impl Tls {
     }
 }
 
-fn certificates(path: &Path) -> Result<Certificates> {
-    let read = || pem_files::certificates(&std::fs::read(path)?);
+fn read<T>(path: &Path, open: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
+    let read = || open(&std::fs::read(path)?);
     read().with_context(|| format!("cannot use {}", path.display()))
 }
