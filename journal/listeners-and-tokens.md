@@ -28,3 +28,26 @@ There the node serves only paths that end in its boot nonce, which only a Kafka 
 
 Each of the secret and TLS can be optional for one rolling restart: a node then tries the strongest link first, and takes either kind. One switch for both was
 rejected, since a cluster that has a secret would have dropped it while TLS came in.
+
+## Tokens
+
+`jsonwebtoken` checks them, on the threads that hash passwords, and `reqwest` fetches the keys. Both use aws-lc-rs, as TLS and the object store do.
+
+| case | what happens | why |
+|---|---|---|
+| An unknown key | The login waits for one fetch that begins after it. Fetches are at least 2 s apart | A rotation fails no login, and strangers cannot flood the issuer |
+| The same, and the fetch fails | The connection closes unanswered | Java takes a refusal as fatal, and fails its writes |
+| The issuer is down at a start | The node starts | Otherwise its outage would stop replication, and every other listener |
+| A token has expired | No leeway, though `nbf` gets 30 s | A lifetime in the past would have clients re-authenticate without end |
+
+Keys are not stored, so a node that restarts during the issuer's outage takes no token until that ends. `file:///` serves teams that cannot accept this.
+A connection with a token reads the clock once for each request. Others test one pointer.
+
+## Certificates
+
+PKCS#12, DER and encrypted keys are turned into PEM in memory, by `p12-keystore` and `pkcs8`. rustls refuses certificates of version 1, and those that are trusted by
+themselves. OpenSSL would take both, at the price of a second TLS library. Neither kind has a chain, so `tls/client_trust.rs` checks them with a comparison or one signature, and the dates.
+Writing it showed that rustls lets any listed certificate sign others, so a client whose own certificate was listed could have become any user. Now only authorities do.
+
+A wrong guess: that the command line's second connection to a bootstrap address reaches the same broker. Behind a load balancer it does not, so a request that is refused as
+misdirected is sent once more, to the broker's advertised address.
