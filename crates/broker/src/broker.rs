@@ -204,6 +204,7 @@ impl Broker {
                     self.attach_disks();
                 }
             }
+            Event::Tier { id, result } => self.replicas.take_tier_result(env, id, result),
             Event::Stop if self.phase.is_stopping() => {}
             Event::Stop => {
                 tracing::info!("shutting down; handing over partition leaderships first");
@@ -312,6 +313,7 @@ impl Broker {
                 self.resume_waiters();
             }
             self.replicas.settle_backfills(&mut self.shared.env());
+            self.replicas.settle_tier(&mut self.shared.env());
             self.coordinators.review_shards(&mut self.shared.env(), &mut self.replicas);
             self.resume_waiters();
             self.coordinators.send_partition_adds(&mut self.shared.env());
@@ -503,6 +505,7 @@ impl Broker {
             heartbeat.transactions = self.coordinators.report_doubts(env, &mut self.replicas);
             heartbeat.unreachable = self.links.unreachable();
             heartbeat.rights_age = self.lease.rights_age(env.view);
+            heartbeat.upload_lag = self.replicas.upload_lag(env.view);
         }
         env.controller.send(env.view, env.out, report);
     }
@@ -547,6 +550,7 @@ impl Broker {
     /// All the metrics. This walks every replica and waiting request, so call it only on demand.
     pub fn metrics(&self) -> BrokerMetrics {
         let mut metrics = BrokerMetrics { waiting: self.requests.waiting(), ..self.traffic() };
+        metrics.upload_lag = self.replicas.upload_lag(&self.shared.view).unwrap_or_default();
         self.replicas.replicas().all().for_each(|it| metrics.count(&self.shared.view.cluster, it));
         metrics
     }

@@ -95,6 +95,10 @@ pub struct Settings {
     pub piece_entries: usize,
     /// How many replicas one step takes up, of work that can wait. Only tests change it.
     pub slice_replicas: usize,
+    /// Whether `tiering.url` is set. No topic can become tiered until every broker has it.
+    pub has_object_store: bool,
+    /// Smaller objects are uploaded only because of their age. Only tests change it.
+    pub small_object_bytes: u64,
     pub coordinator: hawser_coordinator::Settings,
     /// What the node's file gives for each dynamic setting. The broker adds those of this struct.
     pub in_file: Values,
@@ -133,6 +137,8 @@ impl Default for Settings {
             backfill_chunk_bytes: 4 << 20,
             piece_entries: 8192,
             slice_replicas: 250,
+            has_object_store: false,
+            small_object_bytes: 1 << 20,
             coordinator: hawser_coordinator::Settings::default(),
             in_file: Values::new(),
         }

@@ -243,6 +243,7 @@ impl ControllerLink {
                 unanswered_for: unanswered_for.saturating_sub(excused),
                 standbys,
                 feature_levels: FeatureLevels::SUPPORTED,
+                has_object_store: view.config.settings.has_object_store,
                 disks: Vec::new(),
                 unreadable_disks: 0,
             }));
@@ -256,6 +257,7 @@ impl ControllerLink {
             unanswered_for,
             standbys,
             rights_age: Duration::ZERO,
+            upload_lag: None,
             witness_report: WitnessReport::Seen(view.cluster.witness()),
             metadata_copy,
             clock,
@@ -308,10 +310,10 @@ impl ControllerLink {
         timeout: Duration,
         waiter: Waiter,
     ) {
-        use Request::{AdvanceLogStarts, Barrier, Status};
+        use Request::{AdvanceLogStarts, Barrier, Status, Tier};
         let now = view.now();
         if !view.config.security.authenticates
-            || matches!(request, Barrier | Status | AdvanceLogStarts(_))
+            || matches!(request, Barrier | Status | AdvanceLogStarts(_) | Tier(_))
         {
             let serial = self.asks.add(request.clone(), now, timeout, waiter);
             return self.send_ask(view, out, serial, request);

@@ -57,6 +57,7 @@ pub struct Disks {
 }
 
 /// What to read from a range of committed offsets.
+#[derive(Clone, Copy)]
 pub enum Query {
     /// Batches, starting with the one that contains the range's first offset.
     Batches {

@@ -57,6 +57,12 @@ pub enum Effect {
         slot: DiskSlot,
         command: Command,
     },
+    /// A command for the object store, which must get exactly one [`Event::Tier`](crate::Event::Tier),
+    /// even on a node that has no store.
+    Tier {
+        id: u64,
+        command: hawser_tiering::Command,
+    },
     /// The client quotas that the I/O layer must enforce from now on.
     Limit(Quotas),
     /// The topics whose batches the I/O layer must prepare from now on.

@@ -44,6 +44,7 @@ pub fn partition() -> Partition {
         evidence: Default::default(),
         skips: Vec::new(),
         leader_gaps: Default::default(),
+        tiered: None,
         moving: None,
     }
 }
@@ -89,6 +90,7 @@ pub fn shared() -> Shared {
         peer: address,
         disks: [(DISK, disk)].into(),
         feature_levels: FeatureLevels::SUPPORTED,
+        has_object_store: false,
     };
     let mut shared =
         Shared::new(config, Now { instant: Default::default(), wall: Timestamp::new(0) });

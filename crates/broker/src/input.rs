@@ -60,6 +60,10 @@ pub enum Event {
         slot: DiskSlot,
         event: DiskEvent,
     },
+    Tier {
+        id: u64,
+        result: Result<hawser_tiering::Reply, hawser_tiering::Failure>,
+    },
     /// Begins a controlled shutdown: the broker hands over its leaderships, closes its disks, and
     /// then emits [`Effect::Exit`](crate::Effect::Exit).
     Stop,

@@ -12,7 +12,7 @@
 //! | copies from other clusters | `mirrors` | |
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
 //! | the replica manager | `replica_manager` | `ReplicaManager` |
-//! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
+//! | its parts | `backfills`, `confirmation`, `stream`, `disks`, `log_start`, `tier`, `tail_budget`, `overload_detector` | the replica fetchers, `LogManager` |
 //! | the replicas | `replicas`, `commit_waits`, `compaction` | `Partition` |
 //! | lent to all | `env`: the `view`, the `outbox` and the `controller_link` | `MetadataCache`, `BrokerLifecycleManager` |
 //! | plain data | `waiter`, `event`, `config`, `metrics` | |
@@ -56,6 +56,7 @@ mod requests;
 mod stream;
 mod tail_budget;
 mod tick_budget;
+mod tier;
 mod view;
 mod waiter;
 

@@ -64,7 +64,7 @@ impl StartProposals {
             let log = &replica.log;
             let start = LogStart { epoch, offset: offset.min(log.committed()) };
             let partition = replica.partition;
-            (start.offset > log.start()).then_some(StartProposal { partition, start, reason })
+            (start.offset > log.earliest()).then_some(StartProposal { partition, start, reason })
         });
         match proposal {
             Some(proposal) => self.queued.push((proposal, waiter)),

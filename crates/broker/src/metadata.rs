@@ -46,10 +46,12 @@ impl Affected {
 
     fn note(&mut self, own: NodeId, cluster: &Cluster, record: &Record) {
         self.intakes |= crate::intakes::are_changed_by(cluster, record);
-        self.metadata_answers |= !matches!(record, Record::LogStart(..));
+        self.metadata_answers |= !matches!(record, Record::LogStart(..) | Record::Tiered(..));
         self.writes |= match record {
             Record::Broker(broker) => broker.id == own,
-            Record::Partition(id, _) | Record::LogStart(id, _) => cluster.partition(*id).is_none(),
+            Record::Partition(id, _) | Record::LogStart(id, _) | Record::Tiered(id, _) => {
+                cluster.partition(*id).is_none()
+            }
             _ => true,
         };
         match record {
@@ -61,6 +63,7 @@ impl Affected {
             | Record::TopicDefaults(_)
             | Record::Mirror(_)
             | Record::RemoveMirror(_)
+            | Record::FolderPurged(_)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
             Record::Access(_) => self.access = true,
@@ -73,7 +76,7 @@ impl Affected {
                 self.add(own, topic.flat_map(metadata::Topic::partitions));
                 self.deletion |= matches!(record, Record::RemoveTopic(_));
             }
-            Record::LogStart(id, _) => {
+            Record::LogStart(id, _) | Record::Tiered(id, _) => {
                 self.add(own, cluster.partition(*id).map(|it| (*id, it)));
             }
             Record::Partition(id, new) => {

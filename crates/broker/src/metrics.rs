@@ -5,6 +5,7 @@ mod wait_histogram;
 use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Partition};
+use hawser_protocol::peer::admin::UploadLag;
 use hawser_protocol::peer::control::DiskReport;
 use hawser_replication::LocalReplica;
 use hawser_storage::ScrubProgress;
@@ -33,6 +34,7 @@ pub struct BrokerMetrics {
     pub moving: u64,
     pub disks: Vec<DiskMetrics>,
     pub waiting: WaitingRequests,
+    pub upload_lag: UploadLag,
 }
 
 #[derive(Clone, Debug)]

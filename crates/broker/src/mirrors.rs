@@ -145,7 +145,7 @@ fn open_to_copies(
         && replicas.takes_records(leading, bytes).is_ok();
     let has_loss = partition.losses().next().is_some();
     is_open.then(|| {
-        (replica_id, CopiedLog { start: log.start(), end: log.end(), last: None, has_loss })
+        (replica_id, CopiedLog { start: log.earliest(), end: log.end(), last: None, has_loss })
     })
 }
 

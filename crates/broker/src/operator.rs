@@ -121,6 +121,9 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
             let advice = "records are deleted through Kafka's DeleteRecords request only";
             Err(Rejection::new(ErrorCode::InvalidRequest, advice))
         }
+        Request::Tier(_) => {
+            Err(Rejection::new(ErrorCode::InvalidRequest, "only brokers report uploads"))
+        }
         Request::ChangeAccess(_) => {
             let advice = "users and ACLs are changed through Kafka's requests only";
             Err(Rejection::new(ErrorCode::InvalidRequest, advice))

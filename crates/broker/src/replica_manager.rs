@@ -17,6 +17,7 @@ mod producer_memory;
 mod reports;
 mod scanning;
 mod settling;
+mod tiering;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -46,6 +47,7 @@ use crate::overload_detector::OverloadDetector;
 use crate::replicas::{Hosted, Leading, Replicas};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
+use crate::tier::Tier;
 use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
 use passed_over::PassedOver;
@@ -71,6 +73,7 @@ pub struct ReplicaManager {
     mending: Every,
     confirmations: Confirmations,
     start_proposals: StartProposals,
+    tier: Tier,
     tails: TailBudget,
     overload_detector: OverloadDetector,
     agenda: Agenda,
@@ -186,7 +189,7 @@ impl ReplicaManager {
         self.disks.withdraw_reads(env.out, connection);
     }
 
-    /// See [`Disks::read`].
+    /// Reads from the disk, or from the object store if the range starts there. See [`Disks::read`].
     pub fn read(
         &mut self,
         env: &mut Env,
@@ -195,7 +198,12 @@ impl ReplicaManager {
         query: Query,
         waiter: Waiter,
     ) {
-        self.disks.read(env, self.replicas.get(replica_id), range, query, waiter);
+        match self.replicas.get(replica_id) {
+            Some(hosted) if hosted.replica.log.is_remote(range.start) => {
+                self.tier.read(env, hosted, range, query, waiter)
+            }
+            hosted => self.disks.read(env, hosted, range, query, waiter),
+        }
     }
 
     /// See [`StartProposals::propose`].
@@ -312,6 +320,7 @@ impl ReplicaManager {
                 self.confirmations.take_answer(through, has_answered);
             }
             (AdvanceLogStarts, _) => self.start_proposals.finish(env.out),
+            (Tier(task), outcome) => self.resume_tier(env, task, outcome),
         }
     }
 
@@ -366,6 +375,7 @@ impl ReplicaManager {
         self.feeds.tick(&view.cluster, now);
         self.pulls.tick(&view.cluster, now);
         self.backfills.tick(env);
+        self.tier.tick(env, &self.replicas, &self.disks);
         if self.mending.is_due(mending::ASK_EVERY, now) {
             self.reports.offline().for_each(|it| mending::ask(env, &self.replicas, it));
         }
@@ -401,7 +411,9 @@ impl ReplicaManager {
     }
 
     pub fn is_settled(&self) -> bool {
-        !self.replicas.any_touched() && !self.confirmations.needs_recheck()
+        !self.replicas.any_touched()
+            && !self.confirmations.needs_recheck()
+            && self.tier.is_settled()
     }
 
     /// Sends what the step has queued: one request to the controller, and one message to each peer.

@@ -19,6 +19,7 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::transaction::Delivery;
 use hawser_storage::{Headers, ReadError, TimeMatch};
+use hawser_tiering::{Aborted, Failure};
 
 use crate::event::ConnectionId;
 
@@ -96,6 +97,22 @@ pub enum ReplicaTask {
         through: u64,
     },
     AdvanceLogStarts,
+    Tier(TierTask),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum TierTask {
+    Upload(Turn),
+    Expire(Turn),
+    Proposed,
+    Purged,
+}
+
+/// Identifies the leader of a tiered partition, for as long as it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    pub replica_id: ReplicaId,
+    pub serial: u64,
 }
 
 /// What the coordinators do when one of their own waits is over.
@@ -166,6 +183,11 @@ pub enum Outcome {
     ReadHeaders(Headers),
     ReadPage(Bytes),
     FoundTime(Option<TimeMatch>),
+    /// Batches from the object store, and the aborted transactions that reach into them.
+    ReadRemote(Box<(Chunk, Vec<Aborted>)>),
+    /// The object store's latest leader epoch that is not after the one asked for, and its end.
+    FoundEpoch(Option<LeaderEpoch>, Offset),
+    Tier(Box<Result<hawser_tiering::Reply, Failure>>),
     ReadFailed(ReadError),
     /// The controller's reply. Without one, the request may still take effect.
     Answered(Option<admin::Reply>),
@@ -204,6 +226,14 @@ impl Outcome {
         }
     }
 
+    /// The object store's reply.
+    pub fn of_tier(self) -> Result<hawser_tiering::Reply, Failure> {
+        match self {
+            Self::Tier(result) => *result,
+            other => unreachable!("the object store does not reply with {other:?}"),
+        }
+    }
+
     /// A transaction coordinator's reply.
     pub fn granted(self) -> Result<Granted, ErrorCode> {
         match self {
@@ -223,6 +253,12 @@ impl From<RequestItem> for Waiter {
 impl From<ReplicaTask> for Waiter {
     fn from(task: ReplicaTask) -> Self {
         Self::Replicas(task)
+    }
+}
+
+impl From<TierTask> for Waiter {
+    fn from(task: TierTask) -> Self {
+        ReplicaTask::Tier(task).into()
     }
 }
 

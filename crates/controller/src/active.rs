@@ -172,7 +172,11 @@ impl Active {
                 self.creation_queue.push(now, Ask { from, id, request });
                 self.admit_creations(now, quorum);
             }
-            FromBroker::Ask { id, request: request @ Request::AdvanceLogStarts(_), .. } => {
+            FromBroker::Ask {
+                id,
+                request: request @ (Request::AdvanceLogStarts(_) | Request::Tier(_)),
+                ..
+            } => {
                 self.log_starts.push(Ask { from, id, request });
             }
             FromBroker::Ask { id, request, .. } => {

@@ -52,6 +52,7 @@ mod spread;
 mod status;
 #[cfg(test)]
 mod tests;
+mod tiers;
 mod time;
 mod topics;
 mod unclean;
@@ -195,6 +196,7 @@ impl StateMachine {
             return;
         }
         self.progress.transactions.take(id, heartbeat);
+        self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
@@ -310,6 +312,10 @@ impl StateMachine {
             }
             Request::AdvanceLogStarts(proposals) => {
                 proposals.into_iter().for_each(|it| log_start::advance_log_start(pending, it));
+                Reply::Done
+            }
+            Request::Tier(changes) => {
+                changes.into_iter().for_each(|it| tiers::change(pending, it));
                 Reply::Done
             }
             Request::Operate { operations, dry_run } => {

@@ -241,6 +241,9 @@ mod tests {
         let Configs { copied, remarks } = configs(&Cluster::default(), &described.map(row));
 
         assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
-        assert!(remarks.len() == 2 && remarks[1].contains("no tiered storage"), "{remarks:?}");
+        assert_eq!(
+            remarks[1..],
+            ["remote.storage.enable is true at the source, and will be false"]
+        );
     }
 }

@@ -18,6 +18,11 @@ use crate::time::{Instant, Timestamp};
 /// A stamp that is further ahead of the cluster time than this is not worth waiting for. The time has
 /// gone back, with the controllers' disks or after an outage, so it counts from when it is first seen.
 pub const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
+/// A record's timestamp keeps it for at most this much longer than its append does. Otherwise one
+/// producer whose clock is years ahead would stop retention for good.
+const MOST_TIMESTAMP_LEAD: Duration = Duration::from_secs(3600);
+/// The date may leap, so a segment that waits only for it is looked at this often.
+const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A broker's view of the time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,6 +80,26 @@ impl ClusterNow {
         let stamp = unconfirmed.into_iter().fold(stamp, Timestamp::max);
         let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
         (self.earliest - stamp).saturating_add(added)
+    }
+
+    /// How long it is until records are older than `age`, given the last one's stamp and, if it is known,
+    /// their greatest timestamp.
+    pub fn until_expiry(
+        self,
+        age: Duration,
+        stamp: Timestamp,
+        greatest_time: Option<Timestamp>,
+    ) -> Duration {
+        let age = age.saturating_add(Duration::from_millis(1));
+        let until = |age: Duration| age.saturating_sub(self.age_of(stamp));
+        // An outage was measured by the wall clocks, so it cannot overrule the records' dates.
+        let outage = self.adjustments.outage;
+        let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
+        let at_most = until(age.saturating_add(MOST_TIMESTAMP_LEAD.saturating_add(added)));
+        greatest_time.map_or(at_most, |time| {
+            let by_date = age.saturating_sub(self.earliest_wall - time);
+            until(age).max(by_date.min(at_most).min(DATE_CHECK_INTERVAL))
+        })
     }
 
     /// The latest time at which this process may truly have made a stamp. `None` until a controller

@@ -110,7 +110,9 @@ const BROKER_NAMES: [(&str, &str); 19] = [
 /// What can be set for the whole cluster.
 pub static OF_CLUSTER: LazyLock<Vec<DynamicSetting>> = LazyLock::new(|| {
     let honoured = |it: &&TopicSetting| matches!(it.value, SettingValue::Honoured { .. });
-    let defaults = TOPIC_SETTINGS.iter().filter(honoured).map(|it| {
+    // As in Kafka, each topic is made tiered by itself. The internal ones never can be.
+    let settings = TOPIC_SETTINGS.iter().filter(|it| it.name != "remote.storage.enable");
+    let defaults = settings.filter(honoured).map(|it| {
         let name = BROKER_NAMES.iter().find(|(topic, _)| *topic == it.name).map(|it| it.1);
         DynamicSetting::new((&format!("{TOPIC_PREFIX}{}", it.name), name, Kind::TopicDefault(it)))
     });

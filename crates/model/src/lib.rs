@@ -30,6 +30,7 @@ pub use producer::{
 pub use time::{Instant, Now, Timestamp};
 pub use topic_settings::{Cleanup, Compaction, Retention, TimestampKind, TopicSettings};
 pub use topic_settings::{Codec, Intake, SettingValue, TOPIC_SETTINGS, TopicSetting};
+pub use topic_settings::{CopyLag, Tiering};
 
 /// A hash map whose order depends only on its history, so that a simulation replays exactly.
 /// Its hash is not keyed: where a client picks the keys freely, use a `BTreeMap`.

@@ -66,6 +66,8 @@ schema! {
         21 RemoveMirror(name: String),
         22 Origin(id: TopicId, origin: Box<Origin>),
         23 NewFingerprints,
+        45 Tiered(id: PartitionId, tiered: Box<Tiered>),
+        46 FolderPurged(folder: TopicFolder),
         60 Configs { 0 group: Option<String>, 1 values: BTreeMap<String, String> },
     }
 }
@@ -81,6 +83,7 @@ schema! {
         8 feature_levels: FeatureLevels,
         9 chosen_range: Option<ProducerRange> [optional],
         10 listeners: BTreeMap<String, Address> [optional],
+        45 has_object_store: bool [optional],
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {
@@ -94,12 +97,13 @@ schema! {
     struct Topic {
         0 id: TopicId, 1 name: String, 2 recreation: Option<Recreation>, 3 settings: TopicSettings,
         4 ever_compacted: bool, 5 partitions: Vec<Partition>,
-        10 origin: Option<Box<Origin>> [optional],
+        10 origin: Option<Box<Origin>> [optional], 11 tier_generation: u32 [optional],
     }
     struct TopicSettings {
         0 overrides: BTreeMap<String, String>, 1 min_isr: u8, 2 max_batch_bytes: u32,
         3 timestamps: TimestampKind, 4 cleanup: Cleanup, 5 retention: Retention,
         6 compaction: Compaction, 7 intake: crate::Intake [optional],
+        8 tiering: crate::Tiering [optional],
     }
     enum TimestampKind { 0 CreateTime, 1 LogAppendTime }
     struct Cleanup { 0 delete: bool, 1 compact: bool }
@@ -118,7 +122,7 @@ schema! {
         3 replicas: Vec<Replica>, 4 min_isr: u8, 5 known_committed: LogPosition, 6 start: LogStart,
         7 written_off: Option<Box<WriteOff>>, 8 moving: Option<Box<Move>>,
         9 evidence: Evidence [optional], 10 skips: Vec<OffsetSkip> [optional],
-        20 leader_gaps: LeaderGaps [optional],
+        20 leader_gaps: LeaderGaps [optional], 21 tiered: Option<Box<Tiered>> [optional],
     }
     struct LeaderGaps { 0 gaps: Vec<LeaderGap> }
     struct LeaderGap { 0 from: Timestamp, 1 until: Timestamp, 2 longest: Option<Duration> }

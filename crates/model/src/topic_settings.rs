@@ -2,6 +2,7 @@
 
 mod intake;
 mod names;
+mod tiering;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use intake::{Codec, Intake};
 pub use names::{SettingValue, TOPIC_SETTINGS, TopicSetting};
+pub use tiering::{CopyLag, Tiering};
 
 /// A topic's settings, with the cluster's defaults filled in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub struct TopicSettings {
     pub retention: Retention,
     pub compaction: Compaction,
     pub intake: Intake,
+    #[serde(default)]
+    pub tiering: Tiering,
 }
 
 /// Whose clock a record's timestamp comes from.
@@ -106,6 +110,7 @@ impl Default for TopicSettings {
                 dirty_thousandths: 500,
             },
             intake: Intake::default(),
+            tiering: Tiering::default(),
         }
     }
 }

@@ -104,6 +104,7 @@ impl BrokerLoop {
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
             Effect::Limit(quotas) => self.answers.limit(quotas),
             Effect::Intakes(topics) => self.answers.set_intakes(topics),
+            Effect::Tier { .. } => unreachable!("no topic is tiered without an object store"),
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),

@@ -234,6 +234,16 @@ impl Leader {
             log.commit_as_leader(held.map(|at| at.max(self.epoch_start)).fold(limit, Offset::min));
         }
         log.trim(self.log_start(log));
+        // The object store may have records at offsets that this log has skipped.
+        if let Some(tiered) = &self.confirmed.tiered
+            && let Some(skip) = self
+                .confirmed
+                .skips
+                .iter()
+                .rfind(|it| it.to <= tiered.local_start && it.to <= log.committed())
+        {
+            log.trim(skip.to);
+        }
     }
 
     /// The earliest offset. It is beyond the log's own start if an election has skipped from before the

@@ -29,6 +29,6 @@ pub use leader::{Leader, Peer, Pending};
 pub use log::{Limits, Log, RetrySearch, is_given_up};
 pub use prefetch::prefetch;
 pub use producer_state::{
-    Finding, PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict,
+    Finding, PRODUCER_MEMORY_BYTES, Producer, ProducerState, Transactions, Verdict, abort_marker_in,
 };
 pub use replica::{LocalReplica, Role};

@@ -17,6 +17,7 @@ mod saving;
 mod scanning;
 mod severed;
 mod start;
+mod tier;
 mod torn;
 mod written_off;
 
@@ -32,6 +33,7 @@ use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 
 use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
+pub use self::tier::Tier;
 use self::torn::TornSearch;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
@@ -65,8 +67,9 @@ pub struct Log {
     replica_id: ReplicaId,
     limits: Limits,
     /// The log start offset, which the controller has committed. The metadata preserves it across a
-    /// crash, so nothing waits for the disk to record it.
+    /// crash, so nothing waits for the disk to record it. In a tiered log it is the start on the disk.
     start: Offset,
+    tier: Option<Box<Tier>>,
     committed: Offset,
     /// The last epoch in which this replica, as leader, has committed anything.
     committed_in: Option<LeaderEpoch>,
@@ -147,6 +150,7 @@ impl Log {
             start,
             committed,
             committed_in: None,
+            tier: None,
             adopted,
             durability: Durability::new(Extent { end: tail.end(), adopted }),
             tail,
@@ -209,6 +213,7 @@ impl Log {
 
 /// The log's offsets and condition.
 impl Log {
+    /// Where this replica's own records start. Clients are told [`Self::earliest`].
     pub fn start(&self) -> Offset {
         self.start
     }
@@ -229,7 +234,7 @@ impl Log {
     pub fn bounds(&self) -> Bounds {
         let first_open = self.producer_state.transactions.first_open();
         let last_stable = first_open.map_or(self.committed, |first| first.max(self.start));
-        Bounds { start: self.start, last_stable, high_watermark: self.committed }
+        Bounds { start: self.earliest(), last_stable, high_watermark: self.committed }
     }
 
     /// The end of the records that are both committed and fsynced, and so may be read from disk.
@@ -365,6 +370,9 @@ impl Log {
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
+            if let Some(tier) = self.tier.as_mut().filter(|it| batch.header.base >= it.new_from) {
+                tier.new_bytes += batch.size() as u64;
+            }
         }
         self.drop_needless_spares();
     }

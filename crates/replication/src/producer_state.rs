@@ -38,7 +38,7 @@ pub use producer::{Finding, Producer, Verdict};
 use producer_table::ProducerTable;
 pub use rebuild::Rebuild;
 use transactions::Aborted;
-pub use transactions::Transactions;
+pub use transactions::{Transactions, abort_marker_in};
 pub use transfer::{Incoming, Transfer};
 
 /// A new full state is saved once the deltas exceed this multiple of the last one's size.

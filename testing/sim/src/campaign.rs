@@ -63,6 +63,13 @@ const RARE_EVENTS: &[&str] = &[
     "retention: a topic's policy changed",
     "siege: everything went on",
     "siege: links cut",
+    "tier: a disk gave up uploaded records",
+    "tier: an object was deleted",
+    "tier: found corruption",
+    "tier: read an abort",
+    "tier: searched by epoch",
+    "tier: searched by time",
+    "tier: turned off",
 ];
 
 thread_local! {

@@ -21,6 +21,7 @@ mod policy;
 mod producers;
 mod retention;
 mod shadow_log;
+mod tiers;
 mod time;
 mod traces;
 mod transactions;
@@ -56,6 +57,7 @@ pub struct Checks {
     setup: Setup,
     pub transactions: Transactions,
     pub offsets: groups::Offsets,
+    pub tiers: tiers::Tiers,
     /// By group and generation, each with the time when it was first named.
     group_leaders: BTreeMap<(StrBytes, i32), (StrBytes, Time)>,
     metadata: metadata::Metadata,
@@ -64,6 +66,8 @@ pub struct Checks {
     policies: policy::Policies,
     /// What has become of each batch that a client has sent.
     fates: Map<Fingerprint, history::Fate>,
+    /// When each batch was first sent to a follower, which may be long before any disk is given it.
+    first_fed: Map<(Offset, LeaderEpoch, Fingerprint), Time>,
     disks: Map<DiskId, disks::Shadow>,
     reaches: Map<ReplicaId, disks::Reach>,
     /// The epoch in which each replica last asked to follow.
@@ -103,7 +107,11 @@ impl Checks {
     pub(crate) fn message_sent(&mut self, message: &Message) {
         match message {
             Message::ToBroker(FromController::Changes { after, changes, metadata_log_id }) => {
+                let stray = self.metadata.stray.clone();
                 self.changes_published(*metadata_log_id, *after, changes);
+                if let Some((before, next)) = stray.zip(self.metadata.stray.clone()) {
+                    self.tiers_published(&before, &next);
+                }
             }
             Message::ToBroker(FromController::Snapshot(cluster)) => {
                 self.snapshot_published(cluster)
@@ -127,6 +135,12 @@ impl Checks {
             Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
             Message::Feed(Feed::Items { items, .. }) => {
                 for item in items {
+                    if let Step::Append { batches, .. } = &item.step {
+                        for entry in batches.iter().map(Entry::of) {
+                            let key = (entry.base, entry.epoch, entry.fingerprint);
+                            self.first_fed.entry(key).or_insert(self.time.now());
+                        }
+                    }
                     let conflict = matches!(item.step, Step::Conflict)
                         && !self.has_lost_records(item.replica_id);
                     assert!(

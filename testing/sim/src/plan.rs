@@ -78,6 +78,7 @@ fn setup(dice: &mut Dice) -> Setup {
         broker: broker_settings(dice),
         controller: controller_settings(dice),
         storage: storage_options(dice),
+        tiering: Default::default(),
         wire_time: wire_time..wire_time * 4,
         disk_time: disk_time / 4..disk_time * 4,
         stalls: dice.chance(0.4).then(|| stalls(dice)),

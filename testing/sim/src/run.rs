@@ -1,6 +1,7 @@
 //! One random run: a workload, a storm, and then the proof that the cluster came through.
 
 mod siege;
+mod tiered;
 
 use std::time::Duration;
 
@@ -28,9 +29,13 @@ const MOST_EXPIRY_DELAY: Duration = seconds(10);
 const RUIN_ONE_IN: u64 = 4;
 /// And one in this many to a [`siege`].
 const SIEGE_ONE_IN: u64 = 16;
+/// And one in this many to a run with [`tiered`] topics.
+const TIERED_ONE_IN: u64 = 6;
 
 /// From this seed on, no controller is spared.
 const FIRST_RECKLESS_SEED: u64 = 1_000_000_000_000_000;
+/// From this seed on, and from as far beyond the first reckless one, there is only the tiered run.
+const FIRST_TIERED_SEED: u64 = 900_000_000_000_000;
 
 pub struct Outcome {
     pub trace: u64,
@@ -39,6 +44,10 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    fn of(sim: Sim) -> Self {
+        Self { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage }
+    }
+
     fn add(&mut self, second: &Sim) {
         self.trace ^= second.trace();
         self.simulated += second.now();
@@ -48,11 +57,42 @@ impl Outcome {
 
 /// Panics if a promise is broken.
 pub fn run(seed: u64) -> Outcome {
+    if seed % FIRST_RECKLESS_SEED >= FIRST_TIERED_SEED {
+        return Outcome::of(play_tiered(seed));
+    }
     let mut dice = Dice::new(seed);
     let plan = Plan::draw(&mut dice, seed >= FIRST_RECKLESS_SEED);
+    let mut outcome = Outcome::of(play(plan, dice));
+    if seed.is_multiple_of(RUIN_ONE_IN) {
+        info!("a new cluster is ruined");
+        outcome.add(&ruin::run(Dice::new(!seed)));
+    }
+    if seed % SIEGE_ONE_IN == 2 {
+        info!("a new cluster is besieged");
+        outcome.add(&siege::run(Dice::new(!seed)));
+    }
+    if seed % TIERED_ONE_IN == 1 {
+        info!("a new cluster has tiered topics");
+        outcome.add(&play_tiered(seed));
+    }
+    outcome
+}
+
+fn play_tiered(seed: u64) -> Sim {
+    let mut dice = Dice::new(!seed);
+    let mut plan = Plan::draw(&mut dice, seed >= FIRST_RECKLESS_SEED);
+    tiered::make_tiered(&mut plan, &mut dice);
+    play(plan, dice)
+}
+
+fn play(plan: Plan, dice: Dice) -> Sim {
     info!("{plan:?}");
     let mut sim = Sim::new(plan.setup, dice);
     add_clients(&mut sim, plan.workload.clone());
+    if sim.setup.broker.has_object_store {
+        let switches = sim.dice.chance(0.2);
+        sim.add_client(tiered::Meddler { switches });
+    }
     // Mostly the storm meets a working cluster, but sometimes one that has not yet formed.
     if sim.dice.chance(0.9) {
         sim.run_at_most(RECOVERY_BOUND, |sim| {
@@ -72,21 +112,12 @@ pub fn run(seed: u64) -> Outcome {
         has_all_its_replicas(sim, &plan.workload)?;
         answers_are_in(sim, calm_since)?;
         audit::replicas_agree(sim)?;
+        sim.checks.bucket_agrees()?;
         sim.checks.transactions_are_over()
     });
     see_records_expire(&mut sim, &mut storm);
     overdue::see_everything_else_expire(&mut sim, &mut storm, plan.workload.committers);
-    let mut outcome =
-        Outcome { trace: sim.trace(), simulated: sim.now(), coverage: sim.checks.coverage };
-    if seed.is_multiple_of(RUIN_ONE_IN) {
-        info!("a new cluster is ruined");
-        outcome.add(&ruin::run(Dice::new(!seed)));
-    }
-    if seed % SIEGE_ONE_IN == 2 {
-        info!("a new cluster is besieged");
-        outcome.add(&siege::run(Dice::new(!seed)));
-    }
-    outcome
+    sim
 }
 
 fn add_clients(sim: &mut Sim, workload: Workload) {
@@ -151,7 +182,9 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
     let (began, mut pause) = (sim.now(), millis(250));
     let (wire, disk) = (sim.setup.wire_time.end, sim.setup.disk_time.end);
     let batches = sim.checks.coverage.times("log: batch committed") as u32;
-    let bound = RECOVERY_BOUND + (wire + disk) * 2 * batches;
+    // With a tiny cache, each batch from the object store takes several requests.
+    let store = sim.object_store.latency.end * 4 * u32::from(sim.setup.broker.has_object_store);
+    let bound = RECOVERY_BOUND + (wire + disk + store) * 2 * batches;
     loop {
         sim.run_for(pause);
         storm.mend(sim);

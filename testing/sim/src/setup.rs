@@ -31,6 +31,7 @@ pub struct Setup {
     pub broker: hawser_broker::Settings,
     pub controller: hawser_controller::Settings,
     pub storage: hawser_storage::Options,
+    pub tiering: hawser_tiering::Limits,
     pub wire_time: Range<Duration>,
     /// For one piece of a disk's work.
     pub disk_time: Range<Duration>,
@@ -79,6 +80,7 @@ impl Default for Setup {
                 ..Default::default()
             },
             storage: hawser_storage::Options::tiny(),
+            tiering: Default::default(),
             wire_time: micros(100)..micros(500),
             disk_time: micros(300)..millis(2),
             stalls: None,

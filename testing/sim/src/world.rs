@@ -8,8 +8,8 @@
 //! # Layers
 //!
 //! Each module calls only those before it: `watcher`, `device`, `process`, the wires (`network`,
-//! `connection`), `node`, `drive`, and the two roles (`broker`, `controller`). The three calls that go
-//! the other way are in this file: to start a process, to step it, and to give a client its reply.
+//! `connection`), `node`, `drive`, `object_store`, and the two roles (`broker`, `controller`). The three
+//! calls that go the other way are in this file: to start a process, to step it, and to give a client its reply.
 
 pub mod audit;
 mod broker;
@@ -22,6 +22,7 @@ mod in_doubt;
 mod lookups;
 mod network;
 mod node;
+mod object_store;
 mod port;
 mod process;
 mod questions;
@@ -42,6 +43,7 @@ use tracing::info;
 pub use self::connection::{CallId, ClientId, Reply};
 pub use self::device::{Bay, Drive, Pace};
 pub use self::network::{ObstacleId, Packet, Weather};
+pub use self::object_store::{Mishap, ObjectStore};
 pub(crate) use self::port::Keys;
 pub use self::port::{Client, Port};
 pub use self::process::Death;
@@ -68,6 +70,7 @@ pub struct Sim {
     pub dice: Dice,
     pub checks: Checks,
     pub weather: Weather,
+    pub object_store: ObjectStore,
     pub(crate) setup: Setup,
     pub(crate) clients: port::Clients,
     agenda: Agenda<Action>,
@@ -88,6 +91,7 @@ impl Sim {
             dice,
             checks: Checks::new(setup.clone()),
             weather: Weather::CALM,
+            object_store: ObjectStore::default(),
             setup,
             clients: port::Clients::default(),
             agenda: Agenda::default(),

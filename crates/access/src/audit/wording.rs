@@ -67,7 +67,8 @@ pub fn describe(author: &Author, cluster: &Cluster, request: &Request) {
         | Request::DescribeController
         | Request::Status
         | Request::TransactionsInDoubt(_)
-        | Request::AdvanceLogStarts(_) => {}
+        | Request::AdvanceLogStarts(_)
+        | Request::Tier(_) => {}
     }
 }
 

@@ -14,7 +14,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use hawser_model::metadata::{Partition, Topic};
-use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_model::{NodeId, Offset, PartitionId, ReplicaId};
 use hawser_replication::{LocalReplica, Log};
 use hawser_storage::{Command, Neighbourhood};
 
@@ -204,10 +204,11 @@ impl ReplicaManager {
                 .command(hosted.slot, Command::SetNeighbourhood { replica_id, neighbourhood });
         }
         hosted.replica.log.set_timestamp_kind(topic.settings.timestamps);
-        let retention = topic.retention();
+        let retention = topic.local_retention();
         let compaction = topic.settings.effective_compaction();
         if (hosted.retention, hosted.compacting.settings) != (Some(retention), compaction) {
             (hosted.retention, hosted.compacting.settings) = (Some(retention), compaction);
+            hosted.replica.log.expire_locally(Offset::ZERO);
             self.disks.command(hosted.slot, Command::Retain { replica_id, retention, compaction });
         }
         let is_cached = partition.leader.is_none_or(|it| it == replica_id) || compaction.is_some();
@@ -233,6 +234,10 @@ impl ReplicaManager {
         let is_in_sync = partition.in_sync().any(|replica| replica.id == replica_id);
         let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
         hosted.replica.assign(partition, takes_records, now.latest);
+        if topic.is_tiered() || hosted.replica.log.tier().is_some() {
+            hosted.replica.log.set_tier(topic.is_tiered().then_some(partition));
+            self.tier.follow(env, replica_id, Some(hosted));
+        }
         if topic.origin.as_ref().is_some_and(|it| it.is_promoted)
             && let Some((leader, log)) = hosted.replica.as_leader()
         {
@@ -264,6 +269,7 @@ impl ReplicaManager {
         self.reports.set_offline(env, replica_id, false);
         self.changed_partitions.push(hosted.replica.partition);
         self.backfills.forget(replica_id);
+        self.tier.follow(env, replica_id, None);
         if let Some((leader, followed, _)) = hosted.replica.following() {
             let latest = env.view.cluster.partition(hosted.replica.partition).map(|now| now.epoch);
             self.pulls.unfollow(leader, replica_id, latest.unwrap_or(followed));

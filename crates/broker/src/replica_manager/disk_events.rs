@@ -2,7 +2,6 @@
 //! online and offline with it.
 
 use hawser_model::ReplicaId;
-use hawser_protocol::peer::admin::DeletionReason;
 use hawser_replication::Log;
 use hawser_storage::{Change, Completion};
 
@@ -14,7 +13,6 @@ use crate::input::DiskEvent;
 use crate::metadata::Affected;
 use crate::replicas::Ahead;
 use crate::replicas::Hosted;
-use crate::waiter::Waiter;
 
 /// A step attaches no further disk once it has this many slices of replicas.
 const SLICES_ATTACHED: usize = 80;
@@ -67,6 +65,7 @@ impl ReplicaManager {
                 tracing::warn!(path, %replica_id, ?range, "found corruption; repairing from a peer");
                 if let Some(log) = self.log_on(slot, replica_id) {
                     log.corrupt(range);
+                    log.drop_spared();
                 }
             }
             Completion::Reread { replica_id, range } => {
@@ -93,8 +92,7 @@ impl ReplicaManager {
                     .get(replica_id)
                     .is_some_and(|it| it.leader_gaps != *leader_gaps) => {}
             Completion::Expired { replica_id, before, retention, .. } => {
-                let reason = DeletionReason::Retention(retention);
-                self.propose_log_start(env, replica_id, before, reason, Waiter::Nobody);
+                self.expire(env, replica_id, before, retention);
             }
             Completion::Compactable { replica_id, before, compaction } => {
                 self.suggest_compaction(env, replica_id, before, compaction);

@@ -107,6 +107,7 @@ impl ReplicaManager {
         let (view, replica_id, partition) = (env.view, hosted.replica.id, hosted.replica.partition);
         let is_stuck = hosted.replica.leader().is_some() && self.backfills.lacks_source(replica_id);
         if is_stuck {
+            self.tier.spare_gaps(view, hosted);
             scanning::scan_if_due(env, &mut self.disks, hosted);
         }
         let Some((leader, log)) = hosted.replica.as_leader() else {
@@ -147,6 +148,9 @@ impl ReplicaManager {
             saving.spend(replica.log.save());
         }
         self.disks.get_mut(hosted.slot).writes().stage_changes_of(replica);
+        if replica.log.ends_wait_for_bytes() {
+            self.tier.wake_upload(replica.id);
+        }
         let log = &replica.log;
         if log.bounds() != hosted.settled_bounds {
             hosted.settled_bounds = log.bounds();

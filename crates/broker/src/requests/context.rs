@@ -186,6 +186,11 @@ impl Context<'_> {
         self.replicas.read(&mut self.env, replica_id, range, query, waiter);
     }
 
+    pub fn find_remote_epoch(&mut self, place: usize, partition: PartitionId, epoch: LeaderEpoch) {
+        let waiter = self.begin_wait(place).into();
+        self.replicas.find_remote_epoch(&mut self.env, partition, epoch, waiter);
+    }
+
     /// Proposes a new log start offset, and waits for the controller if a `place` is given.
     pub fn delete_records(&mut self, place: Option<usize>, replica_id: ReplicaId, before: Offset) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());

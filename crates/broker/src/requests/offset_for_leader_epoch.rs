@@ -3,7 +3,7 @@
 //! confirmed first.
 
 use hawser_access::Rights;
-use hawser_model::{LeaderEpoch, ReplicaId};
+use hawser_model::{LeaderEpoch, Offset, ReplicaId};
 use hawser_protocol::kafka::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
 };
@@ -12,6 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use super::context::{Context, Progress};
 use super::wire::code_of;
+use crate::replicas::Leading;
 use crate::waiter::Outcome;
 
 #[derive(Debug)]
@@ -45,21 +46,41 @@ pub fn handle(
 impl EndOffsets {
     pub fn resume(mut self, cx: &mut Context, place: usize, outcome: Outcome) -> Progress<Self> {
         let row = &mut self.rows[place];
-        if let (Outcome::Confirmed(true), Some((replica_id, asked))) =
-            (outcome, self.queries[place])
-            && let Some(leading) = cx.replicas().as_leading(replica_id)
-        {
-            let asked = LeaderEpoch::from_wire(asked);
-            if let Some((epoch, end)) =
-                asked.and_then(|it| leading.leader.end_of_epoch(leading.log, it))
-            {
-                (row.leader_epoch, row.end_offset) = (epoch.to_wire(), end.to_wire());
+        let (replica_id, asked) = self.queries[place].expect("it has a leader");
+        match end_of_epoch(cx, place, replica_id, LeaderEpoch::from_wire(asked), outcome) {
+            Ok(Some((epoch, end))) => {
+                (row.leader_epoch, row.end_offset) = (epoch.to_wire(), end.to_wire())
             }
-        } else {
-            row.error_code = ErrorCode::NotLeaderOrFollower.code();
+            Ok(None) => {}
+            Err(code) => row.error_code = code.code(),
         }
         cx.complete(self, response)
     }
+}
+
+/// `None` if the epoch is unknown, or the object store is being asked.
+fn end_of_epoch(
+    cx: &mut Context,
+    place: usize,
+    replica_id: ReplicaId,
+    asked: Option<LeaderEpoch>,
+    outcome: Outcome,
+) -> Result<Option<(LeaderEpoch, Offset)>, ErrorCode> {
+    let Leading { leader, log, hosted, .. } = match (outcome, cx.replicas().as_leading(replica_id))
+    {
+        (Outcome::Confirmed(true), Some(leading)) => leading,
+        (Outcome::FoundEpoch(found, end), _) => return Ok(found.or(asked).zip(Some(end))),
+        _ => return Err(ErrorCode::NotLeaderOrFollower),
+    };
+    let Some(asked) = asked else { return Ok(None) };
+    let is_before_disk =
+        asked < leader.epoch() && log.epochs().end_of(asked, log.end()).0.is_none();
+    if is_before_disk && log.is_remote(log.earliest()) {
+        let partition = hosted.replica.partition;
+        cx.find_remote_epoch(place, partition, asked);
+        return Ok(None);
+    }
+    Ok(leader.end_of_epoch(log, asked))
 }
 
 fn response(EndOffsets { request, rows, .. }: EndOffsets) -> OffsetForLeaderEpochResponse {

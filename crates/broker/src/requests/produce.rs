@@ -236,7 +236,7 @@ impl Producers {
             ) => {
                 // A former leader may know of a log start offset that the current leader does not
                 // know yet, so it reports none.
-                let log_start = cx.replicas().as_leading(replica_id).map(|it| it.log.start());
+                let log_start = cx.replicas().as_leading(replica_id).map(|it| it.log.earliest());
                 Ok(Stage::Done(Ok(Written { base, log_start, log_append_time })))
             }
             (Stage::Committing { replica_id, is_retry, .. }, Outcome::Committed(Err(doubt))) => {

@@ -45,7 +45,8 @@ pub fn note_forced(partition: &mut Partition, last_batch: LogPosition, committed
 pub fn skip_offsets(partition: &mut Partition, from: LogPosition) -> Offset {
     let earlier = partition.skips.last().map(|skip| skip.to).unwrap_or_default();
     let known = earlier.max(partition.known_committed.end).max(partition.start.offset);
-    let to = OffsetSkip::target(known.max(from.end));
+    let uploaded = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.uploaded.end);
+    let to = OffsetSkip::target(known.max(uploaded).max(from.end));
     partition.skips = partition.retained_skips().copied().collect();
     partition.skips.push(OffsetSkip { epoch: partition.epoch, from, to });
     to

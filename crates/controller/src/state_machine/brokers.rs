@@ -109,6 +109,7 @@ impl Sessions {
             peer,
             disks,
             feature_levels,
+            has_object_store: registration.has_object_store,
         });
         pending.review_brokers(&[id]);
         self.contacts.insert(id, new_contact(pending));

@@ -138,6 +138,7 @@ impl Effects {
         if !taken.is_empty() {
             let settings = checked(pending, own.overridden(taken))?;
             check_cleanup(&topic.name, &settings)?;
+            super::tiers::check(pending, Some(topic), &settings)?;
             let overrides = own.overrides.clone();
             self.topics.push((topic.id, TopicSettings { overrides, ..settings }));
         }

@@ -370,6 +370,8 @@ impl PendingImage {
             | Record::Access(_)
             | Record::Topic { .. }
             | Record::LogStart(..)
+            | Record::Tiered(..)
+            | Record::FolderPurged(_)
             | Record::Throttle(_)
             | Record::Mirror(_)
             | Record::RemoveMirror(_)
@@ -422,6 +424,12 @@ impl PendingImage {
         let (old, view) = (self.partition(id), self.view(id));
         let mut new = old.clone();
         edit(&mut new, &view);
+        // A new replica copies only what has not been uploaded.
+        if let Some(tiered) = &mut new.tiered
+            && new.replicas.iter().any(|it| old.replica(it.id).is_none())
+        {
+            tiered.spare_all();
+        }
         self.settle(id, &mut new);
         self.confirmed_times.note_gap(old, &mut new, self.settings.broker_session_timeout);
         if new != *old {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
 use hawser_model::{Instant, NodeId, ReplicaId};
-use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::admin::{Place, UploadLag};
 use hawser_protocol::peer::control::ReplicaReport;
 
 use super::in_doubt::DoubtReports;
@@ -29,6 +29,7 @@ pub struct ReplicaProgress {
     /// When this controller first and last heard each disk's broker while the disk was in use.
     heard_in_use: BTreeMap<Place, Range<Instant>>,
     pub transactions: DoubtReports,
+    pub uploads: BTreeMap<NodeId, Option<UploadLag>>,
 }
 
 impl ReplicaProgress {

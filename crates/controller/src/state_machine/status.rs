@@ -71,6 +71,10 @@ impl StatusSources<'_> {
             full_controllers: Vec::new(),
             metadata_wait: None,
             other_topic_defaults: Vec::new(),
+            uploads: (self.progress.uploads.iter())
+                .filter(|(id, _)| pending.cluster().is_up(**id))
+                .filter_map(|(&id, lag)| Some((id, lag.clone()?)))
+                .collect(),
             totals,
             brokers: pending.cluster().brokers().map(|broker| self.broker_status(broker)).collect(),
             under_replicated: (by_danger.values().flatten())

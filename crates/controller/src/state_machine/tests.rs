@@ -57,6 +57,7 @@ fn registration() -> Registration {
         witness_report: WitnessReport::Seen(None),
         clock: Default::default(),
         feature_levels: FeatureLevels::SUPPORTED,
+        has_object_store: false,
         unanswered_for: Default::default(),
         standbys: Vec::new(),
         metadata_copy: None,

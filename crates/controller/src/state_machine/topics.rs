@@ -19,8 +19,8 @@ use super::limits::{check_limit_on_configs, check_limit_on_replicas, check_limit
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::placement::{Placer, has_only_failed_disks, listed_disks, usable_brokers};
-use super::producer_ranges;
 use super::reporter::EventText;
+use super::{producer_ranges, tiers};
 use crate::notes::Note;
 use crate::rules;
 
@@ -71,6 +71,7 @@ fn create_topic(
     }
     let settings = checked(pending, defaults(pending)?.overridden(overrides))?;
     check_cleanup(name, &settings)?;
+    tiers::check(pending, None, &settings)?;
     let shape = match layout {
         Layout::Assigned(assigned) => Shape::assigned(assigned),
         Layout::Counts { partitions, replicas } => {
@@ -201,6 +202,7 @@ pub fn override_configs(
     let topic = known_topic(pending, id)?;
     let settings = checked(pending, topic.settings.altered(overrides, &defaults(pending)?))?;
     check_cleanup(&topic.name, &settings)?;
+    tiers::check(pending, Some(topic), &settings)?;
     let growth = settings.config_bytes().saturating_sub(topic.settings.config_bytes());
     check_limit_on_configs(pending, growth)?;
     if !validate_only {
@@ -289,7 +291,11 @@ pub fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicS
     let topic = pending.cluster().topic(id).expect("the topic is known");
     if topic.settings != settings {
         let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
-        put_topic(pending, id, &topic.name.clone(), settings);
+        let name = topic.name.clone();
+        if topic.is_tiered() && !settings.tiering.is_enabled {
+            tiers::delete_remote_records(pending, id);
+        }
+        put_topic(pending, id, &name, settings);
         pending.review(partitions);
     }
 }
@@ -367,6 +373,7 @@ fn empty_partition(first_replica: ReplicaId, places: &[Place]) -> Partition {
         evidence: Default::default(),
         skips: Vec::new(),
         leader_gaps: Default::default(),
+        tiered: None,
         moving: None,
     }
 }

@@ -28,6 +28,7 @@ use super::mover::{Mover, Queue, staying_brokers, target_places};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
+use super::tiers::keep_uploaded;
 use crate::rules::{self, Environment, Health};
 
 /// More gaps than this are described by their count and their bounds.
@@ -97,6 +98,9 @@ pub fn elect_unclean(
         let to = partition.skips.last().expect("it has skipped").to;
         written_off.truncation.iter_mut().filter(|it| it.epoch == ended).for_each(|it| it.at = to);
         partition.known_committed = LogPosition::default();
+        if let Some(tiered) = &partition.tiered {
+            written_off.gaps = intersection(&written_off.gaps, &[tiered.uploaded.end..Offset::MAX]);
+        }
         partition.written_off = Some(Box::new(written_off));
     });
     let is_fresh_or_survivor = |it: &Replica| it.id >= first_fresh || Some(it.id) == survivor;
@@ -111,9 +115,13 @@ pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>) -> Str
     partition.epoch = LeaderEpoch::new(partition.epoch.get() + EPOCHS_SKIPPED);
     let to = rules::skip_offsets(partition, from);
     rules::note_forced(partition, leader.and_then(|it| it.last_batch).unwrap_or(from), committed);
+    let kept = keep_uploaded(partition, leader, to).map(|end| {
+        format!("; but the object store keeps the records before offset {end}, and no others")
+    });
     format!(
-        "{} are skipped, and the log resumes at offset {to}, so that no offset is used twice",
-        name_offsets(from.end, to)
+        "{} are skipped, and the log resumes at offset {to}, so that no offset is used twice{}",
+        name_offsets(from.end, to),
+        kept.unwrap_or_default()
     )
 }
 

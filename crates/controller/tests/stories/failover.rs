@@ -360,6 +360,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         witness_report,
         clock: Default::default(),
         feature_levels: hawser_model::FeatureLevels::SUPPORTED,
+        has_object_store: false,
         unanswered_for: Default::default(),
         standbys: Vec::new(),
         metadata_copy: None,

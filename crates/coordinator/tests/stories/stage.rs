@@ -61,6 +61,7 @@ impl<M: Machine> Stage<M> {
             evidence: Default::default(),
             skips: Vec::new(),
             leader_gaps: Default::default(),
+            tiered: None,
         };
         self.cluster.apply(&Record::Topic { id, name: name.into(), settings });
         for index in 0..partitions {

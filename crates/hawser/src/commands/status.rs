@@ -109,6 +109,7 @@ fn describe(status: &Status, all_disks: bool) -> String {
         under_replicated(status),
         transaction::table(&status.transactions.listed),
         moves(status),
+        uploads(status),
         skipped_offsets(status),
         set_aside(status),
     ];
@@ -181,6 +182,14 @@ fn summary(status: &Status) -> String {
             show::list(&status.other_topic_defaults)
         );
     }
+    if let Some((broker, failure)) =
+        status.uploads.iter().find_map(|(id, it)| Some((id, it.failure.as_ref()?)))
+    {
+        text += &format!(
+            "\nWARNING: Tiered storage has failed on broker {broker} within the last minute: {}",
+            failure.escape_debug()
+        );
+    }
     for warning in status.clocks.warnings() {
         text += &format!("\nWARNING: {warning}");
     }
@@ -189,6 +198,18 @@ fn summary(status: &Status) -> String {
 
 fn state(state: impl std::fmt::Debug, draining: bool) -> String {
     format!("{state:?}").to_lowercase() + if draining { ", draining" } else { "" }
+}
+
+fn uploads(status: &Status) -> String {
+    let rows = status.uploads.iter().map(|(broker, lag)| {
+        [
+            broker.to_string(),
+            show::bytes(lag.uploaded_bytes),
+            show::bytes(lag.pending_bytes),
+            format!("{} s", lag.overdue.as_secs()),
+        ]
+    });
+    show::table(["BROKER", "UPLOADED", "TO UPLOAD", "UPLOAD LAG"], rows)
 }
 
 fn brokers(status: &Status) -> String {

@@ -25,6 +25,8 @@ pub struct Broker {
     pub disks: BTreeMap<DiskId, Disk>,
     /// The feature levels that the broker's build supports.
     pub feature_levels: FeatureLevels,
+    /// Whether it has `tiering.url` set.
+    pub has_object_store: bool,
 }
 
 /// The advertised addresses of a broker's further listeners, by name.

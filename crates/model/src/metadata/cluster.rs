@@ -4,6 +4,7 @@ mod config_bytes;
 mod history;
 mod producer_ranges;
 mod snapshot;
+mod tiers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
     Replica, ReusedNames, Throttles, Witness,
 };
-use super::{Configs, Controller, Mirror, Origin};
+use super::{Configs, Controller, Mirror, Origin, TopicFolder};
 use crate::{
     BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId,
     Retention, TopicId, TopicSettings,
@@ -58,6 +59,7 @@ pub struct Cluster {
     used_ranges: UsedRanges,
     mirrors: BTreeMap<String, Mirror>,
     earlier_ranges: Option<UsedRanges>,
+    dropped_folders: Vec<TopicFolder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +75,8 @@ pub struct Topic {
     pub partitions: Vec<Partition>,
     /// Set if a mirror has created it.
     pub origin: Option<Box<Origin>>,
+    /// See [`TopicFolder::generation`].
+    pub tier_generation: u32,
 }
 
 impl Cluster {
@@ -111,6 +115,7 @@ impl Cluster {
             Record::NewcomersCounted => self.newcomers.clear(),
             Record::Topic { id, name, settings } => self.put_topic(*id, name, settings),
             Record::RemoveTopic(id) => {
+                self.drop_folder_of(*id);
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
                 self.reused_names.deleted(topic.name.clone());
@@ -126,6 +131,8 @@ impl Cluster {
             Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
+            Record::Tiered(id, tiered) => self.put_tiered(*id, tiered),
+            Record::FolderPurged(folder) => self.dropped_folders.retain(|it| it != folder),
             Record::LogStart(id, start) => {
                 let topic = self
                     .topics
@@ -153,12 +160,19 @@ impl Cluster {
                     && new.skips.iter().all(|it| old.skips.contains(it))
                     && new.replicas.iter().all(|it| old.replica(it.id).is_some())
             }),
-            Record::LogStart(..) | Record::NewcomersCounted => true,
+            Record::LogStart(..)
+            | Record::Tiered(..)
+            | Record::FolderPurged(_)
+            | Record::NewcomersCounted => true,
             _ => false,
         }
     }
 
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
+        if !settings.tiering.is_enabled {
+            self.drop_folder_of(id);
+        }
+        let tier_generation = self.topic(id).map_or(0, |it| it.tier_generation);
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
         let (recreation, was_compacted, partitions, origin) =
@@ -170,7 +184,17 @@ impl Cluster {
         let (name, settings) = (name.to_owned(), settings.clone());
         self.topics.insert(
             id,
-            Topic { id, name, recreation, settings, ever_compacted, partitions, origin }.into(),
+            Topic {
+                id,
+                name,
+                recreation,
+                settings,
+                ever_compacted,
+                partitions,
+                origin,
+                tier_generation,
+            }
+            .into(),
         );
     }
 

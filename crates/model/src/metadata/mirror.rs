@@ -148,7 +148,9 @@ impl Origin {
     /// Whether a topic config follows the source's. The others have no effect, or concern replicas.
     pub fn dictates(config: &str) -> bool {
         let is_honoured = |it: &TopicSetting| matches!(it.value, SettingValue::Honoured { .. });
-        config != "min.insync.replicas" && TopicSetting::named(config).is_some_and(is_honoured)
+        config != "min.insync.replicas"
+            && !crate::Tiering::has_config(config)
+            && TopicSetting::named(config).is_some_and(is_honoured)
     }
 }
 

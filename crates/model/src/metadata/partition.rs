@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Evidence, OffsetSkip};
+use super::{Evidence, OffsetSkip, Tiered};
 use crate::{
     DiskId, LeaderEpoch, LeaderGaps, LogPosition, NodeId, Offset, PartitionEpoch, ProducerId,
     ReplicaId,
@@ -35,7 +35,8 @@ pub struct Partition {
     /// brokers than this.
     pub min_isr: u8,
     /// The furthest position that any broker reported as committed, when its disk failed or in a
-    /// comparison whose best holder fell short. A holder whose log ends before this has lost records.
+    /// comparison whose best holder fell short, or has uploaded. A holder whose log ends before this
+    /// has lost records.
     pub known_committed: LogPosition,
     /// The log start offset. No replica deletes a record before it has been committed here.
     pub start: LogStart,
@@ -48,6 +49,8 @@ pub struct Partition {
     pub skips: Vec<OffsetSkip>,
     /// The stamps that former leaders may have made too early.
     pub leader_gaps: LeaderGaps,
+    /// Set from the first upload to the object store on.
+    pub tiered: Option<Box<Tiered>>,
 }
 
 /// Records before `offset` are deleted, if they were written in `epoch` or earlier. The epoch

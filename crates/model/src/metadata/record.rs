@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AccessChange, Broker, ClusterSecret, Controller, LogStart, Mirror, Origin, Partition, Quota,
-    Throttle,
+    Throttle, Tiered, TopicFolder,
 };
 use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -25,7 +25,7 @@ pub struct Witness {
     pub position: Position,
     /// The last *structural* change at or before `position`: one that was more than a failover. Any
     /// later change only moved leaders, lowered the states of replicas, advanced log
-    /// start offsets, or updated brokers that were already registered, and their disks.
+    /// start offsets or uploads, or updated brokers that were already registered, and their disks.
     pub last_structural: Position,
 }
 
@@ -80,4 +80,8 @@ pub enum Record {
     Mirror(Box<Mirror>),
     RemoveMirror(String),
     Origin(TopicId, Box<Origin>),
+    /// Replaces a partition's pointer into the object store. The partition epoch stays as it is.
+    Tiered(PartitionId, Box<Tiered>),
+    /// A dropped folder of the object store has been emptied.
+    FolderPurged(TopicFolder),
 }

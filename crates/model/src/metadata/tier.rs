@@ -58,6 +58,18 @@ pub struct Tiered {
     pub local_start: Offset,
 }
 
+impl Tiered {
+    /// The end of the records that are uploaded, and that no replica needs to have.
+    pub fn spared_end(&self) -> Offset {
+        self.local_start.min(self.uploaded.end)
+    }
+
+    /// Lets the replicas do without all that is uploaded.
+    pub fn spare_all(&mut self) {
+        self.local_start = self.local_start.max(self.uploaded.end);
+    }
+}
+
 hawser_format::schema! {
     fixed TopicFolder { cluster: MetadataLogId, topic: TopicId, generation: u32 }
     fixed ManifestName {

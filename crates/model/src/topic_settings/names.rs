@@ -16,7 +16,7 @@ const ALWAYS_SYNCED: &str = "every write is fsynced before it is acknowledged";
 const OWN_LAYOUT: &str = "Hawser manages its segment files and their indexes itself";
 const PACED: &str = "moves pace themselves, and never hold back live replication";
 const ONE_FORMAT: &str = "only the current record format is stored and served";
-const NO_TIERS: &str = "there is no tiered storage";
+const COPY_LAG: &str = "a whole number, or -1 for the local retention";
 const CODECS: [&str; 5] = ["uncompressed", "gzip", "snappy", "lz4", "zstd"];
 /// The largest array that Java can allocate, which stands for no limit.
 const ANY_RECORD_BYTES: i64 = 2_147_483_639;
@@ -75,8 +75,16 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
     needless("follower.replication.throttled.replicas", "", PACED),
     needless("index.interval.bytes", "4096", OWN_LAYOUT),
     needless("leader.replication.throttled.replicas", "", PACED),
-    needless("local.retention.bytes", "-2", NO_TIERS),
-    needless("local.retention.ms", "-2", NO_TIERS),
+    honoured(
+        "local.retention.bytes",
+        |s| s.tiering.local_bytes.unwrap_or(-2).to_string(),
+        |s, v| put(&mut s.tiering.local_bytes, local_limit(v)),
+    ),
+    honoured(
+        "local.retention.ms",
+        |s| s.tiering.local_ms.unwrap_or(-2).to_string(),
+        |s, v| put(&mut s.tiering.local_ms, local_limit(v)),
+    ),
     honoured(
         "max.compaction.lag.ms",
         |s| s.compaction.max_age.as_millis().to_string(),
@@ -129,11 +137,34 @@ pub const TOPIC_SETTINGS: &[TopicSetting] = &[
         |s, v| put(&mut s.min_isr, positive(v).map_err(|_| "a number from 1 to 255")),
     ),
     needless("preallocate", "false", OWN_LAYOUT),
-    needless("remote.copy.lag.bytes", "-1", NO_TIERS),
-    needless("remote.copy.lag.ms", "-1", NO_TIERS),
-    needless("remote.log.copy.disable", "false", NO_TIERS),
-    needless("remote.log.delete.on.disable", "false", NO_TIERS),
-    fixed("remote.storage.enable", "false", NO_TIERS),
+    honoured(
+        "remote.copy.lag.bytes",
+        |s| show_limit(s.tiering.copy_lag_bytes),
+        |s, v| put(&mut s.tiering.copy_lag_bytes, limit(v).map_err(|_| COPY_LAG)),
+    ),
+    honoured(
+        "remote.copy.lag.ms",
+        |s| s.tiering.copy_lag_ms.unwrap_or(0).to_string(),
+        |s, v| {
+            let lag = within(v, -1..=i64::MAX).ok_or(COPY_LAG);
+            put(&mut s.tiering.copy_lag_ms, lag.map(|it| (it != 0).then_some(it)))
+        },
+    ),
+    honoured(
+        "remote.log.copy.disable",
+        |s| s.tiering.is_copy_disabled.to_string(),
+        |s, v| put(&mut s.tiering.is_copy_disabled, boolean(v)),
+    ),
+    honoured(
+        "remote.log.delete.on.disable",
+        |s| s.tiering.deletes_on_disable.to_string(),
+        |s, v| put(&mut s.tiering.deletes_on_disable, boolean(v)),
+    ),
+    honoured(
+        "remote.storage.enable",
+        |s| s.tiering.is_enabled.to_string(),
+        |s, v| put(&mut s.tiering.is_enabled, boolean(v)),
+    ),
     honoured(
         "retention.bytes",
         |s| show_limit(s.retention.bytes),
@@ -249,16 +280,24 @@ const fn fixed(name: &'static str, value: &'static str, because: &'static str) -
 }
 
 fn same_type(default: &str, given: &str) -> Parsed<()> {
-    let is_boolean = |text: &str| text.to_ascii_lowercase().parse::<bool>().is_ok();
     if let Ok(default) = default.parse::<i64>()
         && within(given, default.min(0)..=i64::MAX).is_none()
     {
         return Err("a whole number that is not negative, or its default");
     }
-    if is_boolean(default) && !is_boolean(given) {
-        return Err("true or false");
+    if boolean(default).is_ok() {
+        boolean(given)?;
     }
     Ok(())
+}
+
+fn boolean(text: &str) -> Parsed<bool> {
+    text.to_ascii_lowercase().parse().map_err(|_| "true or false")
+}
+
+fn local_limit(text: &str) -> Parsed<Option<i64>> {
+    let limit = within(text, -2..=i64::MAX).map(|it| (it != -2).then_some(it));
+    limit.ok_or("a whole number, -1 for no limit, or -2 for the topic's retention")
 }
 
 fn within(text: &str, range: RangeInclusive<i64>) -> Option<i64> {
@@ -388,8 +427,8 @@ mod tests {
 
     #[test]
     fn what_cannot_be_honoured_is_refused_with_the_reason() {
-        let refusal = with("remote.storage.enable", "true").unwrap_err();
-        assert!(refusal.contains("no tiered storage"), "{refusal}");
+        let refusal = with("unclean.leader.election.enable", "true").unwrap_err();
+        assert!(refusal.contains("explicit unclean election"), "{refusal}");
         assert!(with("retention.hours", "1").unwrap_err().contains("unknown"));
     }
 }

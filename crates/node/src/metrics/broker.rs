@@ -17,6 +17,7 @@ impl Collector for Reading {
         self.encode_writes(&mut out)?;
         self.encode_waiting(&mut out)?;
         self.encode_replicas(&mut out)?;
+        self.encode_uploads(&mut out)?;
         self.encode_disks(&mut out)
     }
 }
@@ -141,6 +142,32 @@ impl Reading {
             ),
         ] {
             out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&count)?;
+        }
+        Ok(())
+    }
+
+    fn encode_uploads(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let lag = &self.0.upload_lag;
+        for (name, help, value) in [
+            (
+                "tier_uploaded_bytes",
+                "Retained bytes in the object store, of the partitions that this broker leads.",
+                lag.uploaded_bytes,
+            ),
+            (
+                "tier_pending_bytes",
+                "About how many committed bytes of those partitions are not uploaded. They stay on \
+                 the disks, whatever the local retention is.",
+                lag.pending_bytes,
+            ),
+            (
+                "tier_upload_overdue_seconds",
+                "The upload lag: the longest that an upload has been due. If it keeps growing, the \
+                 object store is down or too slow, and the disks will fill.",
+                lag.overdue.as_secs(),
+            ),
+        ] {
+            out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         Ok(())
     }

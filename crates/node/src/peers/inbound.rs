@@ -152,7 +152,7 @@ impl Peers {
 
 fn is_clients_ask(message: &Message) -> bool {
     matches!(message, Message::ToController(FromBroker::Ask { request, .. })
-        if !matches!(request, Request::AdvanceLogStarts(_)))
+        if !matches!(request, Request::AdvanceLogStarts(_) | Request::Tier(_)))
 }
 
 /// A large frame is read straight into memory of its own.

@@ -6,6 +6,7 @@ mod metadata_wait;
 mod mirror;
 mod operation;
 mod status;
+mod tier;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,7 @@ pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderRepl
 pub use status::{
     ClockStatus, FeatureStatus, OfflineCause, Removal, SetAsideRecords, SkippedOffsets, WrongClock,
 };
+pub use tier::{TierChange, TierProposal, UploadLag};
 
 /// How many partitions one request can always create, as in Kafka. They appear in one step of each
 /// broker, which this keeps short.
@@ -56,6 +58,8 @@ pub enum Request {
     DescribeController,
     /// Sent only by partition leaders. The metadata then shows which proposals were granted.
     AdvanceLogStarts(Vec<StartProposal>),
+    /// Sent only by brokers themselves, and answered likewise.
+    Tier(Vec<TierChange>),
     /// Changes users and ACLs. Each inner list takes effect atomically.
     ChangeAccess(Vec<Vec<AccessChange>>),
     /// Changes client quotas. There is one inner list for each entity.
@@ -83,7 +87,8 @@ impl Request {
             | Self::DescribeController
             | Self::Recover(_)
             | Self::TransactionsInDoubt(_)
-            | Self::AdvanceLogStarts(_) => true,
+            | Self::AdvanceLogStarts(_)
+            | Self::Tier(_) => true,
             Self::CreateTopics { validate_only, .. }
             | Self::CreatePartitions { validate_only, .. }
             | Self::AlterSettings { validate_only, .. }
@@ -127,6 +132,8 @@ pub enum DeletionReason {
     DeleteRecords,
     /// A mirror's source has deleted them.
     Source,
+    /// A tiered log's disks deleted them before its first upload, by a decision that is lost.
+    Forgotten,
 }
 
 /// Why nothing was changed, and what to do about it.
@@ -212,6 +219,7 @@ hawser_format::schema! {
         20 Recover(consent: Box<Recovery>),
         21 TransactionsInDoubt(producer: ProducerId),
         30 Mirror(name: String, change: MirrorChange),
+        45 Tier(list: Vec<TierChange>),
         60 AlterSettings { 0 changes: Vec<SettingsChange>, 1 validate_only: bool },
         61 DescribeController,
     }
@@ -227,7 +235,7 @@ hawser_format::schema! {
         60 Controller(active: Box<ActiveController>),
     }
     struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
-    enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords, 2 Source }
+    enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords, 2 Source, 3 Forgotten }
     struct Rejection { 0 code: i16, 1 message: String }
     struct NewTopic { 0 name: String, 1 layout: Layout, 2 settings: BTreeMap<String, String> }
     enum Layout {

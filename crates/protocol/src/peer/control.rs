@@ -18,6 +18,7 @@ use hawser_model::{
 };
 
 use super::admin::DoubtReport;
+use super::admin::UploadLag;
 pub use super::ask_id::AskId;
 use super::{admin, transaction};
 
@@ -132,6 +133,7 @@ pub struct Registration {
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
     pub feature_levels: FeatureLevels,
+    pub has_object_store: bool,
     /// The latest copy of the metadata on the broker's disks.
     pub metadata_copy: Option<Witness>,
     /// As in a [`Heartbeat`], less the time that a snapshot may take to arrive.
@@ -232,6 +234,7 @@ pub struct Heartbeat {
     pub standbys: Vec<NodeId>,
     /// How long ago its users and ACLs were last known to be the latest.
     pub rights_age: Duration,
+    pub upload_lag: Option<UploadLag>,
     pub witness_report: WitnessReport,
     pub clock: ClockReading,
     /// Requests a controlled shutdown: the broker's leaderships are to be handed over.
@@ -510,6 +513,7 @@ hawser_format::schema! {
         20 disks: Vec<DiskId> [optional],
         21 unreadable_disks: u32,
         22 listeners: NamedListeners [optional],
+        45 has_object_store: bool [optional],
     }
     fixed AccessClaim { revocations: u64, position: Position }
     struct AccessReport { 0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
@@ -539,6 +543,7 @@ hawser_format::schema! {
         37 opening: Vec<String> [optional],
         44 set_aside: Vec<(PartitionId, SetAside)> [optional],
         50 transactions: DoubtReport [optional],
+        55 upload_lag: Option<UploadLag> [optional],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

@@ -252,14 +252,31 @@ impl Log {
     /// are cut short where its marker was. The work is one lookup for each batch, however many
     /// transactions the log has aborted.
     pub fn aborted_among(&self, batches: &mut Vec<Batch>) -> Vec<(ProducerId, Offset)> {
+        Self::aborted_by(batches, |id, offset| {
+            let marker = self.producer_state.transactions.abort_marker_of(id, offset);
+            marker.filter(|&marker| !self.is_overruled(id, marker))
+        })
+    }
+
+    /// The aborted transactions that reach into `range`, from their first batch to their marker.
+    pub fn aborted_within(&self, range: Range<Offset>) -> Vec<(ProducerId, Range<Offset>)> {
+        let all = self.producer_state.transactions.aborted_within(range).into_iter();
+        let standing = all.filter(|it| !self.is_overruled(it.producer, it.marker));
+        standing.map(|it| (it.producer, it.first..it.marker)).collect()
+    }
+
+    /// [`Self::aborted_among`], given the abort marker, if any, for a producer's batch at an offset.
+    pub fn aborted_by(
+        batches: &mut Vec<Batch>,
+        marker_of: impl Fn(ProducerId, Offset) -> Option<Offset>,
+    ) -> Vec<(ProducerId, Offset)> {
         let (mut aborted, mut awaited_markers) = (Vec::new(), BTreeSet::new());
         let cut = batches.iter().position(|Batch { header, .. }| {
             if awaited_markers.first().is_some_and(|&(marker, _)| marker < header.base) {
                 return true;
             }
             let Some(Stamp { id, .. }) = header.contents.producer else { return false };
-            if let Some(marker) = self.producer_state.transactions.abort_marker_of(id, header.base)
-                && !self.is_overruled(id, marker)
+            if let Some(marker) = marker_of(id, header.base)
                 && awaited_markers.insert((marker, id))
             {
                 aborted.push((id, header.base));

@@ -82,6 +82,7 @@ impl Log {
             state: SavedState::Delta(piece),
         };
         self.changes.extend(rest.into_iter().map(save));
+        self.drop_spared();
         true
     }
 

@@ -72,7 +72,7 @@ impl RetrySearch {
 
     /// The offsets whose headers are wanted next. `None` once the search is over.
     pub fn advance(&mut self, log: &Log) -> Option<Range<Offset>> {
-        let floor = self.floor.max(log.start());
+        let floor = self.floor.max(log.earliest());
         self.next = self.next.max(floor);
         if self.next >= self.window.end && self.newest.is_none() && self.window.start > floor {
             let Range { start, end } = self.window;

@@ -101,9 +101,7 @@ impl Transactions {
     /// The offset of the abort marker, if the producer's batch or marker at `offset` belongs to an
     /// aborted transaction.
     pub fn abort_marker_of(&self, producer: ProducerId, offset: Offset) -> Option<Offset> {
-        let (&(next, marker), &first) =
-            self.aborted_by_producer.range((producer, offset)..).next()?;
-        (next == producer && first <= offset).then_some(marker)
+        abort_marker_in(&self.aborted_by_producer, producer, offset)
     }
 
     /// The outcome of the transaction of the producer's batch at `offset`, which must be below the
@@ -173,6 +171,17 @@ impl Transactions {
             .filter(|it| Some(it.marker) > known)
             .for_each(|it| self.add_aborted(it));
     }
+}
+
+/// The offset of the abort marker for the producer's batch at `offset`, given the first offset of each
+/// aborted transaction by its producer and its marker's offset.
+pub fn abort_marker_in(
+    firsts: &BTreeMap<(ProducerId, Offset), Offset>,
+    producer: ProducerId,
+    offset: Offset,
+) -> Option<Offset> {
+    let (&(next, marker), &first) = firsts.range((producer, offset)..).next()?;
+    (next == producer && first <= offset).then_some(marker)
 }
 
 hawser_format::schema! {

@@ -83,6 +83,7 @@ impl Trio {
             evidence: Default::default(),
             skips: Vec::new(),
             leader_gaps: Default::default(),
+            tiered: None,
             moving: None,
         };
         let create = |who| {

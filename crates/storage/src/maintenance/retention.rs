@@ -25,11 +25,6 @@ use crate::segment::{Origin, Segment};
 const TICKS_BETWEEN_REMINDERS: usize = 3;
 const AT_ONCE: Timestamp = Timestamp::new(i64::MIN);
 const NEVER: Timestamp = Timestamp::new(i64::MAX);
-/// A record's timestamp keeps it for at most this much longer than its append does. Otherwise one
-/// producer whose clock is years ahead would stop retention for good.
-const MOST_TIMESTAMP_LEAD: Duration = Duration::from_secs(3600);
-/// The date may leap, so a segment that waits only for it is looked at this often.
-const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Retainer {
@@ -183,18 +178,8 @@ impl Ages {
     /// How long it is until a segment is older than `age`. The records of a gap before it would be
     /// deleted with it, and may have later timestamps than its own.
     fn until_expiry(&mut self, age: Duration, segment: &Segment, follows_gap: bool) -> Duration {
-        let (age, stamp) = (age.saturating_add(Duration::from_millis(1)), segment.last_appended_at);
-        let by_append = self.until(age, stamp, segment);
-        // An outage was measured by the wall clocks, so it cannot overrule the records' dates.
-        let (outage, stamp) = (self.now.adjustments.outage, self.date(stamp, segment));
-        let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
-        let lead = MOST_TIMESTAMP_LEAD.saturating_add(added);
-        let at_most = self.until(age.saturating_add(lead), stamp, segment);
-        let by_date = age.saturating_sub(self.now.earliest_wall - segment.greatest_time);
-        match follows_gap {
-            true => at_most,
-            false => by_append.max(by_date.min(at_most).min(DATE_CHECK_INTERVAL)),
-        }
+        let stamp = self.date(segment.last_appended_at, segment);
+        self.now.until_expiry(age, stamp, (!follows_gap).then_some(segment.greatest_time))
     }
 }
 

@@ -445,6 +445,7 @@ impl Metadata {
         let skip = OffsetSkip { epoch, from, to: self.skipped_to.unpack() };
         Partition {
             leader_gaps: Default::default(),
+            tiered: None,
             version: Default::default(),
             epoch: LeaderEpoch::new(self.epoch.into()),
             leader: self.leader.map(replica_id),

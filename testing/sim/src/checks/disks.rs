@@ -255,7 +255,7 @@ impl Checks {
         (shadow.given, shadow.durable) = (found.clone(), found.clone());
         (shadow.writing, shadow.reading) = Default::default();
         for (replica_id, log) in found {
-            self.start_claimed(log.partition, log.start);
+            self.local_start_claimed(log.partition, log.start);
             let history = self.histories.entry(log.partition).or_default();
             log.uncommitted
                 .iter()
@@ -365,7 +365,7 @@ impl Checks {
 
     fn trimmed(&mut self, partition: PartitionId, start: Offset, event: &'static str) {
         self.coverage.count(event);
-        self.start_claimed(partition, start);
+        self.local_start_claimed(partition, start);
     }
 
     pub(crate) fn disk_completed(&mut self, disk: DiskId, completion: &Completion) {
@@ -448,7 +448,7 @@ impl Checks {
     }
 
     /// A chunk claims to be all that is committed in its range.
-    fn check_chunk(&mut self, partition: PartitionId, chunk: &Chunk) {
+    pub(super) fn check_chunk(&mut self, partition: PartitionId, chunk: &Chunk) {
         let entries: Vec<Entry> =
             chunk.batches.iter().map(|it| self.original(partition, it)).collect();
         entries.iter().for_each(|entry| self.committed(partition, *entry));

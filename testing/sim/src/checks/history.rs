@@ -49,6 +49,8 @@ pub struct History {
     /// The latest start that a disk was given or a client told. [`super::retention`] has allowed
     /// it.
     pub(crate) start: Offset,
+    /// The disks may do without the records before this, since the object store has them.
+    pub(super) spared_end: Offset,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
     /// An unclean election may choose a replica with gaps up to here. Only a story sets this.
@@ -80,6 +82,10 @@ pub struct Writer {
 }
 
 impl Appended {
+    pub fn is_kept_by(&self, replica_id: ReplicaId) -> bool {
+        self.keepers.iter().any(|it| it.1 == replica_id)
+    }
+
     pub fn size(&self) -> usize {
         self.batch.size()
     }
@@ -185,7 +191,9 @@ impl Checks {
 
     /// Some replica has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, batch: &Batch) {
-        let (entry, at) = (Entry::of(batch), self.time.now());
+        let entry = Entry::of(batch);
+        let fed_at = self.first_fed.get(&(entry.base, entry.epoch, entry.fingerprint));
+        let at = fed_at.copied().unwrap_or(self.time.now());
         let is_given_up = self.note_if_given_up(partition, batch);
         let appended = &mut self.histories.entry(partition).or_default().appended;
         let Appended { entry: first, .. } =

@@ -335,6 +335,7 @@ impl Checks {
         }
         self.count_right_clocks();
         self.note_policies();
+        self.tiers_published(&before, &next);
         let are_undone =
             take(&mut self.metadata.may_undo_topics) && !next.descends_from(before.position);
         for topic in before.topics().filter(|it| !are_undone && next.topic(it.id).is_none()) {
@@ -356,8 +357,11 @@ impl Checks {
             let Some(before) = before.partition(id) else { continue };
             let is_monotonic = partition.start >= before.start || self.metadata.has_lost_decisions;
             assert!(is_monotonic, "{id} went back from {before:?} to {partition:?}");
-            // The log start offset changes without a new version.
-            if *partition != (Partition { start: partition.start, ..before.clone() }) {
+            // The log start offset and what is uploaded change without a new version.
+            let (start, tiered) = (partition.start, partition.tiered.clone());
+            let known_committed =
+                if tiered == before.tiered { before } else { partition }.known_committed;
+            if *partition != (Partition { start, tiered, known_committed, ..before.clone() }) {
                 self.check_partition(id, before, partition);
                 self.count_partition(before, partition);
             }
@@ -422,9 +426,16 @@ impl Checks {
             let was_holder = before.replica(replica.id).is_some_and(|it| it.state.is_holder());
             let whole = self.reaches.get(&replica.id).map_or(Offset::ZERO, |reach| reach.whole);
             // Its trim may still be waiting for the copy of the metadata.
+            let spared = before
+                .tiered
+                .as_ref()
+                .map(|it| it.local_start.min(it.uploaded.end))
+                .unwrap_or_default();
             let trimmed = self.durable_log(replica.disk, replica.id);
             let trimmed = trimmed.filter(|log| {
-                log.missing.iter().all(|gap| gap.is_empty() || gap.end <= before.start.offset)
+                log.missing
+                    .iter()
+                    .all(|gap| gap.is_empty() || gap.end <= before.start.offset.max(spared))
             });
             let whole = trimmed.map_or(whole, |log| whole.max(log.end()));
             let is_salvaged =

@@ -20,6 +20,20 @@ use crate::agenda::{Time, seconds};
 const MOST_TIMESTAMP_LEAD: Duration = seconds(3600);
 
 impl Checks {
+    /// The latest start that any disk may have.
+    pub fn local_start(&self, id: PartitionId) -> Offset {
+        self.history(id).map_or(Offset::ZERO, |it| it.spared_end.max(it.start))
+    }
+
+    /// A disk has been given this start.
+    pub(super) fn local_start_claimed(&mut self, id: PartitionId, start: Offset) {
+        self.histories.entry(id).or_default();
+        if start > self.local_start(id) {
+            self.start_claimed(id, start);
+        }
+        self.coverage.count_if(start > self.log_start(id), "tier: a disk gave up uploaded records");
+    }
+
     /// This start has been published, given to a disk, or told to a client.
     pub(super) fn start_claimed(&mut self, id: PartitionId, start: Offset) {
         self.histories.entry(id).or_default();
@@ -65,12 +79,23 @@ impl Checks {
         policies.find_map(|(policy, until)| {
             if self.is_too_old(history, entry, policy, until) {
                 Some("retention: a batch went by time")
-            } else if is_surplus(history, entry, policy, until) {
+            } else if is_surplus(history, entry, policy, until, self.unclaimed_bytes(id, history)) {
                 Some("retention: a batch went by size")
             } else {
                 self.may_lack_whole(id, entry).then_some("retention: a batch went that was dead")
             }
         })
+    }
+
+    /// The size of the batches that every holder has fsynced, and that nobody has called committed yet.
+    /// A disk counts none of them, but a leader that judges its objects knows of its own commits.
+    fn unclaimed_bytes(&self, id: PartitionId, history: &History) -> u64 {
+        let Some(partition) = self.cluster().partition(id).filter(|it| it.tiered.is_some()) else {
+            return 0;
+        };
+        let later = history.appended.range((history.end(), Default::default())..).map(|it| it.1);
+        let held = later.filter(|it| partition.holders().all(|holder| it.is_kept_by(holder.id)));
+        held.map(|it| it.size() as u64).sum()
     }
 
     fn is_too_old(&self, history: &History, entry: &Entry, policy: Policy, at: Time) -> bool {
@@ -108,8 +133,14 @@ impl Checks {
     }
 }
 
-fn is_surplus(history: &History, entry: &Entry, policy: Policy, at: Time) -> bool {
+fn is_surplus(
+    history: &History,
+    entry: &Entry,
+    policy: Policy,
+    at: Time,
+    unclaimed_bytes: u64,
+) -> bool {
     let later = history.from(entry.end()).take_while(|it| history.appended_at(it) <= at);
     let sizes = later.map(|it| history.written(it).size() as u64);
-    policy.retention_bytes.is_some_and(|limit| sizes.sum::<u64>() >= limit)
+    policy.retention_bytes.is_some_and(|limit| sizes.sum::<u64>() + unclaimed_bytes >= limit)
 }

@@ -111,7 +111,10 @@ fn compare(
     let mut batches = read_committed(sim, node, disk, found)?;
     batches.extend(found.uncommitted.iter().cloned());
     let entries: Vec<Entry> = batches.iter().map(|it| sim.checks.original(partition, it)).collect();
-    assert!(found.start <= history.start, "replica {replica_id} starts too late: {found:?}");
+    assert!(
+        found.start <= sim.checks.local_start(partition),
+        "replica {replica_id} starts too late: {found:?}"
+    );
     let is_due = |it: &&Entry| !sim.checks.may_lack_whole(partition, it) || entries.contains(it);
     let due = history.from(found.start).filter(is_due);
     let lacking = due.clone().find(|it| !entries.contains(it));

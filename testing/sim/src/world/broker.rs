@@ -15,6 +15,7 @@ impl Sim {
         let config = self.setup.broker_config(id, Nonce::new(self.dice.seed()));
         let clients = self.setup.clients;
         self.process(id).broker = Some(BrokerRole {
+            tiering: hawser_tiering::Tiering::new(self.setup.tiering, config.boot),
             machine: Broker::new(config, self.clocks(id)),
             admission: Admission::new(clients.memory_bytes, clients.write_queue_time),
             inbox: Vec::new(),
@@ -53,6 +54,7 @@ impl Sim {
                 self.process(node).located.extend(controllers.iter().map(|it| it.id));
             }
             Effect::Disk { slot, command } => self.submit(node, slot, command),
+            Effect::Tier { id, command } => self.submit_to_tier(node, id, command),
             Effect::Intakes(topics) => assert!(topics.is_empty(), "no simulated topic has one"),
             Effect::Limit(_) => unreachable!("no simulated client sets a quota"),
             Effect::Mirrors(_) | Effect::MirrorAnswer { .. } => unreachable!("there is no mirror"),

@@ -57,6 +57,7 @@ pub struct Process {
 pub struct BrokerRole {
     pub admission: Admission<ConnectionId>,
     pub machine: Broker,
+    pub tiering: hawser_tiering::Tiering,
     pub inbox: Vec<Event>,
     /// Clients are let in.
     pub ready: bool,

@@ -165,8 +165,8 @@ fn advance(
         (Stage::Proposing(replica_id, start), _)
             if let Some(it) = cx.replicas().as_leading(replica_id) =>
         {
-            if it.log.start() >= start {
-                return Ok(Stage::Done(it.log.start()));
+            if it.log.earliest() >= start {
+                return Ok(Stage::Done(it.log.earliest()));
             } else if cx.view.now() >= deadline {
                 return Err(ErrorCode::RequestTimedOut);
             }

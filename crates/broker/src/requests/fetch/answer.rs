@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
+use hawser_replication::{Log, abort_marker_in};
 use hawser_storage::ReadError;
+use hawser_tiering::Aborted;
 
 use super::empty::{self, Sifted};
 use super::look::Records;
@@ -88,6 +90,10 @@ impl Answer {
                     // This stands unless the read succeeds.
                     Err(ErrorCode::KafkaStorageError.into())
                 }
+                Source::Remote(records, share) => {
+                    answer.read(cx, place, records, share, share.bytes);
+                    Err(ErrorCode::KafkaStorageError.into())
+                }
             };
             let (topic, index) = (wanted.topic, wanted.index);
             answer.response.partitions.push(PartitionResult { topic, index, result });
@@ -103,6 +109,10 @@ impl Answer {
         outcome: Outcome,
     ) -> Progress<Self> {
         let result = &mut self.response.partitions[place].result;
+        let (outcome, aborted) = match outcome {
+            Outcome::ReadRemote(read) => (Outcome::Read(read.0), Some(read.1)),
+            outcome => (outcome, None),
+        };
         match (self.reads.remove(&place), outcome) {
             (Some((mut records, share)), Outcome::Read(chunk)) if !chunk.range.is_empty() => {
                 let batches = match empty::sift_read(cx, &records, chunk.batches, chunk.range.end) {
@@ -118,16 +128,23 @@ impl Answer {
                 let needed = bytes.max(self.grant.bytes());
                 if cx.waits() == 0 || fetches.reading.resize(&mut self.grant, needed, READING_BYTES)
                 {
-                    (*result, self.bytes) = (Ok(fetched(cx, &records, batches)), bytes);
+                    let fetched = match aborted {
+                        Some(aborted) => fetched_remotely(&records, batches, &aborted),
+                        None => fetched(cx, &records, batches),
+                    };
+                    (*result, self.bytes) = (Ok(fetched), bytes);
                 } else if share.is_first {
                     self.put_off = Some((place, records, share));
                 } else {
                     *result = Ok(fetched(cx, &records, Vec::new()));
                 }
             }
-            // The disk has passed it over. Or the range was deleted, or the replica is gone, and the
-            // next fetch will get the right error.
-            (Some((records, _)), Outcome::Read(_) | Outcome::ReadFailed(ReadError::Gone)) => {
+            // The disk has passed it over, or the object store is slow. Or the range was deleted, or the
+            // replica is gone, and the next fetch will get the right error.
+            (
+                Some((records, _)),
+                Outcome::Read(_) | Outcome::Due | Outcome::ReadFailed(ReadError::Gone),
+            ) => {
                 *result = Ok(fetched(cx, &records, Vec::new()));
             }
             (Some(_), Outcome::ReadFailed(ReadError::Missing))
@@ -165,6 +182,16 @@ impl Answer {
             response
         })
     }
+}
+
+/// The batches and their aborted transactions come from the same object.
+fn fetched_remotely(records: &Records, mut batches: Vec<Batch>, aborted: &[Aborted]) -> Fetched {
+    let aborted = records.committed_only.then(|| {
+        let firsts =
+            BTreeMap::from_iter(aborted.iter().map(|it| ((it.producer, it.marker), it.first)));
+        Log::aborted_by(&mut batches, |producer, offset| abort_marker_in(&firsts, producer, offset))
+    });
+    Fetched { bounds: records.bounds, batches, aborted, read_from: None }
 }
 
 fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched {

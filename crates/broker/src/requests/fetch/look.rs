@@ -46,6 +46,8 @@ pub struct Records {
     /// The log's, before the records are read.
     pub aborted_listed_from: Offset,
     pub committed_only: bool,
+    /// Whether they start in the object store.
+    pub is_remote: bool,
     pub has_write_off: bool,
     pub empty_batches: EmptyBatches,
 }
@@ -53,7 +55,8 @@ pub struct Records {
 impl Records {
     /// The size of each batch in bytes. `None` if the batches must be read from disk.
     pub fn sizes(&self, cx: &Context) -> Option<impl Iterator<Item = usize>> {
-        Some(cx.replicas().log(self.replica_id)?.in_memory(self.range.clone())?.map(Batch::size))
+        let log = cx.replicas().log(self.replica_id).filter(|_| !self.is_remote)?;
+        Some(log.in_memory(self.range.clone())?.map(Batch::size))
     }
 }
 
@@ -83,12 +86,12 @@ fn look_at(
         Err(code) => {
             let (replica_id, log) = readable_follower(cx, named, reader).ok_or(code)?;
             cx.replicas().note_read_of_follower(cx.view.now());
-            let has_it = (log.start()..=log.end()).contains(&offset) && log.is_complete();
+            let has_it = (log.earliest()..=log.end()).contains(&offset) && log.is_complete();
             return has_it.then(|| from(offset, named, replica_id, log, reader)).ok_or(code);
         }
     };
     let log = leading.log;
-    if offset < log.start() {
+    if offset < log.earliest() {
         return Err(ErrorCode::OffsetOutOfRange);
     }
     if offset > log.end() {
@@ -122,6 +125,7 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             bounds,
             aborted_listed_from,
             committed_only: reader.committed_only,
+            is_remote: log.is_remote(offset),
             has_write_off: named.partition.written_off.is_some(),
             empty_batches: reader.empty_batches,
         });

@@ -35,6 +35,7 @@ pub enum Source {
     Known(Result<Fetched, Refusal>),
     Memory(Records, Vec<Batch>),
     Disk(Records, Share, DiskSlot),
+    Remote(Records, Share),
     /// A result that is sent only if this replica is confirmed as the leader.
     IfLeading(ReplicaId, Result<Fetched, Refusal>),
 }
@@ -152,6 +153,10 @@ impl Chosen {
         let hosted = cx.replicas().get(records.replica_id).expect("it has just been examined");
         let source = match hosted.replica.log.in_memory(records.range.clone()) {
             _ if self.is_out_of_memory => None,
+            _ if records.is_remote && self.waiting >= MOST_WAITING => None,
+            _ if records.is_remote => {
+                self.take_share(memory, share).map(|share| Source::Remote(records, share))
+            }
             Some(_) if share.bytes == 0 && !is_first => None,
             Some(found) => {
                 let batches = share.of(empty::sift_tail(cx, &records, found, share.bytes));
@@ -167,7 +172,7 @@ impl Chosen {
             }
         };
         let is_served = matches!(&source, Some(Source::Memory(_, batches)) if !batches.is_empty());
-        if is_served || matches!(source, Some(Source::Disk(..))) {
+        if is_served || matches!(source, Some(Source::Disk(..) | Source::Remote(..))) {
             self.first_served.get_or_insert(place);
         }
         self.waiting += usize::from(!is_served);
@@ -179,20 +184,27 @@ impl Chosen {
         &mut self,
         memory: &mut Memory,
         slot: DiskSlot,
-        mut share: Share,
+        share: Share,
         max_bytes: usize,
     ) -> Option<Share> {
         if let Some(disk) = self.disks.get_mut(&slot) {
             let bytes = max_bytes.min(self.max_bytes);
             disk.further_bytes += bytes;
             return (bytes > 0).then_some(Share { bytes, is_first: false });
-        } else if share.bytes == 0 && !share.is_first {
+        }
+        let share = self.take_share(memory, share)?;
+        self.disks.entry(slot).or_default().granted_bytes = share.bytes;
+        Some(share)
+    }
+
+    /// Sets a part of the size limit aside for a read.
+    fn take_share(&mut self, memory: &mut Memory, mut share: Share) -> Option<Share> {
+        if share.bytes == 0 && !share.is_first {
             return None;
         } else if !self.give(memory, share.bytes.max(1), true) {
             share = Some(share).filter(|it| it.is_first)?;
             share.bytes = share.bytes.min(UNCHARGED_READ_BYTES);
         }
-        self.disks.entry(slot).or_default().granted_bytes = share.bytes;
         Some(share)
     }
 
@@ -235,7 +247,9 @@ impl Source {
     fn bounds(&self) -> Option<Bounds> {
         match self {
             Self::Known(result) | Self::IfLeading(_, result) => Some(result.as_ref().ok()?.bounds),
-            Self::Memory(records, _) | Self::Disk(records, ..) => Some(records.bounds),
+            Self::Memory(records, _) | Self::Disk(records, ..) | Self::Remote(records, _) => {
+                Some(records.bounds)
+            }
         }
     }
 

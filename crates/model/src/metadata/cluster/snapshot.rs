@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
     Access, Broker, ClusterSecret, Configs, Controller, Mirror, Position, Quotas, ReusedNames,
-    Throttles,
+    Throttles, TopicFolder,
 };
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, ReplicaId, TopicId};
 
@@ -34,6 +34,7 @@ struct ClusterSnapshot {
     topic_defaults: Option<BTreeMap<String, String>>,
     configs: Configs,
     mirrors: Vec<Mirror>,
+    dropped_folders: Vec<TopicFolder>,
 }
 
 hawser_format::schema! {
@@ -52,6 +53,7 @@ hawser_format::schema! {
         25 newcomers: Vec<NodeId> [optional],
         30 mirrors: Vec<Mirror> [optional],
         31 earlier_ranges: Option<UsedRanges> [optional],
+        45 dropped_folders: Vec<TopicFolder> [optional],
         60 configs: Configs [optional],
     }
 }
@@ -81,6 +83,7 @@ impl From<&Cluster> for ClusterSnapshot {
             earlier_ranges: cluster.earlier_ranges.clone(),
             topic_defaults: cluster.founding_defaults.clone(),
             configs: cluster.configs.clone(),
+            dropped_folders: cluster.dropped_folders.clone(),
             mirrors: cluster.mirrors().cloned().collect(),
         }
     }
@@ -112,6 +115,7 @@ impl From<ClusterSnapshot> for Cluster {
             earlier_ranges: snapshot.earlier_ranges,
             founding_defaults: snapshot.topic_defaults,
             configs: snapshot.configs,
+            dropped_folders: snapshot.dropped_folders,
             topic_defaults: None,
             mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
             config_bytes: 0,

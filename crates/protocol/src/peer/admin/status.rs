@@ -6,7 +6,7 @@ use hawser_model::metadata::{BrokerState, Controller, DiskState};
 use hawser_model::{DiskId, FeatureLevel, FeatureLevels, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{MetadataWait, PlannedMove, Resume, TransactionStatus};
+use super::{MetadataWait, PlannedMove, Resume, TransactionStatus, UploadLag};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -44,6 +44,9 @@ pub struct Status {
     pub offline_causes: Vec<OfflineCause>,
     /// A long list is cut short.
     pub set_aside: Vec<SetAsideRecords>,
+    /// For each running broker that leads a tiered partition, or has trouble with the object store.
+    #[serde(default)]
+    pub uploads: Vec<(NodeId, UploadLag)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,6 +244,7 @@ hawser_format::schema! {
         50 transactions: TransactionStatus,
         60 full_controllers: Vec<NodeId> [optional],
         70 removals: Vec<Removal> [optional],
+        75 uploads: Vec<(NodeId, UploadLag)> [optional],
     }
     struct OfflineCause { 0 partitions: u32, 1 text: String, 2 resume: Option<Resume> }
     struct SetAsideRecords {

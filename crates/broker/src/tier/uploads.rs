@@ -1,0 +1,218 @@
+//! Writes a partition's next manifest, with a new object or a new start, and proposes its name.
+//!
+//! # Invariant
+//!
+//! An object continues the committed manifest, and has every batch of its range. Its batches come from
+//! the leader's disk, which verifies them and reads across no gap.
+
+use std::ops::Range;
+
+use hawser_model::metadata::{ManifestName, Uploaded};
+use hawser_model::{Instant, Offset};
+use hawser_protocol::peer::admin::DeletionReason;
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_replication::Log;
+use hawser_storage::Priority;
+use hawser_tiering::{Aborted, Command, Failure, NewObject, Reply, TopicDescription, Write};
+
+use super::policy::{Backlog, Verdict};
+use super::proposals::WAIT_FOR_CONTROLLER;
+use super::turns::{Chore, Next};
+use super::{Led, Work};
+use crate::disks::Query;
+use crate::waiter::{Outcome, TierTask, Turn, Waiter};
+
+/// One read holds up the disk's other readers for no longer than this many bytes take.
+const READ_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Upload {
+    pub backlog: Backlog,
+    draft: Option<Box<Draft>>,
+    /// A manifest that is not committed yet, and the one that it was made from.
+    written: Option<Box<(Uploaded, Option<ManifestName>)>>,
+    /// Whether to look for a later manifest than the metadata has, and whether that has been done.
+    doubts_pointer: bool,
+    has_looked: bool,
+}
+
+/// An object that is being read from the disk, or written.
+struct Draft {
+    /// The log start offset when it was begun.
+    start: Offset,
+    /// What has been read.
+    range: Range<Offset>,
+    chunks: Vec<Chunk>,
+    bytes: u64,
+    most_bytes: u64,
+    limit: Offset,
+    began: Instant,
+}
+
+impl Chore for Upload {
+    const TASK: fn(Turn) -> TierTask = TierTask::Upload;
+
+    fn begin(&mut self, work: &mut Work, led: Led, task: TierTask) -> Next {
+        let (view, uploaded) = (work.env.view, led.uploaded());
+        let hosted = work.parts.replicas.edit(led.replica_id).expect("it leads");
+        self.draft = None;
+        self.backlog.recount(led, hosted);
+        self.written.take_if(|it| it.1 != uploaded.map(|it| it.manifest));
+        if let Some(&(written, _)) = self.written.as_deref() {
+            let log = &hosted.replica.log;
+            let unneeded = log.tier().map_or(log.start(), |it| it.expired_end.max(log.start()));
+            work.proposals.advance(led, written, unneeded.min(written.end));
+            return Next::Rest(Some(WAIT_FOR_CONTROLLER));
+        }
+        let (verdict, log) = (self.backlog.judge(view, led, hosted), &mut hosted.replica.log);
+        if is_ahead_of_metadata(led, log) || self.doubts_pointer {
+            let command = Command::Discover { folder: led.folder, partition: led.id.index };
+            work.store.call(work.env, command, task);
+            return Next::Wait;
+        }
+        let start = led.partition.start.offset;
+        match verdict {
+            // A new leader has yet to learn that the records before the start were committed.
+            _ if log.start() < start => Next::Retry,
+            Verdict::Upload { range: Range { start: from, end: limit }, most_bytes } => {
+                let range = uploaded.map_or(start, |it| it.end.max(start))..from;
+                let (chunks, bytes, began) = (Vec::new(), 0, view.now());
+                let draft = Draft { start, range, chunks, bytes, most_bytes, limit, began };
+                self.draft.insert(draft.into()).go_on(work, led, task)
+            }
+            _ if uploaded.is_some_and(|it| it.start < start.min(it.end)) => {
+                write(work, led, task, start, None)
+            }
+            Verdict::Wait { time, bytes } => {
+                if let Some(tier) = log.tier_mut() {
+                    tier.awaited_bytes = bytes.map(|it| tier.new_bytes.saturating_add(it));
+                }
+                Next::Rest(time)
+            }
+        }
+    }
+
+    fn resume(&mut self, work: &mut Work, led: Led, task: TierTask, outcome: Outcome) -> Next {
+        let (draft, result) = match (self.draft.take(), outcome) {
+            (Some(mut draft), Outcome::Read(chunk)) => {
+                draft.range.end = chunk.range.end;
+                draft.bytes += chunk.size() as u64;
+                draft.chunks.push(chunk);
+                return self.draft.insert(draft).go_on(work, led, task);
+            }
+            (draft, Outcome::Tier(result)) => (draft, *result),
+            _ => return Next::Retry,
+        };
+        let hosted = work.parts.replicas.edit(led.replica_id).expect("it leads");
+        let written = match result {
+            Ok(Reply::Written(written)) => {
+                if let Some(Draft { range, bytes, limit, began, .. }) = draft.map(|it| *it) {
+                    let began = (range.end >= limit).then_some(began);
+                    self.backlog.note_object(work.env.view, hosted, (range, bytes), began);
+                }
+                written
+            }
+            Ok(Reply::Discovered(found)) => {
+                (self.doubts_pointer, self.has_looked) = (false, true);
+                let log = &hosted.replica.log;
+                let Some(later) = found.filter(|it| is_later(led, log, it)) else {
+                    return accept_local_start(work, led, found);
+                };
+                self.backlog.count_from(later.end, 0, hosted);
+                later
+            }
+            Err(Failure::NoManifest) => {
+                self.doubts_pointer = true;
+                return Next::Retry;
+            }
+            _ => return Next::Retry,
+        };
+        self.written = Some((written, led.uploaded().map(|it| it.manifest)).into());
+        Next::Again
+    }
+}
+
+impl Upload {
+    /// An object is missing. Restored controllers may have forgotten that it was deleted.
+    pub fn doubt_pointer(&mut self) {
+        self.doubts_pointer |= !self.has_looked;
+    }
+}
+
+impl Draft {
+    /// Reads more, or writes the object. Uploads must keep up with the writes, so their reads are not
+    /// background work, and they mostly find their batches in the page cache.
+    fn go_on(&mut self, work: &mut Work, led: Led, task: TierTask) -> Next {
+        let hosted = work.parts.replicas.get(led.replica_id).expect("it leads");
+        let unread = self.range.end..self.limit;
+        if !unread.is_empty() && self.bytes < self.most_bytes {
+            let max_bytes = READ_BYTES.min(self.most_bytes - self.bytes) as u32;
+            let query = Query::Batches { max_bytes, priority: Priority::Client };
+            work.parts.disks.read(work.env, Some(hosted), unread, query, task.into());
+            return Next::Wait;
+        }
+        let aborted = hosted.replica.log.aborted_within(self.range.clone()).into_iter();
+        let aborted =
+            aborted.map(|(producer, it)| Aborted { producer, first: it.start, marker: it.end });
+        let (range, chunks) = (self.range.clone(), std::mem::take(&mut self.chunks));
+        write(
+            work,
+            led,
+            task,
+            self.start,
+            Some(NewObject { range, chunks, aborted: aborted.collect() }),
+        )
+    }
+}
+
+fn write(
+    work: &mut Work,
+    led: Led,
+    task: TierTask,
+    start: Offset,
+    object: Option<NewObject>,
+) -> Next {
+    let topic = TopicDescription {
+        name: led.topic.name.clone(),
+        partitions: led.topic.partitions.len() as u32,
+        configs: led.topic.settings.overrides.clone(),
+    };
+    let (partition, base) = (led.id.index, led.uploaded().map(|it| it.manifest));
+    let write = Write { folder: led.folder, partition, base, start, object, topic };
+    work.store.call(work.env, Command::Write(write.into()), task);
+    Next::Wait
+}
+
+/// Whether the disk has given up records by a decision that the controllers have since lost.
+fn is_ahead_of_metadata(led: Led, log: &Log) -> bool {
+    let local_start = led.partition.tiered.as_ref().map(|it| it.local_start);
+    log.start() > local_start.unwrap_or_default().max(led.partition.start.offset)
+}
+
+/// Whether a manifest that was found in the store is of this log's history, and later than the
+/// metadata's. Two logs that share a batch share all before it.
+fn is_later(led: Led, log: &Log, found: &Uploaded) -> bool {
+    let last = log.batch_ending_at(found.end).filter(|_| found.end <= log.committed());
+    let is_own = found.start == found.end
+        || found.end < log.start()
+        || last.is_some_and(|it| it.epoch == found.last_epoch);
+    is_own && led.uploaded().is_none_or(|it| (found.end, found.start) > (it.end, it.start))
+}
+
+/// The store has nothing later than the metadata. So the lost decision, if any, raised a start.
+fn accept_local_start(work: &mut Work, led: Led, found: Option<Uploaded>) -> Next {
+    let hosted = work.parts.replicas.get(led.replica_id).expect("it leads");
+    let log = &hosted.replica.log;
+    match led.uploaded() {
+        _ if !is_ahead_of_metadata(led, log) => {}
+        // This is not the store that was written to.
+        Some(uploaded) if found.is_none_or(|it| it.end < uploaded.end) => {}
+        Some(uploaded) => work.proposals.advance(led, uploaded, log.start()),
+        None => {
+            let (proposer, reason) =
+                (Some((hosted, led.partition.epoch)), DeletionReason::Forgotten);
+            work.parts.starts.propose(work.env.out, proposer, log.start(), reason, Waiter::Nobody)
+        }
+    }
+    Next::Retry
+}

@@ -1,0 +1,56 @@
+//! Keeps the pointers into the object store, and the list of the folders there that are to be deleted.
+//!
+//! # Invariant
+//!
+//! A folder is *dropped* only by the record that deletes its topic or turns its tiering off. It is
+//! never written to again, and stays listed until a broker has emptied it.
+
+use std::sync::Arc;
+
+use super::{Cluster, Topic};
+use crate::metadata::{Tiered, TopicFolder};
+use crate::{LogPosition, PartitionId, Retention, TopicId};
+
+impl Cluster {
+    /// `None` unless the topic is tiered.
+    pub fn folder_of(&self, id: TopicId) -> Option<TopicFolder> {
+        let generation = self.topic(id).filter(|it| it.is_tiered())?.tier_generation;
+        Some(TopicFolder { cluster: self.metadata_log_id?, topic: id, generation })
+    }
+
+    /// The oldest first.
+    pub fn dropped_folders(&self) -> &[TopicFolder] {
+        &self.dropped_folders
+    }
+
+    pub(super) fn drop_folder_of(&mut self, id: TopicId) {
+        if let Some(folder) = self.folder_of(id) {
+            self.dropped_folders.push(folder);
+            let topic = Arc::make_mut(self.topics.get_mut(&id).expect("it has a folder"));
+            topic.tier_generation += 1;
+            topic.partitions.iter_mut().for_each(|it| it.tiered = None);
+        }
+    }
+
+    /// What is uploaded was committed, so a replica that lacks it leads only after an unclean election.
+    pub(super) fn put_tiered(&mut self, id: PartitionId, tiered: &Tiered) {
+        let topic = self.topics.get_mut(&id.topic).expect("only a known log is uploaded");
+        let partition = &mut Arc::make_mut(topic).partitions[id.index as usize];
+        let last = LogPosition { epoch: tiered.uploaded.last_epoch, end: tiered.uploaded.end };
+        let earlier = partition.tiered.replace(Box::new(*tiered));
+        if earlier.is_none_or(|it| it.uploaded.end < last.end) {
+            partition.known_committed = partition.known_committed.max(last);
+        }
+    }
+}
+
+impl Topic {
+    pub fn is_tiered(&self) -> bool {
+        self.settings.tiering.is_enabled
+    }
+
+    /// The limits by which its disks report records as expired.
+    pub fn local_retention(&self) -> Retention {
+        self.settings.tiering.local_retention(self.retention())
+    }
+}

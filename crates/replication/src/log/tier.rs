@@ -1,0 +1,80 @@
+//! What a log knows of its partition's records in the object store.
+//!
+//! # Invariant
+//!
+//! To everything else in this crate, a tiered log simply starts where its disk's records do. It gives
+//! up a record that is still retained only below the local start that the controller has committed.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Partition;
+
+use super::Log;
+
+#[derive(Debug, Default)]
+pub struct Tier {
+    /// The log start offset of both tiers together.
+    earliest: Offset,
+    /// The disk needs no record before this offset.
+    spared_end: Offset,
+    /// The disk has reported the records before this offset as past the local retention.
+    pub expired_end: Offset,
+    /// The size of the batches that were committed from `new_from` on. The uploader sets both.
+    pub new_bytes: u64,
+    pub new_from: Offset,
+    /// The uploader waits for `new_bytes` to reach this.
+    pub awaited_bytes: Option<u64>,
+}
+
+impl Log {
+    /// The log start offset that clients see. It is before [`Self::start`] if the object store has the
+    /// records in between.
+    pub fn earliest(&self) -> Offset {
+        self.earliest_given(self.start)
+    }
+
+    /// The same, if the disk's records start at `start`.
+    pub fn earliest_given(&self, start: Offset) -> Offset {
+        self.tier.as_ref().map_or(start, |tier| tier.earliest.min(start))
+    }
+
+    /// Whether the record at this offset must be read from the object store.
+    pub fn is_remote(&self, offset: Offset) -> bool {
+        offset < self.start && offset >= self.earliest()
+    }
+
+    pub fn tier(&self) -> Option<&Tier> {
+        self.tier.as_deref()
+    }
+
+    pub fn tier_mut(&mut self) -> Option<&mut Tier> {
+        self.tier.as_deref_mut()
+    }
+
+    /// Takes the partition's latest metadata. `None` if its topic is not tiered.
+    pub fn set_tier(&mut self, partition: Option<&Partition>) {
+        let Some(partition) = partition else { return self.tier = None };
+        let tier = self.tier.get_or_insert_default();
+        tier.earliest = partition.start.offset;
+        tier.spared_end = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.spared_end());
+        self.drop_spared();
+    }
+
+    pub fn expire_locally(&mut self, before: Offset) {
+        self.tier.iter_mut().for_each(|tier| tier.expired_end = before);
+        self.drop_spared();
+    }
+
+    /// Whether as much has been committed as the uploader waits for. It then waits no longer.
+    pub fn ends_wait_for_bytes(&mut self) -> bool {
+        let Some(Tier { new_bytes, awaited_bytes, .. }) = self.tier_mut() else { return false };
+        awaited_bytes.take_if(|awaited| new_bytes >= awaited).is_some()
+    }
+
+    /// Of the records that the disk does not need, it keeps those that local retention asks for, unless
+    /// a gap follows them. So a new replica backfills nothing from before the local start.
+    pub fn drop_spared(&mut self) {
+        let Some(&Tier { spared_end, expired_end, .. }) = self.tier() else { return };
+        let last_gap = self.gaps().iter().rfind(|gap| gap.start < spared_end);
+        self.trim(last_gap.map_or(expired_end, |gap| gap.end.max(expired_end)).min(spared_end));
+    }
+}

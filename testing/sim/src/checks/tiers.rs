@@ -1,0 +1,118 @@
+//! The contents of the object store, and what the disks may give up because of them.
+//!
+//! # Invariant
+//!
+//! When a pointer is published, the store has exactly the committed history up to its end. A disk gives
+//! up a retained record only below a published local start. A published object is deleted only once
+//! it is before the log start offset, or its folder has been dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::metadata::{Cluster, Tiered, TopicFolder, Uploaded};
+use hawser_model::{Nonce, Offset, PartitionId};
+use hawser_tiering::{
+    Command, Failure, Limits, MemoryStore, Reply, Request, Response, StoreError, Tiering,
+    object_key,
+};
+
+use super::Checks;
+
+#[derive(Default)]
+pub struct Tiers {
+    /// A story may tamper with it.
+    pub bucket: MemoryStore,
+    /// The objects that a published pointer has named, by key.
+    published: BTreeMap<String, (PartitionId, Uploaded)>,
+    dropped: BTreeSet<TopicFolder>,
+}
+
+impl Checks {
+    /// `next` follows `before` in some branch of the metadata.
+    pub(super) fn tiers_published(&mut self, before: &Cluster, next: &Cluster) {
+        self.tiers.dropped.extend(next.dropped_folders());
+        for (id, partition) in next.partitions() {
+            let generation = |it: &Cluster| it.topic(id.topic).map_or(0, |it| it.tier_generation);
+            if generation(next) > generation(before) {
+                self.coverage.count("tier: turned off");
+                let local_start = self.local_start(id);
+                let history = self.histories.entry(id).or_default();
+                history.deleted_end = history.deleted_end.max(local_start);
+            }
+            let Some(&Tiered { uploaded, local_start }) = partition.tiered.as_deref() else {
+                continue;
+            };
+            if self.tiers.published.insert(object_key(uploaded.manifest), (id, uploaded)).is_none()
+            {
+                self.coverage.count("tier: a manifest was committed");
+                let known = before.partition(id).and_then(|it| it.tiered.as_ref());
+                let from = known.map_or(Offset::ZERO, |it| it.uploaded.end);
+                self.check_uploaded(id, &uploaded, from.max(partition.start.offset));
+            }
+            let skips = partition.skips.iter().map(|it| it.to).filter(|&to| to <= local_start);
+            let spared = &mut self.histories.entry(id).or_default().spared_end;
+            *spared = skips.fold(local_start.min(uploaded.end).max(*spared), Offset::max);
+        }
+    }
+
+    fn check_uploaded(&mut self, id: PartitionId, uploaded: &Uploaded, from: Offset) {
+        let mut reader = Tiering::new(Limits::default(), Nonce::default());
+        let mut range = from.max(uploaded.start)..uploaded.end;
+        while !range.is_empty() {
+            let (manifest, max_bytes) = (uploaded.manifest, 1 << 20);
+            let read = Command::Read { manifest, range: range.clone(), max_bytes };
+            match reader.complete(read, |request| self.tiers.bucket.apply(request)) {
+                Ok(Reply::Read { chunk, .. }) => {
+                    self.check_chunk(id, &chunk);
+                    range.start = chunk.range.end;
+                }
+                other => panic!("{range:?} of {id} is listed as uploaded, but reads as {other:?}"),
+            }
+        }
+    }
+
+    pub(crate) fn apply_to_bucket(&mut self, request: &Request) -> Result<Response, StoreError> {
+        if let Request::Delete { keys } = request {
+            for (id, object) in keys.iter().filter_map(|key| self.tiers.published.get(key)) {
+                self.coverage.count("tier: an object was deleted");
+                let is_dropped = self.tiers.dropped.contains(&object.manifest.folder);
+                assert!(
+                    is_dropped || object.end <= self.log_start(*id),
+                    "{object:?} is still needed"
+                );
+            }
+        }
+        self.tiers.bucket.apply(request)
+    }
+
+    pub(crate) fn tier_answered(&mut self, result: &Result<Reply, Failure>) {
+        self.coverage.count(match result {
+            Ok(Reply::Read { aborted, .. }) if !aborted.is_empty() => "tier: read an abort",
+            Ok(Reply::Read { .. }) => "tier: read",
+            Ok(Reply::FoundTime(_)) => "tier: searched by time",
+            Ok(Reply::FoundEpoch { .. }) => "tier: searched by epoch",
+            Ok(Reply::Discovered(_)) => "tier: looked for a later manifest",
+            Ok(_) => return,
+            Err(Failure::Corrupt(_)) => "tier: found corruption",
+            Err(_) => "tier: a command failed",
+        });
+    }
+
+    /// The store has each partition's uploaded history, and no published object that it should not.
+    pub(crate) fn bucket_agrees(&mut self) -> Result<(), String> {
+        let pointers = self
+            .cluster()
+            .partitions()
+            .filter_map(|(id, it)| Some((id, it.tiered.as_ref()?.uploaded)));
+        for (id, uploaded) in Vec::from_iter(pointers) {
+            self.check_uploaded(id, &uploaded, self.log_start(id));
+        }
+        let (cluster, keys) = (self.cluster(), self.tiers.bucket.objects.keys());
+        let overdue = keys.filter_map(|key| self.tiers.published.get(key)).find(|(id, object)| {
+            let is_current = cluster.folder_of(id.topic) == Some(object.manifest.folder);
+            let partition = cluster.partition(*id).filter(|it| is_current && it.tiered.is_some());
+            cluster.dropped_folders().contains(&object.manifest.folder)
+                || object.bytes > 0 && partition.is_some_and(|it| object.end <= it.start.offset)
+        });
+        overdue.map_or(Ok(()), |it| Err(format!("the object store still has {it:?}")))
+    }
+}
