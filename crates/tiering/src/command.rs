@@ -145,6 +145,12 @@ pub enum Failure {
     Corrupt(String),
 }
 
+impl Failure {
+    pub(crate) fn about(key: &str, what: impl std::fmt::Display) -> Self {
+        Self::Corrupt(format!("the object {key} {what}"))
+    }
+}
+
 hawser_format::schema! {
     struct TopicDescription {
         0 name: String, 1 partitions: u32, 2 configs: BTreeMap<String, String>,

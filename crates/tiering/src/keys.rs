@@ -1,4 +1,5 @@
-//! Objects' keys: `CLUSTER/TOPIC-GENERATION/PARTITION/END-START-HEAD_BYTES-CHECKSUM`.
+//! Objects' keys: `CLUSTER/TOPIC-GENERATION/PARTITION/END-START-HEAD_BYTES-CHECKSUM`. The spare copy of an
+//! object's head has `.head` added to that.
 //!
 //! # Invariant
 //!
@@ -6,6 +7,8 @@
 
 use hawser_model::metadata::{ManifestName, TopicFolder};
 use hawser_model::{MetadataLogId, Offset, TopicId};
+
+const SPARE_SUFFIX: &str = ".head";
 
 pub fn topic_folder(TopicFolder { cluster, topic, generation }: TopicFolder) -> String {
     format!("{cluster}/{topic}-{generation}/")
@@ -21,8 +24,13 @@ pub fn object_key(name: ManifestName) -> String {
     format!("{folder}{:020}-{:020}-{head_bytes}-{checksum:016x}", end.get(), start.get())
 }
 
-/// `None` for a key that Hawser did not make.
+pub fn spare_key(name: ManifestName) -> String {
+    object_key(name) + SPARE_SUFFIX
+}
+
+/// Takes either key. `None` for one that Hawser did not make.
 pub fn parse(key: &str) -> Option<ManifestName> {
+    let key = key.strip_suffix(SPARE_SUFFIX).unwrap_or(key);
     let mut parts = key.split(['/', '-']);
     let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
     let name = ManifestName {

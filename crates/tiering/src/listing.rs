@@ -13,14 +13,14 @@ use hawser_model::Offset;
 use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
 
 use crate::command::{Failure, TopicDescription};
-use crate::keys::{object_key, parse, partition_folder, topic_folder};
+use crate::keys::{object_key, parse, partition_folder, spare_key, topic_folder};
 use crate::object::Head;
 use crate::objects::Objects;
 use crate::store::{Request, Response};
 use crate::verify::verify;
 use crate::write::uploaded;
 
-/// The most that S3 lists, or deletes, in one request.
+/// The most that S3 lists in one request.
 const PAGE_KEYS: usize = 1000;
 
 /// The names in a folder, a page at a time, in the order of their keys.
@@ -48,13 +48,15 @@ impl Pages {
         let keys = keys(objects, request).await?;
         self.after = keys.get(PAGE_KEYS - 1).cloned();
         let within = keys.iter().filter(|key| key.starts_with(&self.folder));
-        Ok(Some(within.filter_map(|key| parse(key)).collect()))
+        let mut names = Vec::from_iter(within.filter_map(|key| parse(key)));
+        names.dedup();
+        Ok(Some(names))
     }
 }
 
 async fn delete(objects: &Objects, names: Vec<ManifestName>) -> Result<(), Failure> {
     if !names.is_empty() {
-        let keys = names.into_iter().map(object_key).collect();
+        let keys = names.into_iter().flat_map(|it| [object_key(it), spare_key(it)]).collect();
         objects.port.call(Request::Delete { keys }).await?;
     }
     Ok(())

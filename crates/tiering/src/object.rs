@@ -75,14 +75,14 @@ hawser_format::schema! {
 }
 
 pub fn corrupt(name: ManifestName, what: impl std::fmt::Display) -> Failure {
-    Failure::Corrupt(format!("the object {} {what}", object_key(name)))
+    Failure::about(&object_key(name), what)
 }
 
-fn decode<T: Format>(name: ManifestName, bytes: &[u8], checksum: u64) -> Result<T, Failure> {
+fn decode<T: Format>(bytes: &[u8], checksum: u64) -> Result<T, String> {
     if long_checksum(bytes) != checksum {
-        return Err(corrupt(name, "fails its checksum"));
+        return Err("fails its checksum".into());
     }
-    hawser_format::decode(bytes).map_err(|error| corrupt(name, format!("is unreadable: {error}")))
+    hawser_format::decode(bytes).map_err(|error| format!("is unreadable: {error}"))
 }
 
 impl Head {
@@ -91,10 +91,10 @@ impl Head {
         (self.name(bytes.len() as u32, long_checksum(&bytes)), bytes)
     }
 
-    pub(crate) fn decode(name: ManifestName, bytes: &[u8]) -> Result<Self, Failure> {
-        let head: Self = decode(name, bytes, name.checksum)?;
+    pub(crate) fn decode(name: ManifestName, bytes: &[u8]) -> Result<Self, String> {
+        let head: Self = decode(bytes, name.checksum)?;
         let is_sound = head.name(name.head_bytes, name.checksum) == name && head.is_in_order();
-        if is_sound { Ok(head) } else { Err(corrupt(name, "contradicts its name or itself")) }
+        if is_sound { Ok(head) } else { Err("contradicts its name or itself".into()) }
     }
 
     /// Its object's name, given the size and the checksum of its encoding.
@@ -154,7 +154,7 @@ impl Block {
     }
 
     pub fn decode(&self, name: ManifestName, bytes: &[u8]) -> Result<Vec<Batch>, Failure> {
-        let batches: Vec<Batch> = decode(name, bytes, self.checksum)?;
+        let batches: Vec<Batch> = decode(bytes, self.checksum).map_err(|it| corrupt(name, it))?;
         let first = batches.iter().try_rfold(self.end, |end, Batch { header, .. }| {
             let room = end.get().checked_sub(header.base.get())?;
             (1..=room).contains(&header.contents.span.into()).then_some(header.base)

@@ -11,11 +11,13 @@ use hawser_protocol::batch::Batch;
 
 use crate::cache::{Cache, Key};
 use crate::command::Failure;
-use crate::keys::object_key;
+use crate::keys::{object_key, spare_key};
 use crate::manifest::{Entry, Summary};
 use crate::object::{Block, Head, Start, corrupt};
 use crate::port::Port;
 use crate::store::{Request, Response, StoreError};
+
+const MISSING: &str = "is missing";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -48,25 +50,37 @@ impl From<StoreError> for Failure {
 
 /// Tells the loss of the head that a command names from that of any other.
 pub fn blame_root(failure: Failure, root: ManifestName) -> Failure {
-    if failure == missing(root) { Failure::NoManifest } else { failure }
-}
-
-fn missing(name: ManifestName) -> Failure {
-    corrupt(name, "is missing")
+    if failure == corrupt(root, MISSING) { Failure::NoManifest } else { failure }
 }
 
 pub async fn fetch(port: &Port, name: ManifestName, range: Range<u64>) -> Result<Bytes, Failure> {
+    fetch_key(port, object_key(name), range).await
+}
+
+pub async fn fetch_key(port: &Port, key: String, range: Range<u64>) -> Result<Bytes, Failure> {
     let size = range.end - range.start;
-    match port.call(Request::Get { key: object_key(name), range }).await {
+    match port.call(Request::Get { key: key.clone(), range }).await {
         Ok(Response::Bytes(bytes)) if bytes.len() as u64 == size => Ok(bytes),
-        Ok(_) => Err(corrupt(name, "is cut short")),
-        Err(StoreError::NotFound) => Err(missing(name)),
+        Ok(_) => Err(Failure::about(&key, "is cut short")),
+        Err(StoreError::NotFound) => Err(Failure::about(&key, MISSING)),
         Err(error) => Err(error.into()),
     }
 }
 
+/// A head leads to other objects, so the loss of its object must not take it too.
 pub async fn fetch_head(port: Rc<Port>, name: ManifestName) -> Result<Head, Failure> {
-    Head::decode(name, &fetch(&port, name, 0..name.head_bytes.into()).await?)
+    match fetch_head_at(&port, name, object_key(name)).await {
+        Err(damage @ Failure::Corrupt(_)) => {
+            let spare = fetch_head_at(&port, name, spare_key(name)).await;
+            spare.map_err(|it| if matches!(it, Failure::Corrupt(_)) { damage } else { it })
+        }
+        outcome => outcome,
+    }
+}
+
+pub async fn fetch_head_at(port: &Port, name: ManifestName, key: String) -> Result<Head, Failure> {
+    let bytes = fetch_key(port, key.clone(), 0..name.head_bytes.into()).await?;
+    Head::decode(name, &bytes).map_err(|what| Failure::about(&key, what))
 }
 
 /// About the memory that a decoded head takes.

@@ -1,4 +1,4 @@
-//! Uploads an object, with the manifest in its head.
+//! Uploads an object, with the manifest in its head, and a spare copy of that head.
 //!
 //! # Invariant
 //!
@@ -6,16 +6,20 @@
 //! existing object, so a failed or late write harms nothing.
 
 use bytes::Bytes;
+use futures::future::{join, try_join_all};
 use hawser_model::metadata::{ManifestName, Uploaded};
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 
 use crate::cache::Key;
 use crate::command::{Failure, NewObject, Write};
-use crate::keys::object_key;
+use crate::keys::{object_key, spare_key};
 use crate::manifest::{Summary, carry};
-use crate::object::{Block, Head, Start, corrupt};
-use crate::objects::{Objects, blame_root, fetch, fetch_head, head_memory_bytes};
+use crate::object::{Block, Head, Start};
+use crate::objects::{Objects, blame_root, fetch_head, fetch_key, head_memory_bytes};
 use crate::store::Request;
+
+/// An object is read back in several requests at once, since a cloud gives each under 100 MB/s.
+const PARTS_PER_CHECK: usize = 8;
 
 pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
     let Write { folder, partition, base, start, object, topic } = write;
@@ -57,7 +61,11 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     head.start = kept_start.unwrap_or(Start { epoch: head.epoch_at(start), ..head.start });
 
     let (name, encoded) = head.encode();
-    put(objects, name, [vec![encoded], blocks.unwrap_or_default()].concat()).await?;
+    let spare = put(objects, spare_key(name), vec![encoded.clone()]);
+    let parts = [vec![encoded], blocks.unwrap_or_default()].concat();
+    // Both are awaited, so that a retry does not hold the memory of an attempt that is still going on.
+    let (whole, spare) = join(put(objects, object_key(name), parts), spare).await;
+    whole.and(spare)?;
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
     Ok(uploaded(name, &head, head.start))
@@ -123,10 +131,19 @@ fn fill(head: &mut Head, object: NewObject, block_bytes: usize) -> Vec<Bytes> {
     parts
 }
 
-async fn put(objects: &Objects, name: ManifestName, parts: Vec<Bytes>) -> Result<(), Failure> {
-    objects.port.call(Request::Put { key: object_key(name), parts: parts.clone() }).await?;
-    let size = parts.iter().map(|it| it.len() as u64).sum();
-    let mut stored = fetch(&objects.port, name, 0..size).await?;
-    let is_same = parts.iter().all(|part| stored.split_to(part.len()) == part);
-    if is_same { Ok(()) } else { Err(corrupt(name, "was read back with other contents")) }
+async fn put(objects: &Objects, key: String, parts: Vec<Bytes>) -> Result<(), Failure> {
+    objects.port.call(Request::Put { key: key.clone(), parts: parts.clone() }).await?;
+    let mut end = 0;
+    let checks = parts.chunks(PARTS_PER_CHECK).map(|parts| {
+        let (start, key) = (end, &key);
+        end += parts.iter().map(|it| it.len() as u64).sum::<u64>();
+        async move {
+            let mut stored = fetch_key(&objects.port, key.clone(), start..end).await?;
+            let is_same = parts.iter().all(|part| stored.split_to(part.len()) == part);
+            is_same
+                .then_some(())
+                .ok_or_else(|| Failure::about(key, "was read back with other contents"))
+        }
+    });
+    try_join_all(checks).await.map(drop)
 }

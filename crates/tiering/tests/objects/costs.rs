@@ -13,7 +13,11 @@ fn forty_thousand_objects_take_a_small_manifest_and_a_few_requests() {
         rig.upload(1);
         assert!(rig.manifest().head_bytes < 6000);
     }
-    assert_eq!(rig.requests, 3 * 40_000 - 1, "the base is read, and the object put and read back");
+    assert_eq!(
+        rig.requests,
+        5 * 40_000 - 1,
+        "the base is read, and two keys are put and read back"
+    );
 
     let (manifest, middle) = (rig.manifest(), rig.end().get() / 2);
     let find = |query| Command::FindTime { manifest, range: Offset::ZERO..manifest.end, query };

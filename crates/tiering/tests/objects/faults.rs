@@ -9,6 +9,7 @@ use crate::rig::{FOLDER, Rig, SMALL};
 #[test]
 fn no_flipped_bit_or_cut_in_any_object_is_served() {
     let mut rig = Rig::new(1, SMALL).with_objects(5, 5);
+    rig.store.objects.retain(|key, _| !key.ends_with(".head"));
     for (key, intact) in rig.store.objects.clone() {
         for position in 0..intact.len() {
             let mut flipped = intact.to_vec();
@@ -79,7 +80,8 @@ fn a_deletion_that_half_succeeds_is_finished_by_the_next_and_uploads_go_on_from_
     });
     assert!(outcome.is_err());
     rig.sweep();
-    assert_eq!(Vec::from_iter(rig.store.objects.keys()), [&object_key(rig.manifest())]);
+    let key = object_key(rig.manifest());
+    assert_eq!(Vec::from_iter(rig.store.objects.keys()), [&key, &format!("{key}.head")]);
     rig.restart();
     rig.upload(3);
     rig.replay().unwrap();
@@ -132,4 +134,24 @@ fn nothing_is_uploaded_to_a_store_that_lacks_the_history_until_that_has_expired(
     rig.start = rig.end();
     rig.upload(5);
     rig.replay().unwrap();
+}
+
+#[test]
+fn the_loss_of_any_object_takes_only_its_own_records() {
+    for lost in 0..11 {
+        let mut rig = Rig::new(8, SMALL);
+        let objects = [(); 11].map(|()| {
+            let start = rig.end();
+            rig.upload(3);
+            (start..rig.end(), object_key(rig.manifest()))
+        });
+        rig.store.objects.remove(&objects[lost].1);
+        rig.restart();
+
+        rig.start = Offset::new(1);
+        rig.upload(3);
+        for (number, (range, _)) in objects.into_iter().enumerate() {
+            assert_eq!(rig.read(range.start + 1..range.end, 1000).is_err(), number == lost);
+        }
+    }
 }
