@@ -110,6 +110,13 @@ groups:
 
   - name: hawser-capacity
     rules:
+      - alert: HawserUploadsBehind
+        expr: hawser_tier_upload_overdue_seconds > 600
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind with its uploads, and its disks are filling"
+          action: Its log has the object store's answer. `hawser node --check` tries the store.
       - alert: HawserDiskFilling
         expr: >
           hawser_disk_free_bytes / hawser_disk_size_bytes < 0.25

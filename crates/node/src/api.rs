@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use hawser_model::NodeId;
+use hawser_model::Offset;
 use hawser_model::metadata::{Selection, Source};
 use hawser_protocol::peer::status_query::Usage;
 use hawser_storage::fs::Fault;
@@ -48,6 +49,8 @@ pub const NEW_MIRROR: &str = "/mirrors";
 pub const STORED_TOPICS: &str = "/api/stored-topics";
 /// GET from a broker: the range of offsets that the store has of a partition of a [`StoredTopic::id`].
 pub const STORED_OFFSETS: &str = "/api/stored-offsets/{cluster}/{topic}/{partition}";
+/// GET from a broker: a [`CheckedObject`] for the partition's first object that ends after the offset, if any.
+pub const CHECKED_OBJECT: &str = "/api/checked-object/{topic}/{partition}/{offset}";
 /// POST an [`Injection`].
 pub const FAULT: &str = "/fault";
 /// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
@@ -63,6 +66,16 @@ pub fn meant_for(path: &str, boot: &str) -> String {
 pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
     let fixed = path.split_once("/{").map_or(path, |(fixed, _)| fixed);
     values.iter().fold(fixed.to_owned(), |path, value| format!("{path}/{value}"))
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckedObject {
+    pub end: Offset,
+    pub bytes: u64,
+    pub damage: Option<String>,
+    /// With the next, of the object's partition.
+    pub uploaded_end: Offset,
+    pub local_start: Offset,
 }
 
 /// A topic that has objects, as it was at its latest upload.

@@ -23,6 +23,7 @@ use crate::mirrors::Mirrors;
 use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::relay::Relay;
+use crate::tiering::Tiering;
 
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
@@ -30,6 +31,7 @@ pub struct BrokerLoop {
     pub answers: Outbox,
     pub relay: Arc<Relay>,
     pub mirrors: Arc<Mirrors>,
+    pub tiering: Tiering,
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
@@ -104,7 +106,10 @@ impl BrokerLoop {
             Effect::Disk { slot, command } => self.disks.submit(slot, command),
             Effect::Limit(quotas) => self.answers.limit(quotas),
             Effect::Intakes(topics) => self.answers.set_intakes(topics),
-            Effect::Tier { .. } => unreachable!("no topic is tiered without an object store"),
+            Effect::Tier { id, command } => {
+                let events = self.events.clone();
+                self.tiering.submit(command, move |result| events.send(Event::Tier { id, result }));
+            }
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),

@@ -253,7 +253,7 @@ impl Shared {
         }
     }
 
-    fn refresh_routes(&self) {
+    pub fn refresh_routes(&self) {
         match self.admin.layout(&self.topic) {
             Ok(layout) => self.routes.update(&layout),
             Err(_) => self.routes.doubt(),

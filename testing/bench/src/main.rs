@@ -33,6 +33,7 @@ mod storm;
 mod stub;
 mod table;
 mod team;
+mod tiering;
 mod tls;
 mod traffic;
 mod unrest;
@@ -83,6 +84,8 @@ enum Benchmark {
     History(history::History),
     /// How fast a mirror copies history, how far it trails the fleet, and how soon it is promoted.
     Mirror(mirror::Mirror),
+    /// What uploading costs the fleet, and how fast tiered history is moved and replayed.
+    Tiering(tiering::Tiering),
     /// How much space stays in use after topics expire and replicas move.
     Space(space::Space),
     /// Runs beside a broker on another machine, and tells --hosts what Linux counts there.
@@ -133,6 +136,7 @@ fn main() -> Result<()> {
         Benchmark::Replay(replay) => replay.run(&out),
         Benchmark::History(history) => history.run(&out),
         Benchmark::Mirror(mirror) => mirror.run(&out),
+        Benchmark::Tiering(tiering) => tiering.run(&out),
         Benchmark::Space(space) => space.run(&out),
         Benchmark::Export(export) => export.run(),
         Benchmark::Stub(stub) => stub.run(),

@@ -74,6 +74,8 @@ pub struct RigOptions {
     /// A setting for every node that is started, so best used with one system.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
+    #[arg(skip)]
+    pub environment: Vec<(&'static str, String)>,
 }
 
 pub struct Rig {
@@ -148,7 +150,7 @@ impl Rig {
             let Load { brokers, disks, .. } = *load;
             Kafka::start(KafkaShape { brokers, disks, controllers: CONTROLLERS, settings }, dir)
         };
-        let hawser = || hawser_shape(load, &options.settings, dir);
+        let hawser = || hawser_shape(load, options, dir);
         secure::forget();
         let nodes = match system {
             System::Hawser => Nodes::Hawser(hawser()?.start()?.into()),
@@ -269,13 +271,14 @@ fn only_disk(broker: u32, dir: &Path) -> PathBuf {
     dir.join(format!("node-{broker}/disk-0"))
 }
 
-fn hawser_shape(load: &Load, settings: &[String], dir: &Path) -> Result<Builder> {
+fn hawser_shape(load: &Load, options: &RigOptions, dir: &Path) -> Result<Builder> {
     let builder = Cluster::builder()
         .brokers(load.brokers)
         .disks(load.disks)
         .controllers(CONTROLLERS)
         .dir(dir);
-    with_settings(builder, settings)
+    let builder = options.environment.iter().fold(builder, |it, (name, value)| it.env(name, value));
+    with_settings(builder, &options.settings)
 }
 
 pub fn with_settings(mut builder: Builder, settings: &[String]) -> Result<Builder> {

@@ -13,6 +13,7 @@ pub mod operator;
 pub mod oversized;
 pub mod plan;
 mod shortages;
+pub mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpStream;

@@ -104,6 +104,9 @@ pub struct Load {
     /// The compacted topic keeps everything until [`Recorder::begin_compaction`].
     #[arg(skip)]
     pub compacts_late: bool,
+    /// Topics that are not compacted are tiered, for which the brokers need `tiering.url`
+    #[arg(skip)]
+    pub tiers: bool,
 }
 
 impl Default for Load {
@@ -123,6 +126,7 @@ impl Default for Load {
             topic_seed: None,
             expires_quickly: false,
             compacts_late: false,
+            tiers: false,
         }
     }
 }

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hawser_harness::{Metrics, Node, Sandbox, retry_for};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tokio::sync::OwnedMutexGuard;
 
 use locks::Locks;
@@ -27,7 +29,7 @@ use crate::history::{Event, Moment, Partition};
 use crate::nemesis::operator::{Desk, Operator};
 use crate::nemesis::oversized::Oversized;
 use crate::nemesis::plan::{Scope, Step};
-use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Nemesis};
+use crate::nemesis::{DISKS_PER_BROKER, DiskAt, Disks, Fault, FileKind, Nemesis, store};
 use crate::record::{Clients, Health, LONGEST_STALL, PATIENCE, Pen, Recorder, replicas};
 use crate::wire::Survey;
 
@@ -41,6 +43,7 @@ pub struct Trial {
     scope: Scope,
     desk: Desk,
     locks: Option<Locks>,
+    store: Option<std::path::PathBuf>,
     /// Disks that have been corrupted and not yet been seen sound.
     corrupt: Vec<DiskAt>,
     /// Another build of this harness that reads the disks at the end, if this one cannot.
@@ -80,6 +83,10 @@ impl Trial {
             let client = Oversized::new(recorder.survey().clone(), pen.clone(), seed);
             recorder.runtime().spawn(client.work(desk.clone()));
         }
+        if let Some(folder) = setup.store(dir) {
+            let rng = StdRng::seed_from_u64(setup.moves.unwrap_or_default());
+            recorder.runtime().spawn(store::interrupt(folder, rng, pen.clone(), desk.clone()));
+        }
         let trial = Self {
             recorder,
             nemesis,
@@ -87,6 +94,7 @@ impl Trial {
             scope,
             desk,
             locks,
+            store: setup.store(dir),
             corrupt: Vec::new(),
             disk_reader: None,
         };
@@ -319,16 +327,20 @@ impl Trial {
         self.recorder.wait_for_rest()?;
         self.pen.note("the cluster stops");
         self.nemesis.stop_all()?;
-        let name = self.recorder.survey().cluster_name();
+        let (name, mut tiered_records) = (self.recorder.survey().cluster_name(), 0);
         for broker in self.nemesis.cluster().brokers() {
             for disk in &broker.disks {
-                let found = match &self.disk_reader {
+                let mut found = match &self.disk_reader {
                     None => replicas::read(disk, &name, broker.id)?,
                     Some(program) => replicas::read_with(program, disk, &name, broker.id)?,
                 };
+                if let Some(store) = &self.store {
+                    tiered_records += replicas::add_tiered(&mut found, store)?;
+                }
                 found.into_iter().for_each(|it| self.pen.write(it));
             }
         }
+        ensure!(self.store.is_none() || tiered_records > 0, "no record has left the disks");
         Ok(())
     }
 

@@ -1,21 +1,25 @@
-//! `hawser verify`: reads every in-sync replica of each partition, and compares them.
+//! `hawser verify`: reads every in-sync replica of each partition, and compares them. It also checks the
+//! objects of tiered topics.
 //!
 //! It compares what was committed when it came to each partition, so it can run under load.
 
 mod compare;
 mod latest;
+mod objects;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use hawser_model::Offset;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use indicatif::ProgressBar;
 use serde::Serialize;
 
 use self::compare::{Finding, compare};
-use crate::remote::{self, Brokers, Target};
+use self::objects::Objects;
+use crate::remote::{self, Brokers, Connection, Resource, Target};
 use crate::show;
 
 /// Retention, a move or a repair may get in the way of one try.
@@ -23,7 +27,9 @@ const TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit code: 0 all replicas agree, 2 some differ or could not be read.")]
+#[command(
+    after_help = "Exit code: 0 all replicas agree and all objects are intact, 2 some are not or could not be read."
+)]
 pub struct Arguments {
     #[command(flatten)]
     target: Target,
@@ -35,6 +41,7 @@ pub struct Arguments {
 pub struct Report {
     partitions: u64,
     replicas: u64,
+    objects: u64,
     bytes: u64,
     /// What is wrong, by partition.
     problems: BTreeMap<String, String>,
@@ -55,16 +62,24 @@ pub fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
     for topic in &all.topics {
         let name = remote::name_of(topic);
         let (mut partitions, mut brokers) = (topic.partitions.clone(), Brokers::of(target)?);
+        let tiering =
+            |it: &mut Connection| it.setting(Resource::Topic, name, "remote.storage.enable");
+        let is_tiered = target.with_any_broker(tiering)?.as_deref() == Some("true");
         for index in 0..partitions.len() {
-            let mut outcome = compare(&mut brokers, name, &partitions[index]);
+            let check =
+                || objects::check(target, &mut brokers, remote::id_of(topic), &partitions[index]);
+            let objects = is_tiered.then(check).unwrap_or_else(|| Ok(Objects::default()));
+            let from = objects.as_ref().map_or(Offset::ZERO, |it| it.local_start);
+            let mut outcome = compare(&mut brokers, name, &partitions[index], from);
             for _ in 1..TRIES {
                 if outcome.is_err() {
                     std::thread::sleep(RETRY_AFTER);
                     (partitions, brokers) = (target.topic(name)?.partitions, Brokers::of(target)?);
-                    outcome = compare(&mut brokers, name, &partitions[index]);
+                    outcome = compare(&mut brokers, name, &partitions[index], from);
                 }
             }
             report.add(format!("{name}-{index}"), &partitions[index], outcome);
+            report.add_objects(format!("{name}-{index}"), objects);
             bar.inc(1);
         }
     }
@@ -88,6 +103,22 @@ impl Report {
         }
     }
 
+    fn add_objects(&mut self, name: String, found: Result<Objects>) {
+        let problems = match found {
+            Ok(Objects { count, bytes, damage, .. }) => {
+                self.objects += count;
+                self.bytes += bytes;
+                self.any_differ |= !damage.is_empty();
+                damage
+            }
+            Err(error) => vec![format!("objects not checked: {error:#}")],
+        };
+        if !problems.is_empty() {
+            let all = Vec::from_iter(problems.into_iter().chain(self.problems.remove(&name)));
+            self.problems.insert(name, all.join("; "));
+        }
+    }
+
     /// False if the replicas that were read agree, but some could not be read.
     pub fn is_conclusive(&self) -> bool {
         self.any_differ || self.problems.is_empty()
@@ -97,8 +128,12 @@ impl Report {
         let Self { partitions, replicas, problems, .. } = self;
         if problems.is_empty() {
             let size = show::bytes(self.bytes);
+            let objects = match self.objects {
+                0 => String::new(),
+                count => format!(" and {}", show::count(count, "object")),
+            };
             return format!(
-                "All agree: {replicas} replicas of {partitions} partitions, {size} read."
+                "All agree: {replicas} replicas of {partitions} partitions{objects}, {size} read."
             );
         }
         let rows = problems.iter().map(|(name, problem)| [name.clone(), problem.clone()]);

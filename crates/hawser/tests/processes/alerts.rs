@@ -29,6 +29,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserBrokerDown", &[(r#"hawser_cluster_brokers{state="down"}"#, "1x60")]),
     ("HawserControllerMissing", &[("hawser_cluster_controllers_missing{}", "1x60")]),
     ("HawserDiskOffline", &[("hawser_disk_online{}", "0x60")]),
+    ("HawserUploadsBehind", &[("hawser_tier_upload_overdue_seconds{}", "0+60x60")]),
     ("HawserMoveStalled", &[("hawser_cluster_moves_stalled{}", "1x60")]),
     (
         "HawserDiskFilling",

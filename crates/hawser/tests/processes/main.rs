@@ -29,6 +29,7 @@ mod restart;
 mod security;
 mod shell;
 mod shortages;
+mod tiering;
 mod tls;
 mod traffic;
 mod two_clusters;

@@ -81,6 +81,7 @@ impl Source {
         config.controller.is_standalone = config.has_role(Role::Broker)
             && config.voters() == [config.id]
             && !REPLICATION.iter().any(|key| self.0.contains_key(*key));
+        config.broker.has_object_store = config.tiering.url.is_some();
         check::whole(&config).map(|()| config)
     }
 }

@@ -7,17 +7,18 @@ use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use hawser_access::Rights;
-use hawser_model::Offset;
 use hawser_model::metadata::SourceTopicId;
-use hawser_tiering::{Command, Reply, TopicDescription};
+use hawser_model::{Offset, PartitionId, TopicId};
+use hawser_tiering::{Command, ObjectSummary, Reply, TopicDescription};
 
 use super::{Http, Node, Refusal, forbid, refuse};
-use crate::api::{self, StoredTopic};
+use crate::api::{self, CheckedObject, StoredTopic};
 
 pub fn routes() -> Router<Arc<Http>> {
     Router::new()
         .route(&api::meant_for(api::STORED_TOPICS, "{boot}"), get(topics))
         .route(&api::meant_for(api::STORED_OFFSETS, "{boot}"), get(offsets))
+        .route(&api::meant_for(api::CHECKED_OBJECT, "{boot}"), get(check))
 }
 
 /// The store may hold other clusters' topics, which no ACL covers.
@@ -53,4 +54,28 @@ async fn offsets(
     admit(&node, boot, &rights)?;
     let found = node.tiering.discover(SourceTopicId((cluster, topic)).into(), partition).await;
     Ok(Json(found.map_err(refuse)?.map(|it| it.start..it.end).unwrap_or_default()))
+}
+
+async fn check(
+    State(node): Node,
+    Path((topic, index, offset, boot)): Path<(u32, u32, u64, String)>,
+) -> Result<Json<Option<CheckedObject>>, Refusal> {
+    node.ensure_is(Some(Path(boot)))?;
+    let cluster = node.status_collector.own_metadata().await;
+    let cluster = cluster.ok_or_else(|| refuse("this broker is not responding"))?;
+    let partition = cluster.partition(PartitionId { topic: TopicId::new(topic), index });
+    let Some(&tiered) = partition.and_then(|it| it.tiered.as_deref()) else {
+        return Ok(Json(None));
+    };
+    drop(cluster);
+    let (manifest, at) = (tiered.uploaded.manifest, tiered.uploaded.start.max(Offset::new(offset)));
+    if at >= manifest.end {
+        return Ok(Json(None));
+    }
+    let reply = node.tiering.ask(Command::Verify { manifest, at }).await.map_err(refuse)?;
+    let Reply::Verified { object: ObjectSummary { end, bytes, .. }, damage } = reply else {
+        unreachable!("each command has its own reply")
+    };
+    let (uploaded_end, local_start) = (manifest.end, tiered.local_start);
+    Ok(Json(Some(CheckedObject { end, bytes, damage, uploaded_end, local_start })))
 }

@@ -82,6 +82,7 @@ impl Node<'_> {
             answers: Outbox::new(Arc::clone(&clients)),
             relay,
             mirrors: Arc::clone(&mirrors),
+            tiering: self.tiering.clone(),
             inspector: self.machines.broker.clone().context("the node is not a broker")?,
             disks: self.open_disks(&events, threads.crowd.rest_of(fsync_interval))?,
             pace: Pace::new(threads.crowd.rest_of(batching_interval)),

@@ -42,7 +42,7 @@ impl Bucket {
         match tokio::time::timeout(Duration::from_secs(seconds), self.carry(request)).await {
             Ok(Ok(response)) => Ok(response),
             Ok(Err(Error::NotFound { .. })) if is_read => Err(StoreError::NotFound),
-            Ok(Err(error)) => Err(StoreError::Failed(without_secrets(&error.to_string()))),
+            Ok(Err(error)) => Err(StoreError::Failed(describe(error))),
             Err(_) => Err(StoreError::Failed(format!("it gave no answer in {seconds} s"))),
         }
     }
@@ -111,9 +111,9 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
     // The three builders share these methods, but no trait. Plain HTTP is used only for an endpoint
     // that the environment names, and the library's timeout would ignore a request's size.
     macro_rules! build {
-        ($builder:ty, $key:ident) => {
+        ($builder:expr, $key:ident) => {
             Arc::new(PrefixStore::new(
-                <$builder>::from_env()
+                $builder
                     .with_url(url)
                     .with_config($key::Client(ClientConfigKey::AllowHttp), "true")
                     .with_config($key::Client(ClientConfigKey::Timeout), "1h")
@@ -124,10 +124,20 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
         };
     }
     Ok(match cloud {
-        Cloud::Amazon => build!(AmazonS3Builder, AmazonS3ConfigKey),
-        Cloud::Google => build!(GoogleCloudStorageBuilder, GoogleConfigKey),
-        Cloud::Azure => build!(MicrosoftAzureBuilder, AzureConfigKey),
+        // Each upload is read back, so signing its body would only cost CPU: 0.7 s for each GB.
+        Cloud::Amazon => {
+            build!(AmazonS3Builder::from_env().with_unsigned_payload(true), AmazonS3ConfigKey)
+        }
+        Cloud::Google => build!(GoogleCloudStorageBuilder::from_env(), GoogleConfigKey),
+        Cloud::Azure => build!(MicrosoftAzureBuilder::from_env(), AzureConfigKey),
     })
+}
+
+/// The library's own text may leave out the first cause, such as a refused connection or certificate.
+fn describe(error: Error) -> String {
+    let error = anyhow::Error::from(error);
+    let (text, cause) = (error.to_string(), error.root_cause().to_string());
+    without_secrets(&if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }
 
 /// Keeps only the code of a response's body, and drops the queries of URLs, which may be signed.

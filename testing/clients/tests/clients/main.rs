@@ -16,6 +16,7 @@ mod requests;
 mod scenarios;
 mod sequences;
 mod streams;
+mod tiering;
 mod tools;
 
 /// Each plays `every_codec`, `every_codec_of_a_topic`, `through_a_blackout`, `over_skipped_offsets` and `eager_group`, and those listed for it.

@@ -20,15 +20,25 @@ const CHOICES: &[(&str, &[&str])] = &[
 ];
 
 /// The configs that a topic is created with, and the generator of its later ones.
-pub fn first_configs(topic: &str, seed: u64) -> (Configs, StdRng) {
+pub fn first_configs(topic: &str, seed: u64, tiers: bool) -> (Configs, StdRng) {
     let seed = topic.bytes().fold(seed, |seed, byte| seed.rotate_left(8) ^ u64::from(byte));
     let mut rng = StdRng::seed_from_u64(seed);
-    (draw(&mut rng), rng)
+    (draw(&mut rng, tiers), rng)
 }
 
-pub fn draw(rng: &mut StdRng) -> Configs {
+pub fn draw(rng: &mut StdRng, tiers: bool) -> Configs {
     let choose = |&(name, values): &(&str, &[&str])| {
         (name.to_owned(), (*values.choose(rng).expect("there are choices")).to_owned())
     };
-    CHOICES.iter().map(choose).collect()
+    CHOICES.iter().map(choose).chain(tiered().filter(|_| tiers)).collect()
+}
+
+pub fn tiered() -> impl Iterator<Item = (String, String)> {
+    let configs = [
+        ("cleanup.policy", "delete"),
+        ("remote.storage.enable", "true"),
+        ("local.retention.ms", "500"),
+        ("segment.ms", "700"),
+    ];
+    configs.into_iter().map(|(name, value)| (name.to_owned(), value.to_owned()))
 }

@@ -12,6 +12,7 @@ use hawser_storage::fs::RealFileSystem;
 use hawser_storage::{
     Command, Completion, Disk, Options, Owner, Priority, ReadId, RecoveredReplica, WorkQueue,
 };
+use hawser_tiering::{Command as Tier, MemoryStore, Reply, Tiering};
 
 use crate::history::{Event, Log};
 use crate::wire::records;
@@ -43,6 +44,50 @@ pub fn read_with(program: &Path, path: &Path, cluster: &str, broker: u32) -> Res
     dump.args(["dump", "--cluster", cluster, "--broker", &broker.to_string(), "--out"]);
     hawser_harness::run(dump.arg(&out).arg(path))?;
     Ok(crate::history::load(&[out])?.into_iter().map(|entry| entry.event).collect())
+}
+
+/// Puts before each replica's records those that only the objects in this folder have, so that the checks
+/// judge both tiers as one log. Returns how many there were.
+pub fn add_tiered(replicas: &mut [Event], store: &Path) -> Result<usize> {
+    let (mut objects, mut paths) = (MemoryStore::default(), vec![store.to_owned()]);
+    while let Some(path) = paths.pop() {
+        let key = path.strip_prefix(store)?.to_string_lossy().into_owned();
+        match std::fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.flatten().map(|it| it.path())),
+            Err(_) => _ = objects.objects.insert(key, std::fs::read(path)?.into()),
+        }
+    }
+    let (mut tiering, mut added) = (Tiering::new(Default::default(), Default::default()), 0);
+    let mut ask = |command| tiering.complete(command, |it| objects.apply(it));
+    let Reply::Topics(folders) = ask(Tier::Topics)? else { bail!("no list of topics") };
+    for replica in replicas {
+        let Event::Replica { topic, index, log, .. } = replica else { continue };
+        let Some(&(folder, _)) = folders.iter().find(|it| it.0.topic.get() == *topic) else {
+            continue;
+        };
+        let found = ask(Tier::Discover { folder, partition: *index as u32 })?;
+        let Reply::Discovered(Some(uploaded)) = found else { continue };
+        let mut range = uploaded.start..uploaded.end.min(Offset::new(log.start as u64));
+        let mut older = Log { start: range.start.to_wire(), ..Log::default() };
+        while !range.is_empty() {
+            let read = Tier::Read {
+                manifest: uploaded.manifest,
+                range: range.clone(),
+                max_bytes: READ_BYTES,
+            };
+            let Reply::Read { chunk, .. } = ask(read)? else { bail!("no batches") };
+            chunk.batches.iter().try_for_each(|batch| decode(batch, &mut older))?;
+            range.start = chunk.range.end;
+        }
+        // Retention may have passed all objects before their manifest has heard of it.
+        if older.start < log.start && log.start <= uploaded.end.to_wire() {
+            older.records.retain(|it| it.offset < log.start);
+            added += older.records.len();
+            log.start = older.start;
+            log.records.splice(..0, older.records);
+        }
+    }
+    Ok(added)
 }
 
 /// The first damage that [`read`] found, if any.

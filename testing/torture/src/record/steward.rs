@@ -37,8 +37,9 @@ pub struct Steward {
 impl Steward {
     /// One for each drawn topic, if the load has those.
     pub fn all(load: &Load) -> impl Iterator<Item = Self> + use<> {
-        let of_topic = |topic, seed| {
-            let (configs, rng) = first_configs(topic, seed);
+        let tiers = load.tiers;
+        let of_topic = move |topic, seed| {
+            let (configs, rng) = first_configs(topic, seed, tiers);
             Self { topic, rng, configs }
         };
         load.topic_seed.into_iter().flat_map(move |seed| DRAWN.map(|topic| of_topic(topic, seed)))
@@ -58,7 +59,7 @@ impl Steward {
             // The configs whose request was answered, and so cannot take effect again.
             let (mut answered, mut serial) = (vec![0], 0);
             while changes && rest(&site, MEAN_TIME_BETWEEN_CHANGES).await {
-                (self.configs, serial) = (draw(&mut self.rng), serial + 1);
+                (self.configs, serial) = (draw(&mut self.rng, site.load.tiers), serial + 1);
                 if topics::reconfigure(&site, topic, &self.configs).await.is_ok() {
                     self.await_every_broker(&site, &mut answered).await;
                     answered.push(serial);

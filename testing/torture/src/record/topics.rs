@@ -191,10 +191,14 @@ impl Topic {
     /// Those that it is created with.
     fn first_configs(&self, load: &Load) -> Configs {
         if let Some(seed) = load.topic_seed.filter(|_| DRAWN.contains(&self.name)) {
-            return drawn_configs::first_configs(self.name, seed).0;
+            return drawn_configs::first_configs(self.name, seed, load.tiers).0;
         }
         let compacts_late = load.compacts_late && self.name == LATEST;
-        owned(self.configs.iter().filter(|&&it| it != COMPACT || !compacts_late))
+        let mut configs = owned(self.configs.iter().filter(|&&it| it != COMPACT || !compacts_late));
+        configs.extend(
+            drawn_configs::tiered().filter(|_| load.tiers && !self.configs.contains(&COMPACT)),
+        );
+        configs
     }
 }
 

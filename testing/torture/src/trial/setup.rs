@@ -1,6 +1,6 @@
 //! The cluster and the load that a trial starts with.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use hawser_harness::{Builder, Cluster};
@@ -112,12 +112,20 @@ impl Setup {
         Self { disks: Disks::Ext4, ..Self::as_root() }
     }
 
+    /// The folder that stands in for an object store.
+    pub(super) fn store(&self, dir: &Path) -> Option<PathBuf> {
+        self.load.tiers.then(|| dir.join("objects"))
+    }
+
     pub(super) fn shape(&self, dir: &Path) -> io::Result<Builder> {
         let settings = ALWAYS.iter().chain(if self.cramped { CRAMPED } else { &[] });
         let tick = self.load.topic_seed.filter(|_| self.cramped);
         let settings = settings.copied().chain(tick.map(|_| QUICK_TICK));
         let settings = settings.chain(self.variety.settings());
         let shape = settings.fold(Cluster::builder(), |shape, (key, value)| shape.set(key, value));
+        if let Some(store) = self.store(dir) {
+            return Ok(shape.set("tiering.url", format!("file://{}", store.display())));
+        }
         if self.variety != Variety::Crowded {
             return Ok(shape);
         }

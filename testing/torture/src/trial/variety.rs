@@ -48,6 +48,8 @@ pub enum Variety {
     Expiring,
     /// Requests arrive late, deliveries time out, and producers carry on after errors
     Careless,
+    /// Records leave the disks within a second or two for an object store, which keeps failing
+    Tiered,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -58,7 +60,7 @@ impl Variety {
             Self::Usual | Self::Compacting | Self::Secure | Self::Careless | Self::Heavy => {
                 Vec::new()
             }
-            Self::Sorting | Self::Changing => SORTING.to_vec(),
+            Self::Sorting | Self::Changing | Self::Tiered => SORTING.to_vec(),
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
             Self::Expiring => EXPIRING.to_vec(),
@@ -101,6 +103,7 @@ impl Variety {
             Self::Secure => Load { compresses: true, idles: true, ..load },
             Self::Expiring => Load { expires_quickly: true, careless: true, ..load },
             Self::Careless => Load { careless: true, short_sessions: true, ..load },
+            Self::Tiered => Load { tiers: true, compresses: true, ..load },
             _ => load,
         }
     }

@@ -41,3 +41,11 @@ fn passwords_and_rights_hold_through_an_empty_broker_and_a_blackout() -> Result<
 fn careless_clients_have_each_record_land_once_and_each_transaction_whole() -> Result<()> {
     ride_out(moving(3, Variety::Careless), &[Fault::Pause(1), Fault::Kill(2), Fault::Pause(3)])
 }
+
+#[test]
+fn tiered_history_stays_whole_while_the_store_fails_and_replicas_move_and_are_rebuilt() -> Result<()>
+{
+    let mut setup = moving(4, Variety::Tiered);
+    setup.load.topic_seed = Some(1);
+    ride_out(setup, &[Fault::Kill(1), Fault::Wipe(2), Fault::Pause(3)])
+}

@@ -41,8 +41,10 @@ pub fn compare(
     brokers: &mut Brokers,
     topic: &str,
     partition: &MetadataResponsePartition,
+    local_start: Offset,
 ) -> Result<Finding> {
     let mut range = brokers.bounds(topic, partition.partition_index)?;
+    range.start = range.start.max(local_start);
     loop {
         let error = match compare_from(brokers, topic, partition, range.clone()) {
             // After any other error, a connection may still owe an answer.
