@@ -18,6 +18,7 @@ impl Offset {
 impl Add<u64> for Offset {
     type Output = Self;
 
+    #[inline]
     fn add(self, records: u64) -> Self {
         Self(self.0 + records)
     }
@@ -27,6 +28,7 @@ impl Sub for Offset {
     type Output = u64;
 
     /// The number of offsets from `earlier` up to this one.
+    #[inline]
     fn sub(self, earlier: Self) -> u64 {
         self.0 - earlier.0
     }

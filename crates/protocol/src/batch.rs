@@ -157,6 +157,7 @@ impl Submitted {
 }
 
 impl BatchHeader {
+    #[inline]
     pub fn end(&self) -> Offset {
         self.base + u64::from(self.contents.span)
     }
@@ -186,14 +187,13 @@ impl Batch {
     /// its offsets and its producer's sequence survive compaction.
     pub fn retain(&self, mut keep: impl FnMut(&Record) -> bool) -> Result<Self, Invalid> {
         let (fields, _) = Fields::split(&self.body)?;
-        let (mut count, mut kept) = (0, Vec::new());
-        for record in self.records()?.iter().filter(|record| keep(record)) {
-            count += 1;
-            kept.extend_from_slice(record.encoded);
-        }
+        let records = self.records()?;
+        let kept = Vec::from_iter(records.iter().filter(|it| keep(it)).map(|it| it.encoded));
+        let count = kept.len() as i32;
         if count == fields.count {
             return Ok(self.clone());
         }
+        let kept = kept.concat();
         let compression = if count == 0 { Compression::None } else { fields.compression()? };
         let fields = Fields { count, ..fields }.with_compression(compression);
         Ok(Self { header: self.header, body: fields.encode_body(&compression.compress(&kept)) })

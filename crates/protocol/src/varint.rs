@@ -3,12 +3,12 @@
 use bytes::BufMut;
 
 /// `None` if `next_byte` runs out, or the number is longer than 64 bits.
-#[inline]
+#[inline(always)]
 pub fn read(mut next_byte: impl FnMut() -> Option<u8>) -> Option<u64> {
     let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
+    for place in 0..u64::BITS.div_ceil(7) {
         let byte = next_byte()?;
-        value |= u64::from(byte & 0x7f) << shift;
+        value |= u64::from(byte & 0x7f) << (7 * place);
         if byte < 0x80 {
             return Some(value);
         }
@@ -16,7 +16,7 @@ pub fn read(mut next_byte: impl FnMut() -> Option<u8>) -> Option<u64> {
     None
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_signed(next_byte: impl FnMut() -> Option<u8>) -> Option<i64> {
     read(next_byte).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
 }

@@ -125,10 +125,12 @@ pub trait Source {
 impl<'a> Source for &'a [u8] {
     type Field = &'a [u8];
 
+    #[inline]
     fn byte(&mut self) -> Option<u8> {
         self.split_off_first().copied()
     }
 
+    #[inline]
     fn field(&mut self, length: usize) -> Option<&'a [u8]> {
         self.split_off(..length)
     }
@@ -221,10 +223,12 @@ impl<Field> Parsed<Field> {
     }
 }
 
+#[inline(always)]
 pub fn read<S: Source>(source: &mut S) -> Result<Parsed<S::Field>, Invalid> {
     read_with_headers(source, |_, _| {})
 }
 
+#[inline(always)]
 fn read_with_headers<S: Source>(
     source: &mut S,
     on_header: impl FnMut(S::Field, Option<S::Field>),
@@ -238,13 +242,15 @@ fn read_with_headers<S: Source>(
 /// The longest varint that clients accept where 32 bits are expected, even if its value is small.
 const MAX_VARINT_BYTES: usize = 5;
 
-/// Reads no further than the length that a record declares.
+/// Reads no further than the length that a record declares. Its methods are inlined, so that it stays
+/// in registers.
 struct Within<'a, S> {
     source: &'a mut S,
     bytes_left: usize,
 }
 
 impl<S: Source> Within<'_, S> {
+    #[inline(always)]
     fn parse(
         &mut self,
         mut on_header: impl FnMut(S::Field, Option<S::Field>),
@@ -261,17 +267,20 @@ impl<S: Source> Within<'_, S> {
         Some(Parsed { timestamp_delta, offset_delta, key, value })
     }
 
+    #[inline(always)]
     fn byte(&mut self) -> Option<u8> {
         self.bytes_left = self.bytes_left.checked_sub(1)?;
         self.source.byte()
     }
 
+    #[inline(always)]
     fn int(&mut self) -> Option<i32> {
         let before = self.bytes_left;
         let value = varint::read_signed(|| self.byte())?;
         value.try_into().ok().filter(|_| before - self.bytes_left <= MAX_VARINT_BYTES)
     }
 
+    #[inline(always)]
     fn nullable_field(&mut self) -> Option<Option<S::Field>> {
         let length = match self.int()? {
             -1 => {
