@@ -3,7 +3,8 @@
 //!
 //! A pass first notes the [keys] of the dirty range, and those of the clean one too if they have
 //! outgrown memory. It then copies the log into new segments, leaving out superseded and aborted
-//! records. On a disk that is short of space it is [sparing], and goes only as far as memory allows.
+//! records. It does not read a stretch again in which all are superseded. On a disk that is short of
+//! space it is [sparing], and goes only as far as memory allows.
 //!
 //! # Invariant
 //!
@@ -346,7 +347,8 @@ impl Job {
             Step::Read(Some(walk)) => {
                 pass.sieve.decoded_bytes = 0;
                 walk.run(files, &mut |batch| pass.take(&batch, files.options.compaction_keys))?;
-                (pass.next, pass.cursor, read_bytes) = (walk.range.start, walk.cursor, walk.bytes);
+                read_bytes = walk.bytes;
+                pass.follow(walk);
             }
         }
         Ok(Cost { read_bytes, ..Cost::of_write(pass.write(files, grant)?) })
@@ -359,6 +361,19 @@ impl Pass {
         let sifting =
             self.sparing.as_ref().filter(|it| it.trial.is_some() || self.output.is_some());
         sifting.map_or(self.clean_end.unwrap_or(self.end), |it| it.extent.end)
+    }
+
+    /// Goes on where a walk has ended. A copy leaps over superseded records if that saves a whole walk,
+    /// since it must then search for its place.
+    fn follow(&mut self, walk: &Walk) {
+        let walked = walk.range.start - self.next;
+        (self.next, self.cursor) = (walk.range.start, walk.cursor);
+        if self.output.is_some() && self.sparing.is_none() {
+            let needed = self.sieve.next_needed(self.next);
+            if needed > self.next + walked {
+                (self.next, self.cursor) = (needed, None);
+            }
+        }
     }
 
     fn answer(&self) -> Completion {

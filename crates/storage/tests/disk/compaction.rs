@@ -1,5 +1,6 @@
 //! What a pass of compaction keeps, whatever interrupts it.
 
+mod leaps;
 mod many_keys;
 
 use std::ops::Range;
@@ -268,21 +269,26 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
 fn batches_that_decompress_to_far_more_than_their_size_are_compacted_one_at_a_time() {
     const BOMBS: u64 = 20;
     let mut rig = Rig::with(Options { segment_bytes: 1 << 20, ..Rig::new().options });
-    let builder = Builder::new().compression(Compression::Zstd);
-    let bomb = builder.record(TIME, Some(b"a"), Some(&vec![0; 16 << 20])).finish();
-    let place = |offset| bomb.clone().place(Offset::new(offset), LeaderEpoch::new(1), TIME);
-    let (batches, committed) = ((0..BOMBS).map(place).collect(), Offset::new(BOMBS));
-    rig.write(Change::Append { replica_id: REPLICA, batches, committed });
-    rig.save(BOMBS, b"state");
+    // Each has a record that stays, so that the copy cannot leap over it.
+    let bomb = |number: u64| {
+        let builder = Builder::new().compression(Compression::Zstd);
+        let builder = builder.record(TIME, Some(b"a"), Some(&vec![0; 16 << 20]));
+        let bomb = builder.record(TIME, Some(&number.to_le_bytes()), Some(b"")).finish();
+        bomb.place(Offset::new(2 * number), LeaderEpoch::new(1), TIME)
+    };
+    let (batches, end) = ((0..BOMBS).map(bomb).collect(), 2 * BOMBS);
+    rig.write(Change::Append { replica_id: REPLICA, batches, committed: Offset::new(end) });
+    rig.save(end, b"state");
     rig.checkpoint();
 
-    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..BOMBS, 0) });
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
     let turns = (0..).take_while(|_| rig.work(WorkQueue::Maintenance)).count() as u64;
 
     // Each is decompressed once to note its keys, and once to be copied.
     assert!(turns >= 2 * BOMBS, "other work had only {turns} chances to run");
     assert!(outcome(&mut rig).is_some());
-    assert_eq!(rig.read(0..BOMBS).unwrap().len(), 1);
+    let records = |batch: &Batch| batch.records().unwrap().iter().count() as u64;
+    assert_eq!(rig.read(0..end).unwrap().iter().map(records).sum::<u64>(), BOMBS + 1);
 }
 
 #[test]

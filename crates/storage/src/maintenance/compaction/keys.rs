@@ -77,6 +77,13 @@ impl Keys {
         self.superseded.contains(offset.get())
     }
 
+    /// The first offset from this one on that is not a superseded record's.
+    pub fn next_not_superseded(&self, from: Offset) -> Offset {
+        let mut superseded = self.superseded.iter();
+        superseded.advance_to(from.get());
+        from + superseded.zip(from.get()..).take_while(|(found, next)| found == next).count() as u64
+    }
+
     /// For a record that has not been noted. After a spill there must be none.
     pub fn has_later(&self, key: &[u8], offset: Offset) -> bool {
         !self.latest.is_empty()

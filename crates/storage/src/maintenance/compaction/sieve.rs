@@ -97,6 +97,12 @@ impl Sieve {
         }
     }
 
+    /// The batches from `from` that end by this offset need not be sifted: nothing of them would be
+    /// kept. Where markers may be purged, each batch is needed to tell whether its marker must stay.
+    pub fn next_needed(&self, from: Offset) -> Offset {
+        if from < self.purge_before { from } else { self.keys.next_not_superseded(from) }
+    }
+
     fn keeps_marker(&mut self, marker: &Batch, producer: ProducerId, is_last: bool) -> bool {
         let had_records = self.open.had_records.remove(&producer);
         let has_records = self.open.has_records.remove(&producer);
