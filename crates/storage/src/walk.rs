@@ -41,7 +41,7 @@ pub struct Walk {
     sources: Vec<Source>,
     /// What is left to go through.
     pub range: Range<Offset>,
-    /// How segments' files are read. The journal is always read through the page cache.
+    /// How segments' files are read, and those of the journal's large runs that are not cached.
     pub access: Access,
     /// The walk stops before exceeding this many bytes, but goes through at least one batch.
     max_bytes: u64,
@@ -398,21 +398,34 @@ impl Walker<'_> {
         (bytes.len() as u64 == run.bytes()).then(|| bytes.clone())
     }
 
-    /// Each run may be a read of its own from the device, so they are all asked for at once.
+    /// Each run may be a read of its own from the device, so they are all asked for at once. Large ones
+    /// are first looked for in the page cache, and otherwise read as a segment's file would be.
     fn open_journal(&self, id: JournalId, runs: &[Run], end: Offset) -> io::Result<Scanner> {
         const MOST_PREFETCHED_RUNS: usize = 64;
-        let scanner = Scanner::open(&self.files.folder, Name::Journal(id), Access::Buffered, 0)?;
+        let open = |access| Scanner::open(&self.files.folder, Name::Journal(id), access, 0);
+        let (scanner, mut bytes) = (open(Access::Buffered)?, 0);
         let is_plain_read =
             self.walk.purpose == Purpose::Reading && self.walk.earliest == BEFORE_ALL_TIME;
-        if let Some(file) = scanner.file.as_ref().filter(|_| is_plain_read) {
-            let mut bytes = 0;
-            for Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
-                if bytes >= self.walk.bytes_left() || stretch.offsets.start >= end {
-                    break;
-                }
+        let Some(file) = scanner.file.as_ref().filter(|_| is_plain_read) else {
+            return Ok(scanner);
+        };
+        let is_large = |run: &Run| run.bytes() >= self.files.options.large_run_bytes;
+        // A page that is looked for is then read, so one says too little.
+        let is_cached = |run: &Run| {
+            (1..4).all(|n| file.is_cached(run.stretch.bytes.start + n * run.bytes() / 4))
+        };
+        if let Some(first) = runs.first().filter(|it| is_large(it))
+            && self.walk.access == Access::Direct
+        {
+            return if is_cached(first) { Ok(scanner) } else { open(Access::Direct) };
+        }
+        for run @ Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
+            if bytes >= self.walk.bytes_left() || stretch.offsets.start >= end {
+                break;
+            } else if !(is_large(run) && is_cached(run)) {
                 file.prefetch(stretch.bytes.clone());
-                bytes += stretch.bytes.end - stretch.bytes.start;
             }
+            bytes += run.bytes();
         }
         Ok(scanner)
     }
