@@ -67,9 +67,8 @@ impl Keys {
 
     /// Records may be noted in any order.
     pub fn note<'a>(&mut self, keys: impl Iterator<Item = (&'a [u8], Offset)>) {
-        // With no other work between the insertions, their cache misses overlap.
         let digests = Vec::from_iter(keys.map(|(key, at)| (self.digester.hash(key).as_u64(), at)));
-        digests.into_iter().for_each(|(digest, offset)| self.insert(digest, offset));
+        self.insert(digests.into_iter());
     }
 
     /// For a record that has been noted. Any spill must have been read back.
@@ -90,12 +89,18 @@ impl Keys {
             && self.latest.get(&self.digester.hash(key).as_u64()).is_some_and(|&at| at > offset)
     }
 
-    fn insert(&mut self, digest: Digest, offset: Offset) {
-        let latest = self.latest.entry(digest).or_insert(offset);
-        if *latest != offset {
-            self.superseded.insert(offset.min(*latest).get());
-            *latest = offset.max(*latest);
+    /// The map is far larger than the processor's cache. With no other work between its lookups, their
+    /// misses overlap.
+    fn insert(&mut self, entries: impl ExactSizeIterator<Item = (Digest, Offset)>) {
+        let mut superseded = Vec::with_capacity(entries.len());
+        for (digest, offset) in entries {
+            let latest = self.latest.entry(digest).or_insert(offset);
+            if *latest != offset {
+                superseded.push(offset.min(*latest).get());
+                *latest = offset.max(*latest);
+            }
         }
+        self.superseded.extend(superseded);
     }
 
     /// Moves the map to the scratch file, and returns how many bytes that wrote.
@@ -144,10 +149,9 @@ impl Keys {
                 {
                     return Ok(None);
                 }
-                for mut entry in piece.chunks_exact(ENTRY_BYTES) {
-                    let digest = (entry.get_u64_le(), entry.get_u64_le());
-                    self.insert(digest, Offset::new(entry.get_u64_le()));
-                }
+                self.insert(piece.chunks_exact(ENTRY_BYTES).map(|mut entry| {
+                    ((entry.get_u64_le(), entry.get_u64_le()), Offset::new(entry.get_u64_le()))
+                }));
                 read_bytes += piece.len() as u64;
             }
             self.latest.clear();
