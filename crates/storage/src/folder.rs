@@ -68,11 +68,21 @@ impl Folder {
     /// Writes bytes and makes them durable, and the file's name too if that may be new. A file
     /// that has gone is made again, so that can also happen after its first bytes.
     pub fn write(&self, name: Name, position: u64, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+        self.write_with(name, position, |file| file.write_at(position, bytes))
+    }
+
+    /// Like [`Self::write`], for whatever `write` puts at that position.
+    pub fn write_with(
+        &self,
+        name: Name,
+        position: u64,
+        write: impl FnOnce(&dyn File) -> io::Result<()>,
+    ) -> io::Result<Arc<dyn File>> {
         let file = self.open_or_create(name)?;
         if position == 0 || file.size()? == 0 {
             self.fs.sync_folder()?;
         }
-        file.write_at(position, bytes)?;
+        write(&*file)?;
         file.sync()?;
         Ok(file)
     }

@@ -7,14 +7,13 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use hawser_protocol::batch::Batch;
 
 use crate::files::Files;
-use crate::fs::{Access, BLOCK, File};
+use crate::fs::{BLOCK, File};
 use crate::name::Name;
 use crate::pacer::Cost;
 use crate::reserve::Grant;
@@ -129,27 +128,11 @@ impl Output {
     ) -> io::Result<u64> {
         let start = self.segment.sorted.bytes - self.frames.len() as u64;
         let end = (start + bytes).next_multiple_of(BLOCK).min(self.segment.sorted.bytes);
-        let write = |file: &dyn File, part: Range<u64>| match part.is_empty() {
-            true => Ok(()),
-            false => {
-                let within = (part.start - start) as usize..(part.end - start) as usize;
-                file.write_at(part.start, &self.frames[within])
-            }
-        };
-        let blocks = start.next_multiple_of(BLOCK)..end / BLOCK * BLOCK;
-        // A small file is better written together with others.
-        let direct = match blocks.start + files.options.seek_bytes() <= blocks.end {
-            true => files.folder.open(self.name, Access::Direct)?,
-            false => None,
-        };
-        files.folder.reserve.spend(grant, end - start, || match &direct {
-            Some(direct) => {
-                write(file, start..blocks.start)?;
-                write(&**direct, blocks.clone())?;
-                write(file, blocks.end..end)
-            }
-            None => write(file, start..end),
-        })?;
+        let frames = &self.frames[..(end - start) as usize];
+        let (to, least_bytes) = ((self.name, file), files.options.seek_bytes());
+        let write =
+            || segment_file::write_past_cache(&files.folder, to, start, frames, least_bytes);
+        files.folder.reserve.spend(grant, end - start, write)?;
         file.release(start..end);
         self.frames.advance((end - start) as usize);
         Ok(end - start)
