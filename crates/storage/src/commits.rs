@@ -41,8 +41,8 @@ use crate::reserve::Grant;
 
 /// Keeps a group commit short and its buffer small. A single request may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
-/// Writes wait rather than let recovery have more sealed files to replay than this.
-const MOST_FILES_SINCE_CHECKPOINT: usize = 3;
+/// Writes wait rather than let a checkpoint be later than this, since recovery replays those files.
+const MOST_FILES_AWAITING_CHECKPOINT: usize = 3;
 
 pub struct Commits {
     open: OpenFile,
@@ -53,6 +53,8 @@ pub struct Commits {
     pub spares: VecDeque<(Name, Instant)>,
     /// The journal file that was the head's at the last checkpoint. Recovery replays from there.
     pub checkpointed: JournalId,
+    /// How many files may be sealed after that before another checkpoint is due.
+    pub grace_files: usize,
     waiting: VecDeque<Request>,
     /// The last request that has been submitted.
     submitted: Serial,
@@ -120,6 +122,7 @@ impl Commits {
             next_file,
             spares: VecDeque::new(),
             checkpointed,
+            grace_files: 0,
             waiting: VecDeque::new(),
             submitted: Serial::default(),
             applied: Serial::default(),
@@ -180,8 +183,8 @@ impl Commits {
         self.applied == Serial::default() && self.open.has_repairs()
     }
 
-    pub fn files_since_checkpoint(&self, catalog: &Catalog) -> usize {
-        catalog.contents.sealed.range(self.checkpointed..).count()
+    pub fn files_awaiting_checkpoint(&self, catalog: &Catalog) -> usize {
+        catalog.contents.sealed.range(self.checkpointed..).skip(self.grace_files).count()
     }
 
     pub fn waits_for_checkpoint(&self, catalog: &Catalog) -> bool {
@@ -323,7 +326,7 @@ impl Commits {
     }
 
     fn may_seal(&self, catalog: &Catalog) -> bool {
-        self.files_since_checkpoint(catalog) < MOST_FILES_SINCE_CHECKPOINT
+        self.files_awaiting_checkpoint(catalog) < MOST_FILES_AWAITING_CHECKPOINT
     }
 
     pub fn finish(

@@ -150,8 +150,10 @@ impl Maintenance {
     /// Whether a group commit or the sealing of a file may have given maintenance new work.
     pub fn follows_journal(&self, catalog: &Catalog, commits: &Commits) -> bool {
         let is_waiting = !self.fills.is_empty() || !self.compactor.is_empty();
-        let needs_checkpoint = catalog.has_new_marks || commits.checkpointed < catalog.head().file;
-        is_waiting || !catalog.garbage.is_empty() || needs_checkpoint
+        let needs_checkpoint =
+            catalog.has_new_marks || commits.files_awaiting_checkpoint(catalog) > 0;
+        let has_sealed = self.sorter.head != catalog.head().file;
+        is_waiting || has_sealed || !catalog.garbage.is_empty() || needs_checkpoint
     }
 
     pub fn next_job(&mut self, pacer: &mut Pacer, cx: &mut Context) -> Option<Job> {
@@ -210,7 +212,7 @@ impl Maintenance {
         match task {
             Task::Checkpoint if cx.commits.waits_for_checkpoint(cx.catalog) => Pacing::Urgent,
             // Writes will soon wait for a checkpoint that has fallen behind.
-            Task::Checkpoint if cx.commits.files_since_checkpoint(cx.catalog) > 1 => {
+            Task::Checkpoint if cx.commits.files_awaiting_checkpoint(cx.catalog) > 1 => {
                 Pacing::Unpaced
             }
             Task::Fill if self.fills.is_small() => Pacing::Unpaced,
@@ -356,13 +358,11 @@ impl Maintenance {
             (self.sorter.is_pressed && !cx.allocator.is_full()).then(|| cx.allocator.spare_bytes());
     }
 
-    /// Marks spare journal files as garbage. As many as one pass of sorting frees are kept for reuse,
+    /// Marks spare journal files as garbage. As many as one checkpoint usually frees are kept for reuse,
     /// unless they stay unused for long or free space is short.
     fn drop_spares(&self, cx: &mut Context) {
-        let options = &cx.catalog.options;
-        let is_tight =
-            cx.allocator.is_full() || cx.allocator.spare_bytes() < 8 * options.journal_file_bytes;
-        let most = if is_tight { 0 } else { FILES_PER_PASS + 1 };
+        let (options, is_tight) = (&cx.catalog.options, cx.is_space_tight());
+        let most = if is_tight { 0 } else { FILES_PER_PASS + 1 + 2 * cx.commits.grace_files };
         while let Some(&(name, since)) = cx.commits.spares.front()
             && (cx.commits.spares.len() > most || cx.now.instant - since > options.journal_file_age)
         {

@@ -16,6 +16,9 @@ pub struct Options {
     pub journal_file_bytes: u64,
     /// A journal file that has been written to is also sealed at this age.
     pub journal_file_age: Duration,
+    /// For each so many bytes of a checkpoint, the next is put off by a journal file or a tick. So the
+    /// two copies take about a fiftieth of what the journal writes, however much the disk holds.
+    pub checkpoint_bytes_per_file: u64,
     /// A sealed journal file is not sorted into segments until this much later, since its batches
     /// may expire first.
     pub sort_delay: Duration,
@@ -46,6 +49,7 @@ impl Default for Options {
         Self {
             journal_file_bytes: 64 * MIB,
             journal_file_age: Duration::from_secs(30),
+            checkpoint_bytes_per_file: 640 * KIB,
             sort_delay: Duration::from_secs(10),
             large_run_bytes: 256 * KIB,
             segment_bytes: 1024 * MIB,
@@ -66,6 +70,7 @@ impl Options {
         Self {
             journal_file_bytes: 64 * KIB,
             journal_file_age: Duration::from_secs(2),
+            checkpoint_bytes_per_file: 16 * KIB,
             sort_delay: Duration::from_millis(400),
             large_run_bytes: 256 * KIB,
             segment_bytes: 4 * KIB,

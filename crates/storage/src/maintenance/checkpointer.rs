@@ -4,6 +4,8 @@
 //! states to files of their own, and writes the catalog. The first two only make the third smaller
 //! and recovery quicker, so on a full disk they are left out.
 //!
+//! A checkpoint grows with what the disk holds, so the larger one is, the longer the next is put off.
+//!
 //! # Invariant
 //!
 //! A journal file is freed only once both copies of a checkpoint were taken after it, and do not
@@ -13,7 +15,7 @@
 use std::io;
 
 use bytes::Bytes;
-use hawser_model::ReplicaId;
+use hawser_model::{Instant, ReplicaId};
 
 use super::context::Context;
 use super::holes::{self, Holes};
@@ -28,12 +30,16 @@ use crate::state_file::{StateFile, names};
 /// A producer state that stays in the checkpoint costs no fsync of its own. Each replica may keep an
 /// equal share of one piece (usually 1 MiB) there, but at least this much.
 const LEAST_INLINE_BYTES: u64 = 2048;
+/// Recovery may have this many more files to replay, because a checkpoint was put off.
+const MOST_GRACE_FILES: u64 = 7;
 
 pub struct Checkpointer {
     label: Label,
     files: CheckpointFiles,
     /// Whether to take a checkpoint although no file has been sealed since the last.
     pub is_wanted: bool,
+    /// Until then another is taken only if it must be.
+    rests_until: Instant,
     step: Option<Step>,
     /// The journal files that the catalog has dropped, until a checkpoint has been written. Each comes
     /// with whether it can be reused, which one with holes cannot.
@@ -60,6 +66,7 @@ impl Checkpointer {
             label,
             files,
             is_wanted: false,
+            rests_until: Instant::default(),
             step: None,
             freed: Vec::new(),
             holes: Holes::default(),
@@ -67,11 +74,14 @@ impl Checkpointer {
     }
 
     pub fn has_work(&self, cx: &Context) -> bool {
-        self.is_wanted
+        let is_useful = self.is_wanted
+            || self.holes.is_due(cx)
+            || cx.commits.checkpointed < cx.catalog.head().file;
+        let may_rest = cx.now.instant < self.rests_until && !cx.is_space_tight();
+        is_useful && !may_rest
             || cx.catalog.has_new_marks
             || self.step.is_some()
-            || self.holes.is_due(cx)
-            || cx.commits.checkpointed < cx.catalog.head().file
+            || cx.commits.files_awaiting_checkpoint(cx.catalog) > 0
     }
 
     pub fn next_job(&mut self, cx: &mut Context) -> Job {
@@ -142,7 +152,11 @@ impl Checkpointer {
                 (self.files, self.is_wanted) = (files, self.is_wanted || !had_space);
                 if had_space {
                     let outlines = cx.catalog.drop_outlines(head);
-                    cx.commits.checkpointed = head;
+                    let options = &cx.catalog.options;
+                    let grace = bytes.len() as u64 / options.checkpoint_bytes_per_file;
+                    let grace = grace.min(MOST_GRACE_FILES);
+                    self.rests_until = cx.now.instant + options.tick * grace as u32;
+                    (cx.commits.checkpointed, cx.commits.grace_files) = (head, grace as usize);
                     cx.allocator.checkpoint_bytes = bytes.len() as u64;
                     for (id, _) in self.freed.extract_if(.., |(_, is_whole)| !*is_whole) {
                         cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);

@@ -16,3 +16,11 @@ pub struct Context<'a> {
     pub piece_bytes: u64,
     pub out: &'a mut Vec<Completion>,
 }
+
+impl Context<'_> {
+    /// Whether journal files that are not needed should go at once.
+    pub fn is_space_tight(&self) -> bool {
+        self.allocator.is_full()
+            || self.allocator.spare_bytes() < 8 * self.catalog.options.journal_file_bytes
+    }
+}

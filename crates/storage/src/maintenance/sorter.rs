@@ -51,7 +51,7 @@ const SETTLED_FILES_PER_FULL_ONE: u64 = 8;
 pub struct Sorter {
     /// The files that were the head recently, each with the time when it stopped being that.
     sealed_at: VecDeque<(JournalId, Instant)>,
-    head: JournalId,
+    pub head: JournalId,
     /// The oldest file with batches to sort, as of the last survey.
     oldest: Option<JournalId>,
     /// Whether settled segments are to be sorted too.

@@ -1,5 +1,6 @@
 //! A disk, driven from outside: stories, and a seeded comparison with a model.
 
+mod backlog;
 mod compaction;
 mod corrupt;
 mod damage;
