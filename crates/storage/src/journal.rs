@@ -38,8 +38,8 @@ pub use self::size::Size;
 pub use self::uncached::Uncached;
 use self::uncached::write_apart;
 use crate::folder::Folder;
-use crate::frame::{self, Salt};
-use crate::fs::{Access, BLOCK, File, if_found, unless_full};
+use crate::frame::{self, MOST_HEADER_BYTES, Salt};
+use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, if_found, unless_full};
 use crate::name::{JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::record::{Entry, Record};
@@ -51,7 +51,10 @@ const DRAFT: &str = "journal.draft";
 /// which on ext4 triples its operations. So a group commit up to this size writes zeros ahead of
 /// itself, for those that follow. For a larger one the bytes would cost more than the operations.
 const SMALL_COMMIT_BYTES: u64 = 32 << 10;
-static ZEROS_AHEAD: [u8; 256 << 10] = [0; _];
+/// The kernel caches one write as a unit, and goes through all its blocks at each later fsync. So an
+/// outline, which grows slowly, gets few.
+const ZEROS_AHEAD: Size = Size { journal: 256 << 10, outline: 32 << 10 };
+static ZEROS: [u8; (BLOCK + ZEROS_AHEAD.journal) as usize] = [0; _];
 /// Large group commits leave megabytes of a file unused, and such a file may be kept for long.
 const MOST_ERASED_BYTES: u64 = 1 << 20;
 
@@ -193,42 +196,40 @@ impl OpenFile {
         let [mut journal, outline] = self.files.clone().expect("they have been opened");
 
         let (bytes, layout) = group_commit::encode(journal_salt, at.byte, records, buffer);
-        let (end, from, mut frame) = (at.file.at(layout.end), self.outlined_bytes, BytesMut::new());
+        let (end, from) = (at.file.at(layout.end), self.outlined_bytes);
+        let [mut frame, mut mark] = [BLOCK_BYTES, MOST_HEADER_BYTES].map(BytesMut::with_capacity);
         let bytes_from = |position| bytes.bytes_from(position);
         outline::encode(outline_salt, from, (at.byte, bytes_from), records, &layout, &mut frame);
         let outlined_bytes = from + frame.len() as u64;
-        let mut mark = BytesMut::new();
-        mark_end(journal_salt, end.byte, end, &mut mark);
-        mark_end(outline_salt, from, end, &mut frame);
-        assert!(end.byte + mark.len() as u64 <= self.size.journal, "the journal file overflows");
-        assert!(from + frame.len() as u64 <= self.size.outline, "the outline overflows");
+        let marked = frame::encode(journal_salt, end.byte, &Entry::End(end), &[], &mut mark).end;
+        let outline_marked =
+            frame::encode(outline_salt, from, &Entry::End(end), &[], &mut frame).end;
 
         let is_small = end.byte - at.byte <= SMALL_COMMIT_BYTES;
-        let zeros_after = |end: u64, written: &mut u64, size: u64| {
-            let most = (ZEROS_AHEAD.len() as u64).min(size / 4 / BLOCK * BLOCK).min(size - end);
-            let zeros = if is_small && end > *written { most } else { 0 };
-            *written = (end + zeros).max(*written);
-            &ZEROS_AHEAD[..zeros as usize]
+        let zeros_after = |marked: u64, written: &mut u64, size: u64, most: u64| {
+            let end = marked.next_multiple_of(BLOCK);
+            assert!(end <= size, "a journal file or its outline overflows");
+            let most = most.min(size / 4 / BLOCK * BLOCK).min(size - end);
+            let end = if is_small && end > *written { end + most } else { end };
+            *written = end.max(*written);
+            &ZEROS[..(end - marked) as usize]
         };
         let (written, size) = (&mut self.written, self.size);
         let mut pieces = bytes.pieces();
-        let zeros = zeros_after(end.byte + mark.len() as u64, &mut written.journal, size.journal);
+        let zeros = zeros_after(marked, &mut written.journal, size.journal, ZEROS_AHEAD.journal);
         pieces.extend([&mark, zeros]);
-        frame.extend_from_slice(zeros_after(
-            from + frame.len() as u64,
-            &mut written.outline,
-            size.outline,
-        ));
+        let zeros =
+            zeros_after(outline_marked, &mut written.outline, size.outline, ZEROS_AHEAD.outline);
         let unread = uncached.blocks(records, &layout.frames);
         write_apart(&*journal, at.byte, &mut pieces, &unread).and_then(|()| journal.sync())?;
         unread.into_iter().for_each(|blocks| journal.release(blocks));
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
         }
-        if let Err(error) = outline.write_at(from, &frame) {
+        if let Err(error) = outline.write_pieces_at(from, &[&frame, zeros]) {
             let mut mark = BytesMut::new();
             mark_end(outline_salt, from, at, &mut mark);
-            mark.resize(frame.len(), 0);
+            mark.resize(frame.len() + zeros.len(), 0);
             self.add_repair(move |_| outline.write_at(from, &mark).and_then(|()| outline.sync()));
             return Err(error);
         }

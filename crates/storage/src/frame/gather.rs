@@ -78,7 +78,7 @@ impl<'a> Gather<'a> {
 
     /// Its bytes, in order.
     pub fn pieces(&self) -> Vec<&[u8]> {
-        let (mut pieces, mut place) = (Vec::with_capacity(2 * self.borrowed.len() + 2), 0);
+        let (mut pieces, mut place) = (Vec::with_capacity(2 * self.borrowed.len() + 3), 0);
         for next in &self.borrowed {
             pieces.extend([&self.copied[place..next.place], next.body]);
             place = next.place;

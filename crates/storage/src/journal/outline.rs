@@ -87,7 +87,9 @@ pub fn encode<'a>(
     layout: &Layout,
     out: &mut BytesMut,
 ) {
-    let mut body = [start, layout.end].map(u64::to_le_bytes).as_flattened().to_vec();
+    const USUAL_PIECE_BYTES: usize = 112;
+    let mut body = Vec::with_capacity((records.len() + 1).next_power_of_two() * USUAL_PIECE_BYTES);
+    [start, layout.end].into_iter().for_each(|position| body.put_u64_le(position));
     let mut keep = |piece: Range<u64>| {
         body.put_u64_le(piece.start);
         body.put_u32_le((piece.end - piece.start) as u32);
