@@ -58,6 +58,11 @@ hawser_format::schema! {
 }
 
 impl Run {
+    pub fn of_batch(header: &BatchHeader, frame: Range<u64>) -> Self {
+        let stretch = Stretch { bytes: frame, offsets: header.base..header.end() };
+        Self { stretch, greatest_time: header.contents.max_timestamp }
+    }
+
     /// Those of a replica's runs in one journal file that may hold this part of a segment.
     pub fn within(runs: &[Self], file: JournalId, part: Unsorted) -> &[Self] {
         let runs = &runs[runs.partition_point(|it| file.at(it.stretch.bytes.end) <= part.first)..];
@@ -78,27 +83,17 @@ impl Index {
     }
 
     /// Adds a batch, which lies after all the others. A run ends once it has `most_run_bytes`.
-    pub fn add(
-        &mut self,
-        replica_id: ReplicaId,
-        header: &BatchHeader,
-        frame: Range<u64>,
-        most_run_bytes: u64,
-    ) {
-        let (runs, time) =
-            (self.runs.entry(replica_id).or_default(), header.contents.max_timestamp);
+    pub fn add(&mut self, replica_id: ReplicaId, batch: Run, most_run_bytes: u64) {
+        let (runs, new) = (self.runs.entry(replica_id).or_default(), &batch.stretch);
         match runs.last_mut() {
             Some(Run { stretch: Stretch { bytes, offsets }, greatest_time })
-                if (bytes.end, offsets.end) == (frame.start, header.base)
-                    && frame.end - bytes.start <= most_run_bytes =>
+                if (bytes.end, offsets.end) == (new.bytes.start, new.offsets.start)
+                    && new.bytes.end - bytes.start <= most_run_bytes =>
             {
-                (bytes.end, offsets.end) = (frame.end, header.end());
-                *greatest_time = time.max(*greatest_time);
+                (bytes.end, offsets.end) = (new.bytes.end, new.offsets.end);
+                *greatest_time = batch.greatest_time.max(*greatest_time);
             }
-            _ => {
-                let stretch = Stretch { bytes: frame, offsets: header.base..header.end() };
-                runs.push(Run { stretch, greatest_time: time });
-            }
+            _ => runs.push(batch),
         }
     }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hawser_model::ReplicaId;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::index::{Directory, Index, Run, read_runs};
 use super::index_cache::IndexCache;
@@ -24,7 +24,7 @@ use crate::record::{Entry, Record};
 
 pub struct Indexes {
     /// The index of the file that is being written, and those that have not been stored yet.
-    in_memory: Mutex<BTreeMap<JournalId, Arc<Index>>>,
+    in_memory: Mutex<InMemory>,
     /// Indexes that are being rebuilt, each with the position that it has come to.
     unfinished: Mutex<BTreeMap<JournalId, (Index, u64)>>,
     cache: Mutex<IndexCache>,
@@ -35,6 +35,16 @@ pub struct Indexes {
     rebuilt: Mutex<BTreeSet<JournalId>>,
     piece_bytes: u64,
     most_run_bytes: u64,
+}
+
+/// A group commit's few batches would each find their replica's runs far from the processor's cache.
+/// So they wait in a list, until there are this many or an index is looked at.
+const MOST_UNFILED: usize = 1024;
+
+#[derive(Default)]
+struct InMemory {
+    indexes: BTreeMap<JournalId, Arc<Index>>,
+    unfiled: Vec<(JournalId, ReplicaId, Run)>,
 }
 
 /// A search of a journal file for the batches that its index lacks, because they could not be read when
@@ -64,12 +74,22 @@ impl Indexes {
     /// Indexes the batches of a group commit.
     pub fn add(&self, file: JournalId, records: &[Record], frames: &[Range<u64>]) {
         let mut in_memory = self.in_memory.lock();
-        let index = Arc::make_mut(in_memory.entry(file).or_default());
+        in_memory.indexes.entry(file).or_default();
         for (record, frame) in records.iter().zip(frames) {
             if let Entry::Appended(replica_id, header, _) = &record.entry {
-                index.add(*replica_id, header, frame.clone(), self.most_run_bytes);
+                in_memory.unfiled.push((file, *replica_id, Run::of_batch(header, frame.clone())));
             }
         }
+        if in_memory.unfiled.len() >= MOST_UNFILED {
+            in_memory.file(self.most_run_bytes);
+        }
+    }
+
+    fn in_memory(&self) -> MappedMutexGuard<'_, BTreeMap<JournalId, Arc<Index>>> {
+        MutexGuard::map(self.in_memory.lock(), |in_memory| {
+            in_memory.file(self.most_run_bytes);
+            &mut in_memory.indexes
+        })
     }
 
     /// One replica's runs. If the index is corrupt, this rebuilds a piece of it and returns `None`.
@@ -79,7 +99,7 @@ impl Indexes {
         file: JournalId,
         replica_id: ReplicaId,
     ) -> io::Result<Option<Arc<[Run]>>> {
-        if let Some(index) = self.in_memory.lock().get(&file) {
+        if let Some(index) = self.in_memory().get(&file) {
             return Ok(Some(
                 index.runs.get(&replica_id).map_or_else(Arc::default, |it| it[..].into()),
             ));
@@ -89,7 +109,7 @@ impl Indexes {
 
     /// Like [`Self::runs`], for all replicas, and never from the cache.
     pub fn whole(&self, folder: &Folder, file: JournalId) -> io::Result<Option<Index>> {
-        if let Some(index) = self.in_memory.lock().get(&file).cloned() {
+        if let Some(index) = self.in_memory().get(&file).cloned() {
             return Ok(Some((*index).clone()));
         }
         self.load(folder, file, || Index::read(&mut open(folder, file, self.piece_bytes)?))
@@ -97,7 +117,7 @@ impl Indexes {
 
     /// Hints that many replicas are about to be looked up in this file's index.
     pub fn prefetch(&self, folder: &Folder, file: JournalId) -> io::Result<()> {
-        if !self.in_memory.lock().contains_key(&file) {
+        if !self.in_memory().contains_key(&file) {
             let index = folder.open(Name::Index(file), Access::Buffered)?;
             index.inspect(|it| it.prefetch(0..self.piece_bytes));
         }
@@ -123,7 +143,7 @@ impl Indexes {
 
     /// For a sealed file from which batches have been punched out. The next checkpoint stores it.
     pub fn replace(&self, file: JournalId, index: Index) {
-        self.in_memory.lock().insert(file, Arc::new(index));
+        self.in_memory().insert(file, Arc::new(index));
     }
 
     /// Reads the next piece of the file, and returns its size in bytes. `None` once what was found has
@@ -140,7 +160,7 @@ impl Indexes {
                 self.index_piece(folder, file, from..end, known, &mut rescan.found)?;
             return Ok(Some(rescan.position - from));
         }
-        let mut in_memory = self.in_memory.lock();
+        let mut in_memory = self.in_memory();
         for (&replica_id, found) in &mut rescan.found.runs {
             let index =
                 Arc::make_mut(in_memory.entry(file).or_insert_with(|| known.clone().into()));
@@ -158,20 +178,20 @@ impl Indexes {
         folder: &Folder,
         head: JournalId,
     ) -> io::Result<Option<(JournalId, u64)>> {
-        let oldest = self.in_memory.lock().range(..head).next().map(|(&id, it)| (id, it.clone()));
+        let oldest = self.in_memory().range(..head).next().map(|(&id, it)| (id, it.clone()));
         let Some((id, index)) = oldest else { return Ok(None) };
         let bytes = index.encode(folder.salt(Name::Index(id)));
         // A torn write over an earlier index could give one replica the runs of another.
         folder.remove(Name::Index(id))?;
         self.cache.lock().forget(id);
         folder.write(Name::Index(id), 0, &bytes)?;
-        self.in_memory.lock().remove(&id);
+        self.in_memory().remove(&id);
         Ok(Some((id, bytes.len() as u64)))
     }
 
     /// Whether memory holds another index than that of the file which is being written.
     pub fn has_any_to_store(&self) -> bool {
-        self.in_memory.lock().len() > 1
+        self.in_memory().len() > 1
     }
 
     fn end_of(&self, file: JournalId) -> u64 {
@@ -243,7 +263,7 @@ impl Indexes {
         if position < end {
             self.unfinished.lock().insert(file, (index, position));
         } else {
-            self.in_memory.lock().insert(file, Arc::new(index));
+            self.in_memory().insert(file, Arc::new(index));
         }
         Ok(position >= end)
     }
@@ -276,10 +296,24 @@ impl Indexes {
                 && let Entry::Appended(replica_id, header, _) = frame.entry
                 && !known.lists(replica_id, &frame.body)
             {
-                index.add(replica_id, &header, frame.position..position, self.most_run_bytes);
+                let run = Run::of_batch(&header, frame.position..position);
+                index.add(replica_id, run, self.most_run_bytes);
             }
         }
         Ok(position)
+    }
+}
+
+impl InMemory {
+    fn file(&mut self, most_run_bytes: u64) {
+        for (file, replica_id, run) in self.unfiled.drain(..) {
+            Arc::make_mut(self.indexes.entry(file).or_default()).add(
+                replica_id,
+                run,
+                most_run_bytes,
+            );
+        }
+        self.unfiled.shrink_to(2 * MOST_UNFILED);
     }
 }
 
