@@ -20,7 +20,7 @@ use std::ops::Range;
 
 use hawser_format::FeatureLevel;
 use hawser_model::metadata::Witness;
-use hawser_model::{BrokerEpoch, Offset, ReplicaId};
+use hawser_model::{BrokerEpoch, Map, Offset, ReplicaId, Set};
 use hawser_protocol::batch::BatchHeader;
 
 use self::log::NewSegments;
@@ -44,14 +44,14 @@ use crate::segment::{MOST_JOURNAL_FILES, Segment};
 pub struct Catalog {
     pub contents: Contents,
     pub options: Options,
-    pub policies: BTreeMap<ReplicaId, Policy>,
+    pub policies: Map<ReplicaId, Policy>,
     /// The replicas that have changed since the last tick of maintenance.
-    pub changed: BTreeSet<ReplicaId>,
+    pub changed: Set<ReplicaId>,
     /// Those of them whose log has been deleted, or replaced by an empty one.
     pub emptied: BTreeSet<ReplicaId>,
     /// The replicas that may have batches beyond their last saved producer state, each with the
     /// journal file that holds the first such batch.
-    pub unsaved: BTreeMap<ReplicaId, JournalId>,
+    pub unsaved: Map<ReplicaId, JournalId>,
     /// The log start offsets of trims that a full disk has acted on before it could journal them.
     pub early_starts: BTreeMap<ReplicaId, Offset>,
     /// The logs that still have the batches from a corrupt uncommitted one on, each with that batch's
@@ -161,7 +161,7 @@ impl Contents {
 
 impl Catalog {
     pub fn new(contents: Contents, options: Options) -> Self {
-        let changed = BTreeSet::from_iter(contents.logs.keys().copied());
+        let changed = Set::from_iter(contents.logs.keys().copied());
         let unsaved = changed.iter().map(|&replica_id| (replica_id, JournalId(0))).collect();
         Self { contents, options, changed, unsaved, ..Self::default() }
     }

@@ -21,6 +21,7 @@ mod scrub;
 mod sorter;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::mem::take;
 
@@ -327,7 +328,7 @@ impl Maintenance {
         self.checkpointer.is_wanted |= has_index;
         self.free_space.review(cx);
 
-        let changed = take(&mut cx.catalog.changed);
+        let changed = BTreeSet::from_iter(take(&mut cx.catalog.changed));
         if take(&mut self.needs_survey) || cx.allocator.is_full() || !changed.is_empty() {
             self.survey(cx);
         }

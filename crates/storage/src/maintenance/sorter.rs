@@ -14,7 +14,7 @@
 //! also hold scattered ones. Only sorting frees that space. A pass of a full disk copies at most one
 //! file's worth before it frees any, and so can always end with what the reserve holds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -151,7 +151,8 @@ impl Sorter {
             contents.logs.get(replica_id).is_some_and(|log| log.end() > log.saved.at)
         });
         let due = unsaved.iter().filter(|&(_, &since)| since < before);
-        cx.out.extend(due.map(|(&replica_id, _)| Completion::SaveDue { replica_id }));
+        let due = BTreeSet::from_iter(due.map(|(&replica_id, _)| replica_id));
+        cx.out.extend(due.into_iter().map(|replica_id| Completion::SaveDue { replica_id }));
     }
 
     /// `None` if there is nothing to sort.
