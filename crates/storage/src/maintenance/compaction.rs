@@ -189,7 +189,7 @@ impl Compactor {
         });
         pass.next = pass.next.max(log.start);
         let (has_read, keys) = (pass.next >= pass.stop(), &mut pass.sieve.keys);
-        let is_full = keys.in_memory() >= cx.catalog.options.compaction_keys.max(1);
+        let is_full = keys.is_full;
         let step = match &keys.spill {
             None if is_full && !has_read && pass.output.is_none() && pass.sparing.is_none() => {
                 let name = Name::Segment(replica_id, cx.catalog.new_stored_file_id());
@@ -389,8 +389,8 @@ impl Pass {
         } else if self.output.is_some() {
             self.kept.extend(self.sieve.sift(batch, is_last));
         } else {
-            self.sieve.note_keys(batch);
-            let is_full = self.sieve.keys.in_memory() >= most_keys;
+            self.sieve.note_keys(batch, most_keys);
+            let is_full = self.sieve.keys.is_full;
             if is_full && self.sparing.is_some() || batch.header.end() > self.end {
                 self.end = batch.header.end();
                 return Flow::Break(());

@@ -64,22 +64,24 @@ impl Sieve {
         }
     }
 
-    pub fn note_keys(&mut self, batch: &Batch) {
+    pub fn note_keys(&mut self, batch: &Batch, most_keys: usize) {
         if matches!(batch.header.contents.kind, Kind::Marker { .. }) || self.is_aborted(batch) {
             return;
         }
         let Ok(records) = batch.records() else { return };
         let is_noted = batch.header.end() > self.noted_from;
-        self.keys.note(records.iter().filter_map(|record| {
+        let keys = records.iter().filter_map(|record| {
             self.decoded_bytes += record.encoded.len();
             self.last_record = self.last_record.max(Some(record.offset));
             Some((record.key.filter(|_| is_noted)?, record.offset))
-        }));
+        });
+        self.keys.note(keys, most_keys);
     }
 
     /// Returns what is kept of a batch. Batches must come in order. The last is kept even if it is
     /// empty, since a consumer moves past an offset only by being given a batch that reaches it.
     pub fn sift(&mut self, batch: &Batch, is_last: bool) -> Option<Batch> {
+        self.keys.merge();
         let producer = batch.header.contents.producer.map(|stamp| stamp.id);
         match (batch.header.contents.kind, producer) {
             (Kind::Marker { .. }, Some(id)) => {
