@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_controller::Settings;
 use hawser_model::NodeId;
 use hawser_model::metadata::Partition;
-use hawser_protocol::peer::admin::{Layout, NewTopic, Operation, Request};
+use hawser_protocol::peer::admin::{Edit, Layout, NewTopic, Operation, Request, SettingsChange};
 
 use crate::rig::{Cost, Rig};
 
@@ -46,6 +46,9 @@ fn costs(brokers: u32, partitions: u32) {
     rig.start_reporting();
     rig.run_for(2 * SECOND);
     measure(rig, "every replica growing, 2 s", |rig| rig.run_for(2 * SECOND));
+    measure(rig, "change the default retention", |rig| set(rig, "log.retention.ms", "86400000"));
+    measure(rig, "change the default min ISR", |rig| set(rig, "min.insync.replicas", "1"));
+    set(rig, "min.insync.replicas", "2");
     measure(rig, "a broker dies", |rig| kill(rig, 1..2));
     measure(rig, "up to 14 more of its rack die", |rig| {
         kill(rig, (11..=brokers.min(141)).step_by(10))
@@ -90,6 +93,17 @@ fn create(rig: &mut Rig, partitions: u32) {
 
 fn kill(rig: &mut Rig, brokers: impl Iterator<Item = u32>) {
     brokers.for_each(|id| rig.kill(NodeId::new(id)));
+    run_until_quiet(rig);
+}
+
+fn set(rig: &mut Rig, name: &str, value: &str) {
+    let edits = vec![(name.to_owned(), Edit::Set(value.to_owned()))];
+    let changes = vec![SettingsChange { edits, ..Default::default() }];
+    rig.ask(Request::AlterSettings { changes, validate_only: false });
+    run_until_quiet(rig);
+}
+
+fn run_until_quiet(rig: &mut Rig) {
     let mut position = 0;
     while std::mem::replace(&mut position, rig.run_steps(20)) != position {}
 }

@@ -21,6 +21,9 @@ use super::topics::{change_settings, check_cleanup, checked, serve_each};
 use crate::Settings;
 use crate::heard::HeardControllers;
 
+/// A change of min ISR rewrites each partition, all in one step and one entry of the log.
+const MOST_REWRITTEN_PARTITIONS: usize = 30_000;
+
 /// Records this controller's defaults if the cluster has none yet. No topic changes.
 pub fn record_founding_defaults(pending: &mut PendingImage) {
     if pending.cluster().founding_defaults().is_none() {
@@ -96,6 +99,7 @@ fn founding(pending: &PendingImage) -> &Values {
 #[derive(Default)]
 struct Effects {
     topics: Vec<(TopicId, TopicSettings)>,
+    rewritten_partitions: usize,
     /// How many topics change, by the config and its old and new value.
     counts: BTreeMap<(&'static str, String, String), usize>,
 }
@@ -115,6 +119,14 @@ impl Effects {
                 let message = format!("topic '{}': {}", topic.name, refusal.message);
                 Rejection { message, ..refusal }
             })?;
+        }
+        if effects.rewritten_partitions > MOST_REWRITTEN_PARTITIONS {
+            let why = format!(
+                "this would change min.insync.replicas on {} partitions, and the most is \
+                 {MOST_REWRITTEN_PARTITIONS}; set it on the largest topics first",
+                effects.rewritten_partitions
+            );
+            return reject(ErrorCode::PolicyViolation, why);
         }
         Ok(effects)
     }
@@ -139,6 +151,9 @@ impl Effects {
             let settings = checked(pending, own.overridden(taken))?;
             check_cleanup(&topic.name, &settings)?;
             super::tiers::check(pending, Some(topic), &settings)?;
+            if settings.min_isr != own.min_isr {
+                self.rewritten_partitions += topic.partitions.len();
+            }
             let overrides = own.overrides.clone();
             self.topics.push((topic.id, TopicSettings { overrides, ..settings }));
         }

@@ -290,7 +290,9 @@ pub fn delete_topic(pending: &mut PendingImage, held: &mut HeldNames, id: TopicI
 pub fn change_settings(pending: &mut PendingImage, id: TopicId, settings: TopicSettings) {
     let topic = pending.cluster().topic(id).expect("the topic is known");
     if topic.settings != settings {
-        let partitions: Vec<_> = topic.partitions().map(|(id, _)| id).collect();
+        // The rules depend on no other config.
+        let is_due = topic.settings.min_isr != settings.min_isr;
+        let partitions = Vec::from_iter(topic.partitions().take_while(|_| is_due).map(|it| it.0));
         let name = topic.name.clone();
         if topic.is_tiered() && !settings.tiering.is_enabled {
             tiers::delete_remote_records(pending, id);

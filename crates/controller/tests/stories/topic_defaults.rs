@@ -156,3 +156,15 @@ fn a_limit_that_was_set_at_run_time_holds_under_every_controller_until_it_is_del
     alter(&mut world, "controller.max_config_bytes").unwrap();
     ask(&mut world, of_group, false).unwrap();
 }
+
+#[test]
+fn a_default_min_isr_that_would_rewrite_too_many_partitions_at_once_is_refused() {
+    let mut world = World::new(0, 1, 3, Settings::default());
+    let topics = ["a", "b", "c", "d"].map(|name| world.create_topic(name, 7501)[0]);
+    let refusal = alter(&mut world, "min.insync.replicas=3").unwrap_err();
+    assert!(refusal.contains("on 30004 partitions"), "{refusal}");
+
+    edit(&mut world, topics[0].topic, "min.insync.replicas", Edit::Set("3".to_owned()));
+    alter(&mut world, "min.insync.replicas=3").unwrap();
+    assert!(world.cluster().partitions().all(|(_, it)| it.min_isr == 3));
+}
