@@ -187,6 +187,7 @@ impl DynamicSetting {
             (Kind::Milliseconds(_), Ok(ms)) if !name.ends_with(".ms") => {
                 humantime::format_duration(Duration::from_millis(ms)).to_string()
             }
+            (Kind::Limit, Ok(UNLIMITED)) if name == self.key => "none".to_owned(),
             _ => stored.to_owned(),
         }
     }

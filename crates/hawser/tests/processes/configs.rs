@@ -50,6 +50,20 @@ fn a_setting_takes_the_place_of_the_file_through_restarts_until_it_is_unset() ->
 }
 
 #[test]
+fn a_new_default_retention_spares_a_mirrors_copies() -> Result<()> {
+    let (source, copy) = (one_broker().start()?, one_broker().start()?);
+    say(&source, "topic create scans")?;
+    say(&copy, "topic create own")?;
+    say(&copy, &format!("mirror create depot --from {}", source.bootstrap()))?;
+    wait_until("the copy", || say(&copy, "topic settings scans").is_ok())?;
+
+    assert!(say(&copy, "config set topic.retention.ms=5")?.contains("on 1 of the topics"));
+    assert_eq!(value(&copy, "topic settings own", "retention.ms")?, "5");
+    assert_eq!(value(&copy, "topic settings scans", "retention.ms")?, "604800000");
+    copy.finish().and(source.finish())
+}
+
+#[test]
 fn the_log_level_and_the_limit_on_connections_change_without_a_restart() -> Result<()> {
     let cluster = one_broker().set("process.log_level", "error").start()?;
     say(&cluster, "topic create quiet")?;
