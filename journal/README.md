@@ -81,6 +81,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 
 - [Logins, rights, and what TLS costs](security.md)
 - [Listeners, tokens and certificates](listeners-and-tokens.md)
+- [Settings at run time, and the audit log](dynamic-settings.md)
 - [Passwords over HTTP, and guessing them](passwords-over-http.md)
 
 ## Speed and scale
