@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! A connection gets in only by a login that its own listener offers, whether it speaks Kafka's
+//! A connection gets in only by a kind of login that its own listener offers, whether it speaks Kafka's
 //! protocol or, as the command line also does, HTTP.
 
 use std::collections::BTreeSet;

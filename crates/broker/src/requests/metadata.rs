@@ -48,6 +48,7 @@ pub struct Responder {
     /// The number of partitions in the responses that wait for a topic to be created.
     awaited_partitions: usize,
     creation_warnings: Every,
+    listener_warnings: Every,
 }
 
 #[derive(Debug)]
@@ -83,6 +84,11 @@ impl Responder {
         request: MetadataRequest,
     ) -> Progress<Awaiting> {
         let view = cx.view;
+        if listener != ListenerId::default()
+            && self.listener_warnings.is_due(WARNING_INTERVAL, view.now())
+        {
+            warn_of_missing_listeners(view);
+        }
         let may_create =
             request.allow_auto_topic_creation && view.config.settings.auto_create_topics;
         let question = question(version, request.topics);
@@ -185,6 +191,19 @@ impl Responder {
             &audience,
             &creation_errors.collect(),
         ))
+    }
+}
+
+/// A client is only told that some partitions have no leader, so an operator needs the reason.
+fn warn_of_missing_listeners(view: &View) {
+    for name in view.config.listeners.keys() {
+        let lacking =
+            view.cluster.brokers().find(|it| it.is_up() && !it.listeners.contains_key(name));
+        if let Some(id) = lacking.map(|it| it.id) {
+            tracing::warn!(
+                "clients of the listener {name} cannot reach broker {id}; give it [listeners.{name}] too"
+            );
+        }
     }
 }
 

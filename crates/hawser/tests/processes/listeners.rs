@@ -88,6 +88,9 @@ fn clients_and_the_command_line_are_served_behind_port_mapping_and_inside_it() -
         if id == 1 {
             say(&cluster, "topic create early --partitions 3")?;
             expect_addresses(&outside)?;
+            wait_until("a warning", || {
+                cluster.node(1).log_text().contains("edge cannot reach broker")
+            })?;
             say(&cluster, "topic delete early")?;
         }
         say(&cluster, "status --wait 2m")?;
