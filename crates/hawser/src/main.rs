@@ -18,9 +18,17 @@ use crate::commands::Command;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn main() -> ExitCode {
-    commands::run(Command::parse()).unwrap_or_else(|error| {
+fn main() {
+    let code = commands::run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
-    })
+    });
+    exit_without_destructors(code)
+}
+
+/// A usual exit frees aws-lc's random generator, and a thread that then begins TLS aborts the process.
+fn exit_without_destructors(code: ExitCode) -> ! {
+    output::flush();
+    let number = (0..=u8::MAX).find(|it| ExitCode::from(*it) == code);
+    signal_hook::low_level::exit(number.expect("an exit code is a byte").into())
 }

@@ -41,3 +41,8 @@ pub fn write_data(data: &[u8]) -> io::Result<()> {
         false => out.write_all(data),
     }
 }
+
+#[expect(clippy::disallowed_methods, reason = "it adds nothing")]
+pub fn flush() {
+    let _ = io::stdout().flush();
+}

@@ -214,3 +214,27 @@ fn keys_are_rotated_without_a_restart_and_an_issuer_that_hangs_holds_up_only_unk
     cluster.restart(1)?;
     cluster.finish()
 }
+
+/// About one exit in twenty aborted, when a thread was beginning its first handshake.
+#[test]
+fn a_node_exits_cleanly_while_it_begins_to_fetch_keys() -> Result<()> {
+    let (authority, folder) = (hawser_harness::Authority::new()?, tempfile::tempdir()?);
+    let issuer = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let (port, own, root) =
+        (issuer.local_addr()?.port(), authority.issue("node")?, authority.root());
+    let settings = format!(
+        "cluster = 'depot'
+         id = 1
+         roles = ['broker', 'controller']
+         disks = ['disk']
+         controllers = ['1@127.0.0.1:9093']
+         tls = {{ certificate = '{own}', peer_ca = '{root}' }}
+         security = {{ sasl = 'OAUTHBEARER', super_users = 'ops' }}
+         oauth = {{ jwks_url = 'https://localhost:{port}', jwks_ca = '{root}', issuer = 'i', audience = 'a' }}"
+    );
+    std::fs::create_dir(folder.path().join("disk"))?;
+    std::fs::write(folder.path().join("node.toml"), settings)?;
+    let mut check = crate::hawser();
+    check.args(["node", "--config=node.toml", "--check"]).current_dir(&folder);
+    (0..100).try_for_each(|_| run(&mut check).map(drop))
+}
