@@ -52,5 +52,4 @@ Writing it showed that rustls lets any listed certificate sign others, so a clie
 A wrong guess: that the command line's second connection to a bootstrap address reaches the same broker. Behind a load balancer it does not, so a request that is refused as
 misdirected is sent once more, to the broker's advertised address.
 
-Following the manual with the packaged binary found what no test had: `hawser node --check` aborted, in 15 of 300 runs with `tls.peer_ca` and an HTTPS issuer. aws-lc frees its random generator in a
-C destructor, and aborts if a thread seeds itself afterwards. Any exit of a node with TLS could have met that, so the process now exits without running those destructors.
+Following the manual with the packaged binary found what no test had: [an abort at exit](bugs/exit-aborts-during-a-handshake.md).

@@ -101,6 +101,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
 - [A deleted user could finish a half-done login over HTTP, at any later time](deleted-user-finishes-a-login.md)
 - [A Deny in Kafka's spelling did not shut out a certificate](deny-misses-a-certificate.md)
+- [A client whose own certificate was trusted could sign any user's name](trusted-client-signs-any-name.md)
 - [An expired certificate still got new connections, by resuming its TLS session](expired-certificate-resumes-its-session.md)
 - [A user of the same topic could hold up another's transaction until it timed out](fellow-writer-holds-up-a-transaction.md)
 - [A user could see another's new topic by guessing its id](guessed-topic-id-is-described.md)
@@ -438,6 +439,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Some classes in a pattern were refused although Kafka takes them](patterns-that-kafka-takes-are-refused.md)
 - [Creating one huge topic held up writes for one long step](large-changes-and-listings-take-one-step.md)
 - [A renewed certificate cut each node off at its next restart](renewed-certificate-cut-off-the-nodes.md)
+- [A process aborted if it exited while a thread began its first TLS handshake](exit-aborts-during-a-handshake.md)
 - [A consumer of @platformatic/kafka died at a change of leader](follower-refused-a-fetch-without-a-rack.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
