@@ -62,6 +62,12 @@ pub fn meant_for(path: &str, boot: &str) -> String {
     format!("{path}/{boot}")
 }
 
+/// Whether [`meant_for`] may have made this path, for any process.
+pub fn names_a_process(path: &str) -> bool {
+    let boot = path.rsplit('/').next().unwrap_or_default();
+    !boot.is_empty() && boot.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
 /// A path with these values for the parameters at its end.
 pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
     let fixed = path.split_once("/{").map_or(path, |(fixed, _)| fixed);

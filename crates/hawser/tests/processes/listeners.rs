@@ -112,7 +112,7 @@ fn clients_and_the_command_line_are_served_behind_port_mapping_and_inside_it() -
     let (mut browser, mut answer) = (Connection::to(&outside[&1])?.0, String::new());
     browser.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
     browser.read_to_string(&mut answer)?;
-    assert!(answer.contains(" 421 ") && !answer.contains("hawser_"), "{answer}");
+    assert_eq!(answer, "");
     cluster.finish()
 }
 

@@ -6,13 +6,17 @@
 //! keep a health check out: every connection stays in an [`EvictionPool`], so a new one is always
 //! let in.
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
 use hawser_access::sasl::Proving;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -24,9 +28,9 @@ use tokio::time::timeout;
 
 use crate::eviction_pool::{EvictionPool, PoolEntry};
 use crate::listener::{Listener, Visit};
-use crate::open_files;
 use crate::socket::{self, Socket};
 use crate::tls::{self, Tls};
+use crate::{api, open_files};
 
 /// The time limit for each request's headers, and so also for an idle connection between two
 /// requests.
@@ -74,7 +78,10 @@ pub fn take_visits(listener: &Listener, routes: Router, thread: Handle) {
     let start = move |Visit { input, output, client, certificate, pool_entry }| {
         let (certificate, mut task) = (certificate.map(Arc::from), JoinSet::new());
         let visitor = Visitor { is_encrypted, certificate, ..Visitor::new(client, pool_entry) };
-        task.spawn_on(converse(tokio::io::join(input, output), visitor, routes.clone()), &thread);
+        task.spawn_on(
+            converse(tokio::io::join(input, output), visitor, routes.clone(), api::names_a_process),
+            &thread,
+        );
         task
     };
     listener.http.get_or_init(|| Box::new(start));
@@ -84,16 +91,27 @@ async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc
     let mut stream = BufReader::new(stream);
     let Ok(Ok(first)) = timeout(HEAD_TIMEOUT, stream.fill_buf()).await else { return };
     let Some(tls) = tls.filter(|_| first.starts_with(&[tls::HANDSHAKE_BYTE])) else {
-        return converse(stream, visitor, routes).await;
+        return converse(stream, visitor, routes, |_| true).await;
     };
     if let Ok(stream) = tls.accept_visitor(stream).await {
         let certificate = tls::certificate_of(&stream).map(Arc::from);
-        converse(stream, Visitor { is_encrypted: true, certificate, ..visitor }, routes).await;
+        converse(stream, Visitor { is_encrypted: true, certificate, ..visitor }, routes, |_| true)
+            .await;
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, visitor: Visitor, routes: Router) {
+/// At a path that `is_answered` refuses, the connection is closed without a word.
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    visitor: Visitor,
+    routes: Router,
+    is_answered: fn(&str) -> bool,
+) {
     let service = TowerToHyperService::new(routes.layer(Extension(visitor)));
+    let service = service_fn(move |request: Request<Incoming>| {
+        let answer = is_answered(request.uri().path()).then(|| service.call(request));
+        async { answer.ok_or(io::ErrorKind::InvalidData)?.await.map_err(io::Error::other) }
+    });
     let mut server = http1::Builder::new();
     server.max_buf_size(MAX_HEAD_BYTES);
     server.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT);
