@@ -18,7 +18,7 @@ Release builds check for overflow, so a number that decodes can still stop a bro
 
 ## What it found
 
-[The record of past runs](past-verification.md#fuzzing) has the runs, made with `cargo run -p hawser-fuzz`.
+[The record of past runs](past-internals/checks.md#fuzzing) has the runs, made with `cargo run -p hawser-fuzz`.
 
 - **A group's generation or epoch at 2^31 - 1 made its coordinator panic** at the next rebalance. The number is in the log, so each successor would panic too.
   It now begins again at 1.

@@ -3,7 +3,7 @@
 2027-01-08. [A later check](speed-work-check.md) has the latest result.
 
 Elections, the controllers' recovery, the lease, the journal, space grants, transactions after a loss and the produce path were all redesigned after `5c5b1b09`.
-A model that wrote none of that code ran [the outside checker and the reproductions](../docs/verification.md#the-outside-checker) on it, and added faults. The causes below are model-labelled, from the logs.
+A model that wrote none of that code ran [the outside checker and the reproductions](../docs/internals/checks.md#the-outside-checker) on it, and added faults. The causes below are model-labelled, from the logs.
 
 **Outside the control and the losses that an operator accepted, no run lost, doubled, reordered or changed a record, no offset jumped, and no node panicked.** Two runs of `mix-relay` ended with partitions offline, and one other could not finish a read, so those could not check every record.
 

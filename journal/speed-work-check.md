@@ -3,7 +3,7 @@
 2027-01-08. Current.
 
 After `3b39e540`, large runs came to stay in the journal, and reads, backfill, the device's scheduler, failover, fingerprints and compaction were redesigned. Mirrors are new.
-A model that wrote none of that code ran [the outside checker and the reproductions](../docs/verification.md#the-outside-checker), added faults, and read the tests that had changed. The causes and verdicts below are model-labelled.
+A model that wrote none of that code ran [the outside checker and the reproductions](../docs/internals/checks.md#the-outside-checker), added faults, and read the tests that had changed. The causes and verdicts below are model-labelled.
 
 **Outside the control, no run found a record lost, doubled, reordered or changed, and no node panicked.** Runs that missed their last read, or did not finish, could not check every record.
 **One regression was found, and is open:** [busy cores slow a move](bugs/busy-cores-slow-a-move.md). Mirrors have [open bugs](bugs/README.md) that these runs did not stage.

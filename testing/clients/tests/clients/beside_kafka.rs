@@ -1,7 +1,7 @@
 //! Where the protocol's documents are unclear, Apache Kafka 4.4.0 is the specification.
 //!
 //! Each script goes to both brokers. The differences listed here are the ones that
-//! docs/compatibility.md explains.
+//! docs/internals/beside-kafka.md explains.
 
 mod groups;
 mod log;
