@@ -47,6 +47,9 @@ struct Options {
     /// Only check the change, and say what it would do to topics
     #[arg(long)]
     plan: bool,
+    /// Ask at this HTTP address of a broker, if a limit keeps you off the Kafka port
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -63,18 +66,19 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         Command::List => list(&target),
         Command::Set { values, options } => {
             let edits = values.into_iter().map(|(key, value)| (key, Edit::Set(value)));
-            alter(&target, edits.collect(), options.plan)
+            alter(&target, edits.collect(), &options)
         }
         Command::Unset { keys, options } => {
-            alter(&target, keys.into_iter().map(|key| (key, Edit::Delete)).collect(), options.plan)
+            alter(&target, keys.into_iter().map(|key| (key, Edit::Delete)).collect(), &options)
         }
     }
 }
 
-fn alter(target: &Target, edits: Vec<(String, Edit)>, validate_only: bool) -> Result<()> {
+fn alter(target: &Target, edits: Vec<(String, Edit)>, options: &Options) -> Result<()> {
+    let validate_only = options.plan;
     let change = SettingsChange { edits, ..Default::default() };
     let request = Request::AlterSettings { changes: vec![change], validate_only };
-    let Reply::Plans(mut plans) = target.ask(&request)? else {
+    let Reply::Plans(mut plans) = target.ask_via(options.http.as_deref(), &request)? else {
         bail!("the controller gave an unexpected answer");
     };
     let plan = plans.pop().context("the controller gave no plan")?;

@@ -89,6 +89,20 @@ fn the_log_level_and_the_limit_on_connections_change_without_a_restart() -> Resu
 }
 
 #[test]
+fn a_limit_that_shuts_the_operator_out_can_be_lifted_over_http() -> Result<()> {
+    let cluster = crate::one_broker().start()?;
+    let mut occupant = Connection::to(cluster.bootstrap())?;
+    occupant.call(&DescribeClusterRequest::default(), 0)?;
+    say(&cluster, "config set clients.max_connections=1")?;
+    wait_until("the limit to hold", || say(&cluster, "config list").is_err())?;
+
+    say(&cluster, &format!("config unset clients.max_connections --http {}", cluster.node(1).http))?;
+
+    wait_until("room", || say(&cluster, "config list").is_ok())?;
+    cluster.finish()
+}
+
+#[test]
 fn pages_of_any_size_have_each_partition_once_and_in_order() -> Result<()> {
     let cluster = one_broker().start()?;
     for words in ["c --partitions 1", "a --partitions 3", "b --partitions 2"] {
