@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::metadata::{BrokerState, DiskState, Partition, Replica, ReplicaState};
-use hawser_model::{Instant, NodeId, ReplicaId};
+use hawser_model::metadata::{Broker, BrokerState, DiskState, Partition, Replica, ReplicaState};
+use hawser_model::{Instant, NodeId, Nonce, ReplicaId};
 use hawser_protocol::peer::admin::{Place, UploadLag};
 use hawser_protocol::peer::control::ReplicaReport;
 
@@ -28,6 +28,8 @@ pub struct ReplicaProgress {
     first_heard: BTreeMap<NodeId, Instant>,
     /// When this controller first and last heard each disk's broker while the disk was in use.
     heard_in_use: BTreeMap<Place, Range<Instant>>,
+    /// The same for each disk's latest session.
+    heard_in_session: BTreeMap<Place, (Nonce, Range<Instant>)>,
     pub transactions: DoubtReports,
     pub uploads: BTreeMap<NodeId, Option<UploadLag>>,
 }
@@ -48,6 +50,28 @@ impl ReplicaProgress {
         let heard = self.heard_in_use.get(&place(replica));
         pending.is_running(replica)
             || heard.is_some_and(|it| it.end - it.start >= LONGEST_WITHOUT_REPORTS)
+    }
+
+    /// Whether every disk in use has had time to report its gaps, and no leader may yet find that one of
+    /// its own cannot be filled.
+    pub fn knows_all_gaps(&self, pending: &PendingImage) -> bool {
+        let has_reported = |broker: &Broker| {
+            broker.disks.iter().filter(|it| it.1.state.is_in_use()).all(|(&disk, listed)| {
+                let place = Place { broker: broker.id, disk };
+                let heard =
+                    self.heard_in_session.get(&place).filter(|it| it.0 == listed.disk_session);
+                pending.index().disk(place).partitions.is_empty()
+                    || heard.is_some_and(|(_, it)| it.end - it.start >= LONGEST_WITHOUT_REPORTS)
+            })
+        };
+        let is_asking = |it: &ReplicaReport| {
+            let leader = pending.cluster().partition(it.partition).and_then(|it| it.leader);
+            leader == Some(it.replica_id)
+                && !it.gaps.is_empty()
+                && it.backfill.is_some_and(|it| !it.lacks_source)
+        };
+        pending.cluster().brokers().filter(|it| it.is_up()).all(has_reported)
+            && !self.reports().any(is_asking)
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &ReplicaReport> {
@@ -72,8 +96,13 @@ impl ReplicaProgress {
             self.reported.insert(broker);
         }
         let now = pending.now();
-        for (&disk, _) in pending.broker(broker).disks.iter().filter(|it| it.1.state.is_in_use()) {
+        for (&disk, listed) in
+            pending.broker(broker).disks.iter().filter(|it| it.1.state.is_in_use())
+        {
             self.heard_in_use.entry(Place { broker, disk }).or_insert(now..now).end = now;
+            let heard = self.heard_in_session.get(&Place { broker, disk });
+            let first = heard.filter(|it| it.0 == listed.disk_session).map_or(now, |it| it.1.start);
+            self.heard_in_session.insert(Place { broker, disk }, (listed.disk_session, first..now));
         }
         let known: Vec<_> = reports.iter().map(|it| pending.index().size(it.partition)).collect();
         reports

@@ -83,6 +83,7 @@ impl StatusSources<'_> {
                 .collect(),
             moves: index.moving.iter().take(LONGEST_LIST).map(|&id| self.move_status(id)).collect(),
             removals: removals(pending, self.progress, self.repair),
+            is_provisional: !self.progress.knows_all_gaps(pending),
             rebalancing: pending.notes().is_rebalancing(),
             clocks,
             transactions: self.progress.transactions.status(pending),

@@ -11,6 +11,8 @@ use super::transaction;
 use crate::remote::Target;
 use crate::show::{self, table};
 
+/// Brokers take about two seconds to tell a new controller of their gaps.
+const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
@@ -65,6 +67,14 @@ fn once_healthy(ask: impl Fn() -> Result<Status>, timeout: Duration) -> Result<S
     let (began, mut last_said) = (Instant::now(), String::new());
     loop {
         let reason = match ask() {
+            Ok(status)
+                if status.is_provisional
+                    && matches!(health(&status), Health::Healthy)
+                    && began.elapsed() < timeout.max(LONGEST_SETTLING) =>
+            {
+                std::thread::sleep(WATCH_INTERVAL / 10);
+                continue;
+            }
             outcome if began.elapsed() >= timeout => return outcome,
             Ok(status) if matches!(health(&status), Health::Healthy) => return Ok(status),
             Ok(status) => summary(&status).trim_end().replace('\n', ". "),
@@ -120,6 +130,9 @@ fn describe(status: &Status, all_disks: bool) -> String {
 fn summary(status: &Status) -> String {
     let totals = status.totals;
     let verdict = match health(status) {
+        Health::Healthy if status.is_provisional => {
+            "Healthy so far, but gaps are still being checked"
+        }
         Health::Healthy => "Healthy",
         Health::Degraded => "DEGRADED",
         Health::Unavailable => "UNAVAILABLE",

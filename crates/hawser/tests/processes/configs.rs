@@ -96,7 +96,10 @@ fn a_limit_that_shuts_the_operator_out_can_be_lifted_over_http() -> Result<()> {
     say(&cluster, "config set clients.max_connections=1")?;
     wait_until("the limit to hold", || say(&cluster, "config list").is_err())?;
 
-    say(&cluster, &format!("config unset clients.max_connections --http {}", cluster.node(1).http))?;
+    say(
+        &cluster,
+        &format!("config unset clients.max_connections --http {}", cluster.node(1).http),
+    )?;
 
     wait_until("room", || say(&cluster, "config list").is_ok())?;
     cluster.finish()

@@ -103,10 +103,8 @@ fn damage_to_all_three_disks_costs_no_batch_that_is_intact_on_one() {
     assert!(failures.is_empty(), "{} cases failed:\n{}", failures.len(), failures.join("\n"));
 }
 
-// A known bug: journal/bugs/status-learns-of-a-gap-seconds-late.md
 #[test]
-#[should_panic(expected = "the status was late")]
-fn the_status_shows_a_gap_of_the_only_replica_as_soon_as_a_new_controller_gives_one() {
+fn the_status_shows_a_gap_of_the_only_replica_as_soon_as_a_new_controller_gives_a_final_one() {
     let mut sim = Sim::with(never_sorting(short_memory(3)));
     let scans = sim.create_partition([A]);
     for value in ["first", "the corrupt parcel", "last"] {
@@ -119,7 +117,12 @@ fn the_status_shows_a_gap_of_the_only_replica_as_soon_as_a_new_controller_gives_
     assert!(is_shown(&mut sim), "the gap was not found");
 
     sim.kill(sim.active_controller().unwrap(), Crash);
-    let was_shown_at_once = is_shown(&mut sim);
+    let mut answers = (0..500).map(|_| {
+        sim.run_for(millis(10));
+        status(&mut sim, A)
+    });
+    let first_final = answers.find(|it| !it.is_provisional).expect("it stayed provisional");
+    let was_shown_at_once = first_final.totals.under_replicated == 1;
 
     sim.run_for(seconds(5));
     assert!(is_shown(&mut sim), "the gap was forgotten");

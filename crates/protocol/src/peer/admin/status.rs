@@ -31,6 +31,9 @@ pub struct Status {
     pub moves: Vec<MoveStatus>,
     /// An operator asked for a rebalance, and it has not finished yet.
     pub rebalancing: bool,
+    /// A gap may yet turn up, since a disk has not had time to report, or a leader is still asking for one.
+    #[serde(default)]
+    pub is_provisional: bool,
     #[serde(default)]
     pub removals: Vec<Removal>,
     pub clocks: ClockStatus,
@@ -235,7 +238,7 @@ hawser_format::schema! {
         2 missing_controllers: Vec<NodeId>, 3 totals: Totals, 4 brokers: Vec<BrokerStatus>,
         5 under_replicated: Vec<UnderReplicatedPartition>, 6 moves: Vec<MoveStatus>,
         7 rebalancing: bool, 8 clocks: ClockStatus,
-        9 features: FeatureStatus,
+        9 features: FeatureStatus, 10 is_provisional: bool,
         12 skipped_offsets: Vec<SkippedOffsets> [optional],
         15 other_topic_defaults: Vec<NodeId> [optional],
         16 offline_causes: Vec<OfflineCause> [optional],
