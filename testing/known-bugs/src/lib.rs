@@ -52,7 +52,7 @@ pub fn expect_failure(name: &str) -> Result<()> {
     }
     bail!(
         "{name}.py is expected to show a bug, and did not in {RUNS} runs. If the bug is fixed, \
-         replace the script with a regression test, and take it off the README's known issues."
+         replace the script with a regression test, and take it off the list in journal/bugs."
     )
 }
 
