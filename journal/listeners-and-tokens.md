@@ -53,3 +53,5 @@ A wrong guess: that the command line's second connection to a bootstrap address 
 misdirected is sent once more, to the broker's advertised address.
 
 Following the manual with the packaged binary found what no test had: [an abort at exit](bugs/exit-aborts-during-a-handshake.md).
+
+With an RSA key of 2,048 bits, a handshake took 1.61, 1.61 and 1.80 ms of its thread's CPU with ring, and 1.10, 0.96 and 0.90 ms with aws-lc-rs (`openssl s_time -new`, in turns, on a busy machine). The cost of each byte was not compared.
