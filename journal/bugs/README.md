@@ -120,6 +120,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
+- [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)
 - [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
 - [A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused](copy-misses-a-brief-tombstone-retention.md)
 - [A transaction counted as aborted if its marker was lost together with the producer state](rebuilt-state-aborts-an-unmarked-transaction.md)
@@ -231,6 +232,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [A join that was refused again and again kept other replicas out of the ISR](refused-join-holds-up-the-others.md)
+- [A transaction stays open in the copy of a repartition topic if the source has purged fewer offsets than there are open transactions](hole-is-too-small-for-a-copys-transactions.md)
+- [A copy that has never had a record does not report those that expired before they were copied](empty-copy-passes-expired-records.md)
 - [A lagging consumer hung if two partitions' next batches were larger than it asked for](oversized-batches-hang-a-lagging-consumer.md)
 - [Emptied controllers found a second cluster if an emptied broker reaches them first](empty-broker-founds-a-second-cluster.md)
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
@@ -486,7 +489,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
-- [A copy that has never had a record does not report those that expired before they were copied](empty-copy-passes-expired-records.md)
-- [A transaction stays open in the copy of a repartition topic if the source has purged fewer offsets than there are open transactions](hole-is-too-small-for-a-copys-transactions.md)
-- [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)
-- [After a promotion, copied records are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
+- [After a promotion, records that were copied from a Hawser are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)

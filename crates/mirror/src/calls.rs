@@ -55,6 +55,8 @@ pub struct Run {
     pub passes_deletion: bool,
     /// Whether it lacks any record that may have cancelled an earlier one of the copy.
     pub has_holes: bool,
+    /// Whether the source's retention goes by the records' timestamps alone, as Kafka's does.
+    pub is_dated: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

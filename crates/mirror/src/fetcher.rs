@@ -43,6 +43,8 @@ pub struct Task {
     pub is_compacted: bool,
     /// Whether its application deletes records as soon as it has read them, so that no copy needs those.
     pub is_purged: bool,
+    /// See [`hawser_model::metadata::Origin::trimmed`].
+    pub was_trimmed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +88,7 @@ struct Copying {
     outdated_since: Option<Timestamp>,
     /// The source's leader epoch of the last offset that was copied.
     last_epoch: Option<LeaderEpoch>,
-    /// Until it has its first record, a copy begins wherever the source's log does.
+    /// The copy has no offset yet, and is to begin wherever the source's log does.
     is_blank: bool,
     /// It is beyond the copy's end only if the offsets between are to be passed over.
     source_start: Offset,
@@ -182,12 +184,12 @@ impl Fetcher {
             return;
         };
         (it.log, it.last_epoch) = (log, log.last.and_then(|last| last.source_epoch));
-        it.is_blank = log.end == Offset::ZERO || log.last.is_some() && it.last_epoch.is_none();
+        it.is_blank = log.end == Offset::ZERO && it.task.was_trimmed;
         it.source_start = Offset::ZERO;
         let known = lags.get(&it.task.led.partition);
         let appended_at = log.last.map(|last| now - last.age);
         it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
-        it.log.last.take_if(|_| it.is_blank);
+        it.log.last.take_if(|last| last.source_epoch.is_none());
         let is_outdated = it.last_epoch > Some(it.task.source_epoch);
         it.outdated_since = it.outdated_since.or(Some(now)).filter(|_| is_outdated);
         let (outdated_for, last) = (it.outdated_since.map(|since| now - since), it.last_offset());

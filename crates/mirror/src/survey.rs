@@ -7,6 +7,10 @@ use hawser_model::{LeaderEpoch, NodeId, Offset};
 use hawser_protocol::kafka::messages::MetadataResponse;
 use serde::{Deserialize, Serialize};
 
+/// An isolation level of Hawser's own. It reads open and aborted transactions, but none that a loss has torn or left
+/// in doubt, since their markers would pass for the truth in a copy.
+pub const READ_FOR_MIRROR: i8 = -1;
+
 /// Topics by name.
 pub type Catalog = BTreeMap<String, ListedTopic>;
 /// A group's offsets, each with its metadata, by topic and partition.
@@ -51,6 +55,16 @@ impl Survey {
         let (offset, _) = self.groups.get(group)?.get(topic)?.get(&index)?;
         Some(self.end(topic, index).map_or(*offset, |end| end.high_watermark.min(*offset)))
     }
+}
+
+/// Only a Hawser cluster's id, as a mirror knows it, has a second part.
+pub fn is_hawser(cluster: &str) -> bool {
+    cluster.contains('/')
+}
+
+/// The isolation level at which a mirror fetches from that cluster.
+pub fn isolation_at(cluster: &str) -> i8 {
+    if is_hawser(cluster) { READ_FOR_MIRROR } else { 0 }
 }
 
 /// Leaves out the topics that come with an error, or without an id.

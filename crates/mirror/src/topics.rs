@@ -115,6 +115,7 @@ pub fn tasks(
                 source_epoch,
                 is_compacted: is_compacted || topic.ever_compacted,
                 is_purged: is_purged(topic),
+                was_trimmed: topic.mirrored().is_some_and(|it| it.trimmed.contains(&index)),
             };
             tasks.entry(leader).or_default().insert(key, task);
         }

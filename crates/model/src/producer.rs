@@ -75,6 +75,9 @@ impl ProducerId {
         Self(Self::BOUND | (u128::from_le_bytes(hash) as u64 % Self::BOUND))
     }
 
+    /// In a mirror's copy, a marker of this id ends every transaction that was copied.
+    pub const ALL_COPIED: Self = Self(Self::ISSUED_HERE - 1);
+
     /// Whether a Hawser cluster, this one or any other, may have issued it.
     pub fn may_be_issued_here(self) -> bool {
         self.0 & Self::ISSUED_HERE != 0

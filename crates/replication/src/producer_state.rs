@@ -70,7 +70,7 @@ pub struct ProducerState {
     /// No producer that wrote at or after this offset has been dropped from `producers`.
     remembers_from: Offset,
     /// When the last batch was appended.
-    log_time: Timestamp,
+    pub(crate) log_time: Timestamp,
     /// The time as of which the last sweep expired producers.
     swept_at: Timestamp,
     /// The size in bytes of the last full save, and of that save together with its deltas. `None`

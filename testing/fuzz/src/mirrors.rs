@@ -68,8 +68,18 @@ fn answer(input: &[u8]) {
     let (source_epoch, is_compacted) = (LeaderEpoch::default(), false);
     let led = Led { partition: PartitionId::default(), epoch: source_epoch };
     fetcher.assign(
-        &[(key, Task { led, topic: "scans".into(), source_epoch, is_compacted, is_purged: false })]
-            .into(),
+        &[(
+            key,
+            Task {
+                led,
+                topic: "scans".into(),
+                source_epoch,
+                is_compacted,
+                is_purged: false,
+                was_trimmed: true,
+            },
+        )]
+        .into(),
     );
     fetcher.take_location(key, CopiedLog::default(), &Map::default(), now);
     fetcher.fetch_request();

@@ -13,6 +13,7 @@ mod sources;
 use std::time::Duration;
 
 use hawser_access::Rights;
+use hawser_mirror::survey::READ_FOR_MIRROR;
 use hawser_model::LeaderEpoch;
 use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef, fetch};
@@ -68,6 +69,7 @@ pub fn handle(
             rights,
             listener,
             committed_only: request.isolation_level == READ_COMMITTED,
+            shuns_torn: [READ_COMMITTED, READ_FOR_MIRROR].contains(&request.isolation_level),
             rack: request.rack_id,
             takes_followers: version >= FOLLOWER_VERSION,
             is_debugging_replica,

@@ -182,20 +182,29 @@ fn follow(
     let added = source.partitions.saturating_sub(have).min(*room);
     let mut configs = source.configs.clone();
     configs.retain(|name, _| Origin::dictates(name));
-    if let Some(topic) = local {
+    let trimmed = source.trimmed.range(have..have + added).copied();
+    if let Some((topic, mut origin)) = local.and_then(|it| Some((it, it.origin.clone()?))) {
         let own = topic.settings.overrides.iter().filter(|(name, _)| !Origin::dictates(name));
         configs.extend(own.map(|(name, value)| (name.clone(), value.clone())));
         let growth = NewPartitions { topic: topic.id, total: have + added, assigned: None };
         topics::override_configs(pending, growth.topic, configs, false)?;
         if added > 0 {
             topics::grow_topic(pending, &growth, false, &mut { usize::MAX })?;
+            origin.trimmed.extend(trimmed);
+            pending.record(Record::Origin(growth.topic, origin));
         }
     } else {
         let layout = Layout::Counts { partitions: Some(added), replicas: None };
         let new = NewTopic { name: source.name.clone(), layout, settings: configs };
         let created = topics::create_topics(pending, held, &[new], false).remove(0)?;
         let (mirror, source_id) = (mirror.to_owned(), source.id);
-        let origin = Origin { mirror, source_id, is_promoted: false, halts: BTreeMap::new() };
+        let origin = Origin {
+            mirror,
+            source_id,
+            is_promoted: false,
+            halts: BTreeMap::new(),
+            trimmed: trimmed.collect(),
+        };
         pending.record(Record::Origin(created.id.expect("it was created"), origin.into()));
     }
     *room -= added;

@@ -24,7 +24,6 @@ use super::{producer_ranges, tiers};
 use crate::notes::Note;
 use crate::rules;
 
-const LONGEST_NAME: usize = 249;
 /// Partitions with fewer replicas than [`COUNTED_REPLICAS`] take less work, so more of them fit.
 const MOST_REPLICAS_AT_ONCE: usize = MOST_NEW_PARTITIONS as usize * COUNTED_REPLICAS;
 const COUNTED_REPLICAS: usize = 3;
@@ -402,12 +401,7 @@ pub fn check_brokers(
 }
 
 pub fn check_name(name: &str) -> Outcome {
-    let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
-    if matches!(name, "" | "." | "..") || name.len() > LONGEST_NAME || !name.chars().all(is_legal) {
-        let why = format!("a name is 1 to {LONGEST_NAME} letters, digits, '.', '_' or '-'");
-        return reject(ErrorCode::InvalidTopicException, why);
-    }
-    Ok(())
+    Topic::check_name(name).or_else(|why| reject(ErrorCode::InvalidTopicException, why))
 }
 
 /// Requires the internal topics to be compacted only, whoever creates or alters them. Retention

@@ -159,6 +159,16 @@ fn a_quota_outlasts_a_restart_and_holds_from_the_first_request() -> Result<()> {
     cluster.finish()
 }
 
+/// Corrupts the record that has this value.
+pub fn spoil(disk: &std::path::Path, value: &[u8]) -> Result<()> {
+    for (path, bytes) in contents(disk) {
+        let at = bytes.windows(value.len()).position(|window| window == value);
+        at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
+            .transpose()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_dump_reads_a_crashed_disk_without_changing_it_and_skips_a_corrupt_batch() -> Result<()> {
     let cluster = one_broker().disks(1).start()?;
@@ -181,11 +191,7 @@ fn a_dump_reads_a_crashed_disk_without_changing_it_and_skips_a_corrupt_batch() -
     assert_eq!(dump(&records)?.stdout, b"first\nsecond\nlast\n");
     assert!(contents(disk) == before);
 
-    for (path, bytes) in before {
-        let at = bytes.windows(6).position(|window| window == b"second");
-        at.map(|at| std::fs::write(path, [&bytes[..at], b"R", &bytes[at + 1..]].concat()))
-            .transpose()?;
-    }
+    spoil(disk, b"second")?;
     assert_eq!(dump(&["--check"])?.status.code(), Some(2));
     assert_eq!(dump(&records)?.stdout, b"first\nlast\n");
 

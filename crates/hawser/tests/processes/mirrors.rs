@@ -3,7 +3,7 @@
 mod access;
 mod comparisons;
 mod hazards;
-mod open_bugs;
+mod losses;
 
 use std::ops::Range;
 

@@ -23,6 +23,7 @@ use hawser_protocol::kafka::messages::{
 
 use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
+use crate::survey::is_hawser;
 
 const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
@@ -189,6 +190,7 @@ impl Fetcher {
                     source_start,
                     passes_deletion: false,
                     has_holes: false,
+                    is_dated: false,
                 });
             }
         }
@@ -235,7 +237,7 @@ impl Fetcher {
             Err(Uncopyable::Differs(base)) => HaltCause::Truncated(base),
             Err(Uncopyable::Invalid(_)) => HaltCause::Unreadable,
             Ok(Copied { batches, end: copied_end, source_epoch, has_holes }) => {
-                let has_holes = has_holes && !it.is_blank;
+                let has_holes = has_holes && from > Offset::ZERO;
                 (it.log.end, it.source_end) = (copied_end, Some(end));
                 it.last_epoch = source_epoch.or(it.last_epoch);
                 it.is_blank &= batches.is_empty();
@@ -252,6 +254,7 @@ impl Fetcher {
                     source_start: Offset::ZERO,
                     passes_deletion,
                     has_holes,
+                    is_dated: !is_hawser(source),
                 };
                 return Some(run).filter(|it| !it.batches.is_empty());
             }

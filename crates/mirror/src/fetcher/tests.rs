@@ -54,6 +54,7 @@ impl Rig {
                     source_epoch,
                     is_compacted,
                     is_purged: false,
+                    was_trimmed: true,
                 },
             )]
             .into(),

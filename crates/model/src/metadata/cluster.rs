@@ -400,6 +400,16 @@ impl Topic {
         name == Self::GROUPS || name == Self::TRANSACTIONS
     }
 
+    /// Says what is wrong with a name for a topic, or for a mirror.
+    pub fn check_name(name: &str) -> Result<(), String> {
+        const LONGEST: usize = 249;
+        let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+        if matches!(name, "" | "." | "..") || name.len() > LONGEST || !name.chars().all(is_legal) {
+            return Err(format!("a name is 1 to {LONGEST} letters, digits, '.', '_' or '-'"));
+        }
+        Ok(())
+    }
+
     /// The topic's origin, unless clients may write to it.
     pub fn mirrored(&self) -> Option<&Origin> {
         self.origin.as_deref().filter(|it| !it.is_promoted)

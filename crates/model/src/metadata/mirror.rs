@@ -6,7 +6,7 @@
 //! decision promotes it. Nothing makes a writable topic read-only, so no log has a client's record
 //! before a copied one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,9 @@ pub struct Origin {
     pub is_promoted: bool,
     /// The partitions that are not being copied any more, by index.
     pub halts: BTreeMap<u32, Halt>,
+    /// The partitions whose first records the source may have deleted before their copy was created. Such a copy
+    /// begins wherever the source then does, and any other at offset 0.
+    pub trimmed: BTreeSet<u32>,
 }
 
 /// Why a partition's copy cannot go on beyond `at`.
@@ -209,6 +212,7 @@ hawser_format::schema! {
     newtype SourceTopicId((u64, u64))
     struct Origin {
         0 mirror: String, 1 source_id: SourceTopicId, 2 is_promoted: bool, 3 halts: BTreeMap<u32, Halt>,
+        4 trimmed: BTreeSet<u32>,
     }
     struct Halt { 0 at: Offset, 1 cause: HaltCause }
     enum HaltCause {

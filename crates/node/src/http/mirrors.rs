@@ -5,8 +5,9 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use hawser_access::Rights;
+use hawser_access::Operation::{Alter, Describe};
 use hawser_access::audit::Author;
+use hawser_access::{Resource, Rights};
 use hawser_mirror::progress::Report;
 use hawser_mirror::survey::Survey;
 
@@ -31,15 +32,45 @@ fn answer<T>(outcome: anyhow::Result<T>) -> Result<Json<T>, Refusal> {
     outcome.map(Json).map_err(|why| refuse(format!("{why:#}")))
 }
 
-async fn reports(State(node): Node, addressee: Addressee) -> Result<Json<Vec<Report>>, Refusal> {
-    answer(mirrors(&node, addressee)?.reports().await)
+/// A mirror reads its source with rights of its own. It names topics and groups only to those who may run it, or
+/// may describe them all.
+fn may_see<'a>(
+    rights: &Rights,
+    topics: impl Iterator<Item = &'a String>,
+    groups: impl Iterator<Item = &'a String>,
+) -> bool {
+    let mut named =
+        topics.map(|it| Resource::Topic(it)).chain(groups.map(|it| Resource::Group(it)));
+    rights.allows(Alter, Resource::Cluster) || named.all(|it| rights.allows(Describe, it))
+}
+
+async fn reports(
+    State(node): Node,
+    addressee: Addressee,
+    Extension(rights): Extension<Rights>,
+) -> Result<Json<Vec<Report>>, Refusal> {
+    let mut reports = answer(mirrors(&node, addressee)?.reports().await)?;
+    for it in reports.iter_mut() {
+        if !may_see(&rights, it.topics.keys(), it.moved.keys()) {
+            (it.topics, it.moved) = Default::default();
+        }
+        // They may name anything of the source's.
+        it.troubles.retain(|_| rights.allows(Alter, Resource::Cluster));
+    }
+    Ok(reports)
 }
 
 async fn survey_source(
     State(node): Node,
     Path((name, boot)): Path<(String, String)>,
+    Extension(rights): Extension<Rights>,
 ) -> Result<Json<Survey>, Refusal> {
-    answer(mirrors(&node, Some(Path(boot)))?.survey_source(name).await)
+    let survey = answer(mirrors(&node, Some(Path(boot)))?.survey_source(name).await)?;
+    let needed =
+        "this takes Alter on the cluster, or Describe on each of the mirror's topics and groups";
+    may_see(&rights, survey.topics.keys(), survey.groups.keys())
+        .then_some(survey)
+        .ok_or(forbid(needed))
 }
 
 async fn create(

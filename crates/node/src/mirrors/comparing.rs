@@ -14,6 +14,7 @@ use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::comparison::{Comparison, Side};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Key, Task};
+use hawser_mirror::survey::isolation_at;
 use hawser_mirror::topics::Selector;
 use hawser_model::metadata::Halt;
 use hawser_model::{Offset, Timestamp};
@@ -103,6 +104,7 @@ impl Comparing<'_> {
             let with_epoch = |(key, from)| Some((key, tasks.get(&key)?.source_epoch, from));
             let wanted = self.wanted(Side::Source).filter_map(with_epoch);
             let Some(request) = excerpts::request(wanted, self.share()) else { continue };
+            let request = request.with_isolation_level(isolation_at(self.source.cluster()));
             let answer = self.source.call_at(address, &request, Remote::FETCH_VERSION);
             outcome = outcome.and(answer.map(|answer| {
                 for (key, excerpt) in excerpts::of(answer, self.source.cluster()) {

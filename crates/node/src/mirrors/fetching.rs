@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use hawser_mirror::calls::{Answer, Call, CopiedLog};
 use hawser_mirror::fetcher::{Fetcher, Key};
+use hawser_mirror::survey::isolation_at;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::metadata::Cluster;
 use hawser_model::{Offset, Set, Timestamp};
@@ -181,7 +182,8 @@ impl Fetching<'_> {
             sleep(IDLE_PAUSE);
             return Ok(());
         };
-        let sent_at = now();
+        let (request, sent_at) =
+            (request.with_isolation_level(isolation_at(source.cluster())), now());
         let answer = source.call_at(address, &request, Remote::FETCH_VERSION)?;
         committing.take().map(|(keys, answer)| take_receipts(fetcher, keys, answer)).transpose()?;
         let runs = fetcher.take_fetched(answer, source.cluster(), (sent_at, now()));

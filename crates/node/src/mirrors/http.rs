@@ -12,7 +12,7 @@ use hawser_access::Rights;
 use hawser_mirror::progress::{About, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
-use hawser_model::metadata::{Cluster, Mirror, MirrorState};
+use hawser_model::metadata::{Cluster, Mirror, MirrorState, Topic};
 use hawser_protocol::peer::admin::{MirrorChange, Request};
 
 use super::topics::describe;
@@ -65,6 +65,7 @@ impl Mirrors {
     pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
         self.ask_source(move |mirrors, cluster| {
             let NewMirror { name, source, selection, is_plan } = new;
+            Topic::check_name(&name).map_err(anyhow::Error::msg)?;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
             let own = cluster.metadata_log_id().map(|it| format!("/{it}"));

@@ -127,6 +127,14 @@ impl Part {
         let batches =
             copied.map_err(|why| anyhow!("the batch at {from} cannot be copied: {why:?}"))?;
         let passes_deletion = start > from;
-        Ok(Run { led, from, batches, source_start: start, passes_deletion, has_holes: false })
+        Ok(Run {
+            led,
+            from,
+            batches,
+            source_start: start,
+            passes_deletion,
+            has_holes: false,
+            is_dated: false,
+        })
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use hawser_mirror::survey::Catalog;
 use hawser_mirror::topics::{self, Selector};
+use hawser_model::Offset;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
 
@@ -58,6 +59,11 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let names = Vec::from_iter(changed.iter().map(|it| &*it.name));
         let again = source.catalog(Some(&names))?;
         changed.retain(|topic| again.get(&topic.name).is_some_and(|it| it.id == topic.id));
+        let starts = source.starts(&again);
+        for SourceTopic { name, partitions, trimmed, .. } in &mut changed {
+            let start = |index: &u32| starts.get(name)?.get(&index.cast_signed()).copied();
+            trimmed.extend((0..*partitions).filter(|it| start(it) != Some(Offset::ZERO)));
+        }
         let names = Vec::from_iter(changed.iter().map(|it| it.name.clone()));
         let answers = worker.home.change(name, MirrorChange::Follow(changed))?;
         let refused = names.iter().zip(answers).find_map(|(name, it)| Some((name, it.err()?)));
@@ -82,7 +88,13 @@ pub fn describe(
             let topics::Configs { copied, remarks } = topics::configs(cluster, &result.configs);
             let partitions = listed.leaders.len() as u32;
             (
-                SourceTopic { name: name.clone(), id: listed.id, partitions, configs: copied },
+                SourceTopic {
+                    name: name.clone(),
+                    id: listed.id,
+                    partitions,
+                    configs: copied,
+                    trimmed: Default::default(),
+                },
                 remarks,
             )
         }))

@@ -5,7 +5,7 @@
 //! Once a topic is promoted, no copied transaction stays open. Its coordinator is in the other cluster, so
 //! every leader aborts whichever it finds, and a crash at any moment leaves that to the next.
 
-use hawser_model::ClusterNow;
+use hawser_model::{ClusterNow, ProducerId, Timestamp};
 use hawser_protocol::batch::{Batch, Outcome, Submitted};
 
 use super::Leader;
@@ -13,25 +13,44 @@ use crate::Log;
 use crate::producer_state::Producer;
 
 impl Leader {
-    /// The batches must continue the log.
-    pub fn append_copied(&self, log: &mut Log, batches: Vec<Batch>, now: ClusterNow) {
+    /// The batches must continue the log. If they `are_dated`, their source expires them by their timestamps, so each
+    /// counts as appended at its own, or at any later one before it.
+    pub fn append_copied(
+        &self,
+        log: &mut Log,
+        batches: Vec<Batch>,
+        are_dated: bool,
+        now: ClusterNow,
+    ) {
         assert!(log.has_adopted(self.epoch()), "a leader adopts its epoch before it appends");
+        let last = log.in_memory(log.committed()..log.end()).and_then(Iterator::last);
+        let mut stamp = last.map_or(log.producer_state().log_time, |it| it.header.appended_at);
         for mut batch in batches {
-            (batch.header.epoch, batch.header.appended_at) = (self.epoch(), now.latest);
+            let date = batch.header.contents.max_timestamp;
+            stamp = now.latest.min(match are_dated {
+                true if batch.is_empty() => stamp,
+                true if date > Timestamp::default() => {
+                    stamp.max(now.latest - (now.earliest_wall - date))
+                }
+                _ => now.latest,
+            });
+            (batch.header.epoch, batch.header.appended_at) = (self.epoch(), stamp);
             log.append(batch);
         }
         log.fold_uncommitted();
     }
 
     /// Ends the open transactions within the hole that `batches` begin with, if they do. The source has deleted
-    /// their records, and may have deleted their markers, each of which took one of the hole's offsets.
-    pub fn abort_in_hole(&self, log: &mut Log, batches: &mut Vec<Batch>, now: ClusterNow) {
-        for producer in log.producers_in_transaction() {
-            if batches.first().is_some_and(Batch::is_empty) {
-                let (marker, rest) = batches.remove(0).begin_hole_with(abort_of(&producer, now));
-                self.append_copied(log, vec![marker], now);
-                batches.splice(..0, rest);
-            }
+    /// their records, and may have deleted their markers. The hole may have only one offset, so one marker ends all.
+    pub fn abort_in_hole(&self, log: &Log, batches: &mut Vec<Batch>, now: ClusterNow) {
+        if batches.first().is_some_and(Batch::is_empty)
+            && !log.producers_in_transaction().is_empty()
+        {
+            let (epoch, serial) = Default::default();
+            let abort =
+                Submitted::marker(ProducerId::ALL_COPIED, epoch, Outcome::Abort, serial, now.wall);
+            let (marker, rest) = batches[0].clone().begin_hole_with(abort);
+            batches.splice(..1, [marker].into_iter().chain(rest));
         }
     }
 

@@ -40,14 +40,20 @@ impl Transactions {
             Kind::Transactional => {
                 self.first_offsets.insert(*self.open.entry(producer).or_insert(batch.base));
             }
-            Kind::Marker { outcome, .. } => {
-                let Some(first) = self.open.remove(&producer) else { return };
-                self.first_offsets.remove(&first);
-                if outcome == Outcome::Abort {
-                    let stable = self.first_open().unwrap_or(batch.end());
-                    self.add_aborted(Aborted { producer, first, marker: batch.base, stable });
-                }
+            Kind::Marker { outcome, .. } if producer == ProducerId::ALL_COPIED => {
+                let copied = self.open.keys().copied().filter(|it| !it.may_be_issued_here());
+                Vec::from_iter(copied).into_iter().for_each(|it| self.end(it, outcome, batch));
             }
+            Kind::Marker { outcome, .. } => self.end(producer, outcome, batch),
+        }
+    }
+
+    fn end(&mut self, producer: ProducerId, outcome: Outcome, marker: &BatchHeader) {
+        let Some(first) = self.open.remove(&producer) else { return };
+        self.first_offsets.remove(&first);
+        if outcome == Outcome::Abort {
+            let stable = self.first_open().unwrap_or(marker.end());
+            self.add_aborted(Aborted { producer, first, marker: marker.base, stable });
         }
     }
 

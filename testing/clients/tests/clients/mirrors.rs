@@ -6,6 +6,9 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use hawser_clients::*;
 use hawser_harness::{binary, run, wait_for};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::create_topics_request::{
     CreatableTopic, CreatableTopicConfig,
 };
@@ -300,5 +303,27 @@ fn a_mirror_logs_in_to_kafka_and_needs_only_the_rights_that_the_runbook_lists() 
 
     Ledger::read(&new, "scans")?.check_holds_exactly(0..1)?;
     assert_eq!(new.admin().committed_offsets("billing")?, [1]);
+    new.finish()
+}
+
+#[test]
+fn records_from_kafka_expire_when_they_would_have_there() -> Result<()> {
+    const DAY_MS: i64 = 86_400_000;
+    // Kafka does not come to delete what is overdue.
+    let old = Subject::kafka_with(1, &["log.initial.task.delay.ms=3600000"])?;
+    let new = Subject::hawser(1)?;
+    old.admin().create_topic("scans", 1)?;
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as i64;
+    for (number, days) in [20, 2, 20, 0].into_iter().enumerate() {
+        let (time, value) = (Timestamp::new(now - days * DAY_MS), scan(number));
+        let batch = Builder::new().record(time, None, Some(value.as_bytes())).finish();
+        old.admin().connect(1)?.call(9, &produce_request("scans", [(0, &batch)]))?;
+    }
+    mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
+    mirror(&new, "status old --wait 3m")?;
+    Ledger::read(&new, "scans")?.check_holds_exactly(0..4)?;
+
+    mirror(&new, "promote old --wait 3m")?;
+    retry(|| Ledger::read(&new, "scans")?.check_holds_exactly(1..4))?;
     new.finish()
 }

@@ -63,7 +63,7 @@ fn is_sent(cx: &Context, records: &Records, batch: &Batch) -> bool {
 fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> bool {
     let cluster = &cx.view.cluster;
     // In a compacted topic, a hidden record may have replaced its key's earlier value.
-    let can_hide = records.committed_only
+    let can_hide = records.shuns_torn
         && header.contents.kind == Kind::Transactional
         && cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
     let by = header.contents.producer.filter(|_| can_hide);

@@ -48,6 +48,7 @@ pub struct Records {
     pub committed_only: bool,
     /// Whether they start in the object store.
     pub is_remote: bool,
+    pub shuns_torn: bool,
     pub has_write_off: bool,
     pub empty_batches: EmptyBatches,
 }
@@ -110,11 +111,12 @@ fn look_at(
 
 fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: &Reader) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
-    let end = if reader.committed_only {
+    let last = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
+    let end = if reader.shuns_torn {
         let ahead = named.partition.transactions_in_doubt().filter(|it| it.offsets.end > offset);
-        ahead.map(|it| it.offsets.start).fold(bounds.last_stable, Offset::min)
+        ahead.map(|it| it.offsets.start).fold(last, Offset::min)
     } else {
-        bounds.high_watermark
+        last
     };
     if offset < end {
         let (range, aborted_listed_from) = (offset..end, log.aborted_listed_from());
@@ -126,6 +128,7 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             aborted_listed_from,
             committed_only: reader.committed_only,
             is_remote: log.is_remote(offset),
+            shuns_torn: reader.shuns_torn,
             has_write_off: named.partition.written_off.is_some(),
             empty_batches: reader.empty_batches,
         });

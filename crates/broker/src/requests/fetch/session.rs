@@ -83,6 +83,8 @@ pub struct Reader {
     pub rights: Rights,
     pub listener: ListenerId,
     pub committed_only: bool,
+    /// Whether it is kept from the transactions that a loss has torn, or left in doubt.
+    pub shuns_torn: bool,
     pub rack: StrBytes,
     /// Whether its version of Fetch may be answered by a follower.
     pub takes_followers: bool,

@@ -109,7 +109,13 @@ fn begin(target: &Target, mirror: &str, stored: &StoredTopic) -> Result<()> {
     };
     change(target, mirror, MirrorChange::Create(new.into()))?;
 
-    let copy = SourceTopic { name: name.clone(), id, partitions, configs: configs.clone() };
+    let copy = SourceTopic {
+        name: name.clone(),
+        id,
+        partitions,
+        configs: configs.clone(),
+        trimmed: BTreeSet::new(),
+    };
     // Each request creates only so many partitions.
     let topic = loop {
         let followed = change(target, mirror, MirrorChange::Follow(vec![copy.clone()]));

@@ -44,6 +44,14 @@ fn only_a_super_user_creates_a_mirror_which_logs_in_over_tls_and_shows_no_secret
         said += &run(&mut copy.hawser("admin", words))?;
     }
 
+    feed(&mut copy.hawser("admin", "user set watcher"), password("watcher"))?;
+    run(&mut copy.hawser("admin", "acl add watcher describe --cluster"))?;
+    let shown =
+        String::from_utf8(copy.hawser("watcher", "mirror status old --json").output()?.stdout)?;
+    assert!(shown.contains("Describe on each") && !shown.contains("scans"), "{shown}");
+    run(&mut copy.hawser("admin", "acl add watcher describe --topic scans --group billing"))?;
+    assert!(run(&mut copy.hawser("watcher", "mirror status old --wait 60s"))?.contains("scans"));
+
     let as_bytes = format!("{:?}", password("reader").as_bytes()).replace(' ', "");
     assert!(!said.contains(&password("reader")) && !said.contains(&as_bytes), "{said}");
     assert_eq!(

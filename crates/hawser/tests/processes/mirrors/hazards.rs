@@ -103,6 +103,8 @@ fn a_topic_of_this_clusters_own_is_never_written_and_holds_up_the_promotion() ->
         complaint_of(&mut command(&copy, &format!("{create} --topics (")))
             .contains("regular expression")
     );
+    let misnamed = format!("mirror create a/b --plan --from {}", source.bootstrap());
+    assert!(complaint_of(&mut command(&copy, &misnamed)).contains("a name is 1 to 249"));
     assert!(say(&copy, &create)?.contains("scans: not copied"));
     assert!(complaint_of(&mut command(&copy, &create)).contains("already"));
     assert!(

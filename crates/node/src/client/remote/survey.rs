@@ -24,8 +24,12 @@ const LIST_GROUPS_VERSION: i16 = 4;
 const OFFSET_FETCH_VERSION: i16 = 8;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
 /// How many groups or topics one request asks about.
 const NAMES_AT_ONCE: usize = 200;
+
+/// By topic and partition, for those whose leader has answered.
+type Offsets = BTreeMap<String, BTreeMap<i32, Offset>>;
 
 impl Remote {
     /// Groups come first, so that their offsets lie within the end offsets.
@@ -103,18 +107,24 @@ impl Remote {
         outcome
     }
 
-    fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
+    pub fn starts(&mut self, catalog: &Catalog) -> Offsets {
+        let [starts] = self.offsets(catalog, EARLIEST);
+        starts
+    }
+
+    /// At each of the first `N` isolation levels.
+    fn offsets<const N: usize>(&mut self, catalog: &Catalog, which: i64) -> [Offsets; N] {
         let mut asked = BTreeMap::<NodeId, BTreeMap<&str, Vec<_>>>::new();
         for (name, topic) in catalog {
             for (index, &(leader, epoch)) in
                 (0..).zip(&topic.leaders).filter_map(|(it, led)| Some((it, led.as_ref()?)))
             {
                 let row = ListOffsetsPartition::default().with_partition_index(index);
-                let row = row.with_current_leader_epoch(epoch.to_wire()).with_timestamp(LATEST);
+                let row = row.with_current_leader_epoch(epoch.to_wire()).with_timestamp(which);
                 asked.entry(leader).or_default().entry(name).or_default().push(row);
             }
         }
-        let mut found = [BTreeMap::new(), BTreeMap::new()];
+        let mut found = [const { Offsets::new() }; N];
         for (leader, topics) in asked {
             let topics = topics.into_iter().map(|(name, rows)| {
                 ListOffsetsTopic::default()
@@ -134,10 +144,15 @@ impl Remote {
                     let rows = topic.partitions.iter().filter(|it| it.error_code == 0);
                     let rows = rows
                         .filter_map(|it| Some((it.partition_index, Offset::from_wire(it.offset)?)));
-                    found.entry(topic.name.to_string()).or_insert_with(BTreeMap::new).extend(rows);
+                    found.entry(topic.name.to_string()).or_default().extend(rows);
                 }
             }
         }
+        found
+    }
+
+    fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
+        let found: [_; 2] = self.offsets(catalog, LATEST);
         let surveyed = catalog.iter().map(|(name, topic)| {
             let end = |index| {
                 let [high_watermark, stable] =

@@ -1,6 +1,6 @@
 //! What operators and brokers ask the controller about a mirror.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Halt, Mirror, SourceTopicId};
 use hawser_model::{LeaderEpoch, PartitionId};
@@ -29,6 +29,8 @@ pub struct SourceTopic {
     pub id: SourceTopicId,
     pub partitions: u32,
     pub configs: BTreeMap<String, String>,
+    /// See [`hawser_model::metadata::Origin::trimmed`].
+    pub trimmed: BTreeSet<u32>,
 }
 
 hawser_format::schema! {
@@ -39,5 +41,6 @@ hawser_format::schema! {
     }
     struct SourceTopic {
         0 name: String, 1 id: SourceTopicId, 2 partitions: u32, 3 configs: BTreeMap<String, String>,
+        4 trimmed: BTreeSet<u32>,
     }
 }

@@ -1,0 +1,90 @@
+//! A source deletes or gives up records before they are copied.
+
+use anyhow::Result;
+use hawser_harness::{PATIENCE, retry_for, wait_until};
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::InitProducerIdRequest;
+
+use super::{catch_up, delete_before, expect_status, mirror_of, pair, purge, values, write};
+use crate::client::{Connection, open_a_transaction_in};
+use crate::command_line::spoil;
+use crate::one_broker;
+use crate::shell::{command, feed, numbers, say};
+
+#[test]
+fn a_hole_with_fewer_offsets_than_there_are_open_transactions_leaves_none_open() -> Result<()> {
+    const TOPICS: [&str; 2] = ["totals-repartition", "counts-repartition"];
+    let (source, copy) = pair()?;
+    let mut broker = Connection::to(source.bootstrap())?;
+    // Each time, the other transaction's marker is the one that is deleted.
+    for (topic, ids, first) in [(TOPICS[0], ["a", "b"], 0), (TOPICS[1], ["c", "d"], 1)] {
+        say(&source, &format!("topic create {topic} --partitions 1 --set retention.ms=-1"))?;
+        let open = |id| Ok((open_a_transaction_in(&mut broker, (id, topic), "read")?, id));
+        let mut open = ids.into_iter().map(open).collect::<Result<Vec<_>>>()?;
+        catch_up(&copy)?;
+        say(&copy, "mirror pause old")?;
+
+        // A new producer of each id aborts its transaction, at offsets 2 and 3.
+        open.sort();
+        open.rotate_left(first);
+        for (_, id) in open {
+            let again = InitProducerIdRequest::default()
+                .with_transactional_id(Some(StrBytes::from(id).into()))
+                .with_transaction_timeout_ms(60_000);
+            wait_until("the abort", || broker.call(&again, 4).is_ok_and(|it| it.error_code == 0))?;
+        }
+        feed(&mut command(&source, &format!("produce {topic}")), numbers(4..10))?;
+        assert_eq!(purge(&source, topic, 3)?, None);
+
+        say(&copy, "mirror resume old")?;
+        let status = say(&copy, "mirror status old --wait 60s")?;
+        assert!(!status.contains("open transaction"), "{status}");
+        assert_eq!(say(&copy, &format!("consume {topic} --from 4 --until end"))?, numbers(4..10));
+    }
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn records_that_expired_before_they_were_copied_stop_a_partition_that_was_empty_too() -> Result<()>
+{
+    let source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1")?;
+    let copy = mirror_of(&source)?;
+    // The second time, it is empty from offset 10 on.
+    for first in [0, 10] {
+        say(&copy, "mirror pause old")?;
+        write(&source, first..first + 10)?;
+        assert_eq!(delete_before(&source, (first + 10).into())?, None);
+
+        say(&copy, "mirror resume old")?;
+        expect_status(&copy, &format!("offset {first}: the source expired the records before"))?;
+        say(&copy, "topic delete scans")?;
+        catch_up(&copy)?;
+    }
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_copy_does_not_show_the_rest_of_a_transaction_that_its_source_hides() -> Result<()> {
+    let mut source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1")?;
+    write(&source, 0..2)?;
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans"]);
+    feed(
+        kcat.args(["-Xtransactional.id=billing", "-Xbatch.num.messages=1"]),
+        "first\ndoomed\nlast\n",
+    )?;
+    write(&source, 2..4)?;
+    source.down()?;
+    source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.up()?;
+    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    assert_eq!(values(&source)?, numbers(0..4));
+
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old").and_then(|_| say(&copy, "mirror resume old"))?;
+    say(&copy, "mirror promote old")?;
+    assert_eq!(values(&copy)?, numbers(0..4));
+    copy.finish().and(source.finish())
+}
