@@ -70,3 +70,4 @@ pub use intakes::Intakes;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};
 pub use producer_ids::ProducerIdKey;
 pub use recovered_disk::RecoveredDisk;
+pub use requests::admin::acls::filter::Fields as AclFields;

@@ -111,7 +111,10 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
         }
         Request::Mirror(
             _,
-            MirrorChange::Create(_) | MirrorChange::Follow(_) | MirrorChange::Halt(_),
+            MirrorChange::Create(_)
+            | MirrorChange::Follow(_)
+            | MirrorChange::Halt(_)
+            | MirrorChange::Permit(_),
         ) if !rights.are_unlimited() => {
             let why = "a mirror writes topics and groups past their ACLs, so it takes a super user";
             Err(Rejection::new(ErrorCode::ClusterAuthorizationFailed, why))

@@ -5,7 +5,7 @@
 //! broker through a [`Context`]. If it cannot respond yet, it returns its state, which waits in the
 //! [`Purgatory`].
 
-mod admin;
+pub mod admin;
 mod audit;
 mod connections;
 mod context;

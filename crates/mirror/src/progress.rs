@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::metadata::{MirrorState, Origin, Selection};
+use hawser_model::Offset;
+use hawser_model::metadata::{HaltCause, MirrorState, Origin, Selection};
 use serde::{Deserialize, Serialize};
 
-use crate::survey::{Survey, SurveyedTopic};
+use crate::survey::{End, Survey, SurveyedTopic};
 
 pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that matches; --topics is a \
                             regular expression, such as 'scans|bills'";
@@ -52,6 +53,8 @@ pub struct Lags {
     /// How many have yet to be compared with the source, as that was this many seconds ago.
     pub uncompared: u64,
     pub unwatched_seconds: f64,
+    /// It rises for as long as some comparison goes forward.
+    pub comparison_steps: u64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -107,6 +110,7 @@ impl Progress {
             progress.problems.push(NO_TOPIC.to_owned());
         }
         progress.add_groups(surveys, reports);
+        progress.problems.extend(surveys.after.permits_problem.clone());
         let is_running =
             reports[0].about.as_ref().is_some_and(|it| it.state == MirrorState::Running);
         let uncompared = uncompared(reports).filter(|_| is_running);
@@ -213,6 +217,19 @@ impl Progress {
             }
         }
     }
+}
+
+/// See [`Origin::forks`]. Where that offset is not known, it is 0.
+pub fn forks(copy: &Survey, report: &Report) -> BTreeMap<String, Vec<Offset>> {
+    let forks = report.topics.iter().filter_map(|(name, origin)| {
+        let fork =
+            |(index, end): (u32, &Option<End>)| match origin.halts.get(&index).map(|it| it.cause) {
+                Some(HaltCause::Truncated(_) | HaltCause::LostHere) => Offset::ZERO,
+                _ => end.map_or(Offset::ZERO, |it| it.high_watermark),
+            };
+        Some((name.clone(), (0..).zip(&copy.topics.get(name)?.ends).map(fork).collect()))
+    });
+    forks.collect()
 }
 
 /// Says how many partitions are not known to equal their source, if any.

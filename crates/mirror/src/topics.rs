@@ -138,6 +138,11 @@ fn is_purged(Topic { name, settings, .. }: &Topic) -> bool {
     is_kept && !settings.cleanup.compact && ENDINGS.iter().any(|it| name.ends_with(it))
 }
 
+/// The value of [`Origin::CONFIG`].
+pub fn origin_config(topic: &Topic) -> String {
+    serde_json::to_string(&topic.origin).expect("its maps have numbers as keys")
+}
+
 /// The one broker that looks for new topics and configs. Two that both think so do no harm.
 pub fn steward(cluster: &Cluster) -> Option<NodeId> {
     cluster.brokers().find(|it| it.is_up()).map(|it| it.id)
@@ -211,7 +216,12 @@ mod tests {
 
     fn selector(topics: &str) -> Result<Selector, String> {
         let (excluded_topics, groups) = ("_.*".to_owned(), ".*".to_owned());
-        Selector::new(&Selection { topics: topics.to_owned(), excluded_topics, groups })
+        Selector::new(&Selection {
+            topics: topics.to_owned(),
+            excluded_topics,
+            groups,
+            ..Default::default()
+        })
     }
 
     #[test]

@@ -22,6 +22,8 @@ const SETTLING: Duration = Duration::from_millis(500);
 pub struct Trust {
     /// From when until when the source is known to have been running without a break.
     sight: Option<(Timestamp, Timestamp)>,
+    /// See [`crate::progress::Lags::comparison_steps`].
+    pub comparison_steps: u64,
     doubted_at: Map<PartitionId, Timestamp>,
     equal_at: Map<PartitionId, (LeaderEpoch, Timestamp)>,
 }

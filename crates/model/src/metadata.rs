@@ -14,6 +14,7 @@ mod controller;
 mod evidence;
 mod mirror;
 mod partition;
+mod permits;
 mod quotas;
 mod record;
 mod reused_names;
@@ -40,6 +41,7 @@ pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, TornTransaction, Truncation,
     WriteOff, count_brokers,
 };
+pub use permits::Permits;
 pub use quotas::{Entity, EntityName, Quota, QuotaKind, Quotas, Rates};
 pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;

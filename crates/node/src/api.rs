@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use hawser_model::NodeId;
 use hawser_model::Offset;
-use hawser_model::metadata::{Selection, Source};
+use hawser_model::metadata::{Origin, Selection, Source};
 use hawser_protocol::peer::status_query::Usage;
 use hawser_storage::fs::Fault;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub const STORED_TOPICS: &str = "/api/stored-topics";
 pub const STORED_OFFSETS: &str = "/api/stored-offsets/{cluster}/{topic}/{partition}";
 /// GET from a broker: a [`CheckedObject`] for the partition's first object that ends after the offset, if any.
 pub const CHECKED_OBJECT: &str = "/api/checked-object/{topic}/{partition}/{offset}";
+/// POST the names of mirrored topics to a broker, which then compares its partitions with their source.
+pub const MIRROR_COMPARISON: &str = "/mirror-comparison";
 /// POST an [`Injection`].
 pub const FAULT: &str = "/fault";
 /// POST: simulates a power cut. Writes that were not fsynced are dropped, and the process dies.
@@ -176,4 +178,6 @@ pub struct MirrorPlan {
     pub groups: Vec<String>,
     /// What cannot be copied, or will be different here, with the topics that it concerns.
     pub remarks: BTreeMap<String, Vec<String>>,
+    /// Of the source's topics whose name is taken here, those that are promoted copies.
+    pub promoted: BTreeMap<String, Origin>,
 }

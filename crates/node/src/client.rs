@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use hawser_access::Secret;
 use hawser_access::sasl::Mechanism;
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::messages::DescribeAclsRequest;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
@@ -61,6 +62,18 @@ pub fn tls_config(
     let advice =
         || format!("give {prefix}tls-key a PEM file with the certificate's unencrypted key");
     Ok(config.with_client_auth_cert(chain, key).with_context(advice)?.into())
+}
+
+pub fn all_acls() -> DescribeAclsRequest {
+    const ANY: i8 = 1;
+    DescribeAclsRequest::default()
+        .with_resource_type_filter(ANY)
+        .with_resource_name_filter(None)
+        .with_pattern_type_filter(ANY)
+        .with_principal_filter(None)
+        .with_host_filter(None)
+        .with_operation(ANY)
+        .with_permission_type(ANY)
 }
 
 /// Fails unless `code` means success.

@@ -8,6 +8,7 @@
 //! | `mirror-watch` | notices when the source has been out of sight |
 //! | `mirror-compare` | compares the copies that are not trusted with their source |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
+//! | `mirror-permits` | on that same broker: follows ACLs and quotas |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
 //! | `mirror-restore` | in place of all those, if the source is the object store |
 //!
@@ -19,6 +20,7 @@ mod comparing;
 mod fetching;
 mod groups;
 mod http;
+mod permits;
 mod restoring;
 mod topics;
 mod watching;
@@ -102,6 +104,7 @@ impl Mirrors {
                 worker.spawn("mirror-watch", watching::watch);
                 worker.spawn("mirror-compare", comparing::compare);
                 worker.spawn("mirror-topics", topics::follow);
+                worker.spawn("mirror-permits", permits::follow);
                 worker.spawn("mirror-groups", groups::copy);
                 worker
             });

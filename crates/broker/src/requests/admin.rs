@@ -5,7 +5,7 @@
 //! arrives, and again each time that the controller has answered all it has asked, like
 //! `tryComplete` in Kafka. It returns `None` until it can build the response.
 
-mod acls;
+pub mod acls;
 mod alter_configs;
 mod alter_partition_reassignments;
 mod alter_replica_log_dirs;

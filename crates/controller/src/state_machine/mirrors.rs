@@ -7,8 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::metadata::{Halt, Mirror, MirrorState, Origin, Record, Topic};
-use hawser_model::{LeaderEpoch, PartitionId, TopicId};
+use hawser_model::metadata::{
+    AccessChange, Halt, Mirror, MirrorState, Origin, Permits, Quota, Record, Topic,
+};
+use hawser_model::{LeaderEpoch, Offset, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
     Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic, SourceTopic,
@@ -37,10 +39,11 @@ pub fn change(
         MirrorChange::Create(mirror) => (create(pending, name, *mirror), "created"),
         MirrorChange::Pause => (set_state(pending, name, MirrorState::Paused), "paused"),
         MirrorChange::Resume => (resume(pending, name), "resumed"),
-        MirrorChange::Promote => (promote(pending, name), "promoted"),
+        MirrorChange::Promote(forks) => (promote(pending, name, forks), "promoted"),
         MirrorChange::Delete => (delete(pending, name), "deleted"),
         _ if state != Some(MirrorState::Running) => return Vec::new(),
         MirrorChange::Follow(topics) => return follow_all(pending, held, name, &topics),
+        MirrorChange::Permit(permits) => return vec![permit(pending, name, permits)],
         MirrorChange::Halt(halts) => return vec![halt(pending, name, halts)],
     };
     if outcome.is_ok() {
@@ -89,8 +92,16 @@ fn resume(pending: &mut PendingImage, name: &str) -> Outcome {
 }
 
 /// The topics of a deleted mirror can be promoted too.
-fn promote(pending: &mut PendingImage, name: &str) -> Outcome {
-    let has_topics = edit_origins(pending, name, |_, origin| {
+fn promote(
+    pending: &mut PendingImage,
+    name: &str,
+    forks: BTreeMap<String, Vec<Offset>>,
+) -> Outcome {
+    let by_id = |(topic, it): (String, _)| Some((pending.cluster().topic_named(&topic)?.id, it));
+    let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
+    let has_topics = edit_origins(pending, name, |id, origin| {
+        origin.forks = forks.remove(&id).unwrap_or_default();
+        origin.trimmed.clear();
         origin.is_promoted = true;
         origin.halts.clear();
     });
@@ -104,6 +115,27 @@ fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
     }
     pending.record(Record::RemoveMirror(name.to_owned()));
     Ok(())
+}
+
+/// One entry, so that no allowance is ever here without a denial that came with it.
+fn permit(pending: &mut PendingImage, name: &str, permits: Permits) -> Outcome {
+    let cluster = pending.cluster();
+    let Some(old) = cluster.mirror(name) else { return unknown(name) };
+    let new = Mirror { permits, ..old.clone() };
+    if new.bytes() > MOST_MIRROR_BYTES {
+        let why = format!("a mirror copies up to {MOST_MIRROR_BYTES} bytes of ACLs and quotas");
+        return reject(ErrorCode::InvalidRequest, why);
+    }
+    let (Permits { acls, quotas }, old) = (&new.permits, &old.permits);
+    let revoked = old.acls.difference(acls).cloned().map(AccessChange::RemoveAcl);
+    let added = acls.iter().filter(|it| !cluster.access().has(it)).cloned();
+    let access = revoked.chain(added.map(AccessChange::AddAcl)).map(|it| Record::Access(it.into()));
+    let lifted = old.quotas.difference(quotas).map(|it| Quota { per_second: None, ..it.clone() });
+    let is_due = |it: &&Quota| !old.quotas.contains(it) || !cluster.quotas().has(it);
+    let quotas = lifted.chain(quotas.iter().filter(is_due).cloned());
+    let mut records = Vec::from_iter(access.chain(quotas.map(|it| Record::Quota(it.into()))));
+    records.push(Record::Mirror(new.into()));
+    record_configs(pending, records)
 }
 
 fn halt(
@@ -204,6 +236,7 @@ fn follow(
             is_promoted: false,
             halts: BTreeMap::new(),
             trimmed: trimmed.collect(),
+            forks: Vec::new(),
         };
         pending.record(Record::Origin(created.id.expect("it was created"), origin.into()));
     }

@@ -10,14 +10,12 @@ use hawser_protocol::kafka::messages::delete_acls_request::DeleteAclsFilter;
 use hawser_protocol::kafka::messages::describe_acls_response::{
     AclDescription, DescribeAclsResource,
 };
-use hawser_protocol::kafka::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
+use hawser_protocol::kafka::messages::{CreateAclsRequest, DeleteAclsRequest};
 
 use crate::remote::{self, Brokers, Target};
 use crate::show;
 
 const VERSION: i16 = 3;
-/// In a filter, this matches every value.
-const ANY: i8 = 1;
 const USER: &str = "User:";
 
 #[derive(clap::Args)]
@@ -190,15 +188,7 @@ fn remove(brokers: &Brokers, acls: &BTreeSet<Acl>) -> Result<()> {
 }
 
 fn list(brokers: &Brokers) -> Result<BTreeSet<Acl>> {
-    let all = DescribeAclsRequest::default()
-        .with_resource_type_filter(ANY)
-        .with_resource_name_filter(None)
-        .with_pattern_type_filter(ANY)
-        .with_principal_filter(None)
-        .with_host_filter(None)
-        .with_operation(ANY)
-        .with_permission_type(ANY);
-    let answer = brokers.call_any(&all, VERSION)?;
+    let answer = brokers.call_any(&hawser_node::client::all_acls(), VERSION)?;
     remote::explain(answer.error_code, &answer.error_message)?;
     let acls =
         answer.resources.iter().flat_map(|on| on.acls.iter().map(|it| from_the_wire(on, it)));

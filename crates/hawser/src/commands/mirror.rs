@@ -3,7 +3,9 @@
 mod create;
 mod promote;
 pub mod restore;
+mod reverse;
 mod status;
+pub mod verify;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -49,6 +51,8 @@ enum Command {
         #[arg(long, conflicts_with = "wait")]
         force: bool,
     },
+    /// After a failover, replace this site's topics with copies of those that took their place
+    Reverse(Box<reverse::Arguments>),
     /// Forget a mirror and its secrets. Its topics stay, read-only unless they were promoted
     Delete { name: String },
 }
@@ -57,6 +61,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<ExitCode> {
     let (name, asked, done) = match command {
         Command::Status { name, wait } => return status::run(&target, &name, wait),
         Command::Create(it) => return create::run(&target, *it).map(|()| ExitCode::SUCCESS),
+        Command::Reverse(it) => return reverse::run(&target, *it).map(|()| ExitCode::SUCCESS),
         Command::List => return status::list(&target).map(|()| ExitCode::SUCCESS),
         Command::Promote { name, force: true, .. } => return promote::by_force(&target, &name),
         Command::Promote { name, wait, .. } => {

@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use self::compare::{Finding, compare};
 use self::objects::Objects;
+use super::mirror::verify::compare_with_sources;
 use crate::remote::{self, Brokers, Connection, Resource, Target};
 use crate::show;
 
@@ -43,13 +44,20 @@ pub struct Report {
     replicas: u64,
     objects: u64,
     bytes: u64,
+    topics_like_their_source: usize,
     /// What is wrong, by partition.
     problems: BTreeMap<String, String>,
     pub any_differ: bool,
 }
 
 pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
-    let report = compare_topics(target, topics)?;
+    let mut report = compare_topics(target, topics)?;
+    let all = target.metadata(topics)?;
+    let copies =
+        compare_with_sources(target, &Vec::from_iter(all.topics.iter().map(remote::name_of)))?;
+    report.any_differ |= !copies.differences.is_empty();
+    report.problems.extend(copies.differences.into_iter().chain(copies.failures));
+    report.topics_like_their_source = copies.equal;
     target.print(&report, Report::describe);
     Ok(ExitCode::from(if report.problems.is_empty() { 0 } else { 2 }))
 }
@@ -132,8 +140,14 @@ impl Report {
                 0 => String::new(),
                 count => format!(" and {}", show::count(count, "object")),
             };
+            let copies = match self.topics_like_their_source {
+                0 => String::new(),
+                count => {
+                    format!(" So does the source of {}.", show::count(count, "mirrored topic"))
+                }
+            };
             return format!(
-                "All agree: {replicas} replicas of {partitions} partitions{objects}, {size} read."
+                "All agree: {replicas} replicas of {partitions} partitions{objects}, {size} read.{copies}"
             );
         }
         let rows = problems.iter().map(|(name, problem)| [name.clone(), problem.clone()]);

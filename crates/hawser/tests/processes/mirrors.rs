@@ -258,13 +258,27 @@ fn a_site_that_is_lost_fails_over_and_comes_back_with_its_offsets() -> Result<()
 
     first.kill_together(&[1, 1001])?;
     first.up()?;
+    say(&first, "topic create private --partitions 1")?;
+    let wrong_way = format!("mirror reverse back --from {} --accept-loss", first.bootstrap());
+    assert!(complaint_of(&mut command(&second, &wrong_way)).contains("no promoted copy"));
+    let reverse = format!("mirror reverse old --from {}", second.bootstrap());
+    let plan = ask(&first, &format!("{reverse} --plan"))?;
+    let lost = serde_json::json!([{ "topic": "scans", "partition": 0, "from": 10, "until": 15 }]);
+    assert_eq!((&plan["lost"], &plan["topics"]), (&lost, &serde_json::json!(["scans"])));
+    assert!(complaint_of(&mut command(&first, &reverse)).contains("--accept-loss"));
     assert_eq!(say(&first, "consume scans --from 10 --until end")?, numbers(100..105));
-    say(&first, "topic delete scans")?;
-    say(&first, &format!("mirror create old --from {}", second.bootstrap()))?;
+
+    say(&first, &format!("{reverse} --accept-loss"))?;
+    assert!(say(&first, "topic list")?.contains("private"));
     say(&first, "mirror promote old")?;
     assert_eq!(records(&first, "scans")?, records(&second, "scans")?);
     write(&first, 20..25)?;
     assert_eq!((values(&first)?, position(&first, "billing")?), (numbers(0..25), "8".to_owned()));
+
+    // After a promotion without force, the second site has nothing to lose.
+    say(&second, &format!("mirror reverse old --from {}", first.bootstrap()))?;
+    catch_up(&second)?;
+    assert!(values(&second)? == numbers(0..25) && write(&second, 0..1).is_err());
     first.finish().and(second.finish())
 }
 

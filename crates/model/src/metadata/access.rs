@@ -165,6 +165,10 @@ impl Access {
         self.grants.get(user)
     }
 
+    pub fn has(&self, acl: &Acl) -> bool {
+        self.grants.get(&acl.user).is_some_and(|it| it.contains(acl))
+    }
+
     pub fn acls(&self) -> impl Iterator<Item = Acl> {
         self.grants.iter().flat_map(|(user, grants)| grants.acls(user))
     }

@@ -12,7 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::TopicFolder;
+use super::{Permits, TopicFolder};
 use crate::{MetadataLogId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct Mirror {
     pub source_cluster: String,
     pub selection: Selection,
     pub state: MirrorState,
+    /// Whichever of these the source drops is removed here too.
+    pub permits: Permits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +70,14 @@ impl fmt::Debug for Concealed {
     }
 }
 
-/// Regular expressions, each of which must match a whole name.
+/// What is copied. Each pattern is a regular expression that must match a whole name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     pub topics: String,
     pub excluded_topics: String,
     pub groups: String,
+    pub acls: bool,
+    pub quotas: bool,
 }
 
 /// The id that a topic has at the source.
@@ -106,6 +110,8 @@ pub struct Origin {
     /// The partitions whose first records the source may have deleted before their copy was created. Such a copy
     /// begins wherever the source then does, and any other at offset 0.
     pub trimmed: BTreeSet<u32>,
+    /// For each partition, the offset up to which it was known to equal its source when it was promoted.
+    pub forks: Vec<Offset>,
 }
 
 /// Why a partition's copy cannot go on beyond `at`.
@@ -134,7 +140,7 @@ impl Mirror {
     /// At least its size in bytes when it is encoded.
     pub fn bytes(&self) -> usize {
         let Source { bootstrap, login, tls } = &self.source;
-        let Selection { topics, excluded_topics, groups } = &self.selection;
+        let Selection { topics, excluded_topics, groups, .. } = &self.selection;
         let texts = [&self.name, &self.source_cluster, topics, excluded_topics, groups].into_iter();
         let texts =
             texts.chain(bootstrap).chain(login.iter().flat_map(|it| [&it.mechanism, &it.user]));
@@ -143,11 +149,14 @@ impl Mirror {
             login.iter().map(|it| &it.password).chain(tls.iter().map(|it| &it.authorities));
         let lengths =
             texts.map(String::len).chain(secrets.chain(identity).map(|it| 2 * it.0.len()));
-        lengths.map(|bytes| bytes + size_of::<u64>()).sum()
+        lengths.map(|bytes| bytes + size_of::<u64>()).sum::<usize>() + self.permits.bytes()
     }
 }
 
 impl Origin {
+    /// The topic config that gives this as JSON, to a DescribeConfigs that asks for nothing else.
+    pub const CONFIG: &str = "hawser.origin";
+
     /// Whether a topic config follows the source's. The others have no effect, or concern replicas.
     pub fn dictates(config: &str) -> bool {
         let is_honoured = |it: &TopicSetting| matches!(it.value, SettingValue::Honoured { .. });
@@ -201,18 +210,20 @@ impl fmt::Display for Halt {
 hawser_format::schema! {
     struct Mirror {
         0 name: String, 1 source: Source, 2 source_cluster: String, 3 selection: Selection,
-        4 state: MirrorState,
+        4 state: MirrorState, 5 permits: Permits,
     }
     enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
     struct Source { 0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls> }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }
     newtype Concealed(Vec<u8>)
-    struct Selection { 0 topics: String, 1 excluded_topics: String, 2 groups: String }
+    struct Selection {
+        0 topics: String, 1 excluded_topics: String, 2 groups: String, 3 acls: bool, 4 quotas: bool,
+    }
     newtype SourceTopicId((u64, u64))
     struct Origin {
         0 mirror: String, 1 source_id: SourceTopicId, 2 is_promoted: bool, 3 halts: BTreeMap<u32, Halt>,
-        4 trimmed: BTreeSet<u32>,
+        4 trimmed: BTreeSet<u32>, 5 forks: Vec<Offset>,
     }
     struct Halt { 0 at: Offset, 1 cause: HaltCause }
     enum HaltCause {

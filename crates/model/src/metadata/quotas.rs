@@ -34,7 +34,7 @@ pub enum QuotaKind {
 }
 
 /// Sets one quota, or removes it if `per_second` is `None`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Quota {
     pub entity: Entity,
     pub measure: QuotaKind,
@@ -93,6 +93,10 @@ impl Quotas {
 
     pub fn contains(&self, entity: &Entity, measure: QuotaKind) -> bool {
         self.0.get(entity).is_some_and(|rates| rates.contains_key(&measure))
+    }
+
+    pub fn has(&self, Quota { entity, measure, per_second }: &Quota) -> bool {
+        self.0.get(entity).and_then(|rates| rates.get(measure)) == per_second.as_ref()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The routes by which the command line creates mirrors and follows them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -21,6 +22,7 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::MIRRORS, "{boot}"), get(reports))
         .route(&api::meant_for(api::MIRROR_SOURCE, "{boot}"), get(survey_source))
         .route(&api::meant_for(api::NEW_MIRROR, "{boot}"), post(create))
+        .route(&api::meant_for(api::MIRROR_COMPARISON, "{boot}"), post(compare))
 }
 
 fn mirrors(node: &Http, addressee: Addressee) -> Result<&Arc<Mirrors>, Refusal> {
@@ -87,4 +89,12 @@ async fn create(
         author.asks_to(format_args!("create the mirror {:?}", new.name));
     }
     answer(mirrors(&node, addressee)?.create(new).await)
+}
+
+async fn compare(
+    State(node): Node,
+    addressee: Addressee,
+    Json(topics): Json<BTreeSet<String>>,
+) -> Result<Json<()>, Refusal> {
+    mirrors(&node, addressee).map(|it| it.doubt(&topics)).map(Json)
 }

@@ -53,7 +53,9 @@ pub fn compare(worker: &Arc<Worker>, source: Remote, _: Selector) {
         it.choose(&assignment);
         let outcomes = [it.read_source(&assignment), it.read_copies(), it.conclude()];
         worker.note("comparing the copy with its source", outcomes.into_iter().collect());
-        if !std::mem::take(&mut it.has_progressed) {
+        if std::mem::take(&mut it.has_progressed) {
+            worker.trust.lock().comparison_steps += 1;
+        } else {
             sleep(if it.underway.is_empty() { IDLE_PAUSE } else { WAITING_PAUSE });
         }
     }

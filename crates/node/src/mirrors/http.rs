@@ -16,8 +16,8 @@ use hawser_model::metadata::{Cluster, Mirror, MirrorState, Topic};
 use hawser_protocol::peer::admin::{MirrorChange, Request};
 
 use super::topics::describe;
-use super::worker::reach;
-use super::{Mirrors, credentials};
+use super::worker::{now, reach};
+use super::{Mirrors, credentials, permits};
 use crate::api::{MirrorPlan, NewMirror};
 use crate::client::Remote;
 
@@ -53,12 +53,29 @@ impl Mirrors {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
             let (mut source, selector) = reach(mirror)?;
-            source.survey(
+            let survey = source.survey(
                 |topic, it| selector.covers((cluster, &name), topic, it),
                 |it| selector.takes_group(it),
-            )
+            )?;
+            let permits_problem = match permits::uncopied(&mut source, cluster, &name) {
+                Ok(due) => due.map(|_| "some ACLs or quotas have yet to be copied".to_owned()),
+                Err(why) => Some(format!("{why:#}")),
+            };
+            Ok(Survey { permits_problem, ..survey })
         })
         .await
+    }
+
+    /// Has these topics compared with their sources again.
+    pub fn doubt(&self, topics: &BTreeSet<String>) {
+        let workers = self.workers.lock().clone();
+        for (worker, cluster) in workers.values().filter_map(|it| Some((it, it.cluster()?))) {
+            let copies = topics::copies(&cluster, &worker.mirror.name).map(|(it, _)| it);
+            for (id, _) in copies.filter(|it| topics.contains(&it.name)).flat_map(Topic::partitions)
+            {
+                worker.trust.lock().doubt(id, now());
+            }
+        }
     }
 
     /// The caller must be a super user.
@@ -73,11 +90,19 @@ impl Mirrors {
                 own.is_none_or(|it| !remote.cluster().ends_with(&it)),
                 "--from leads to this very cluster"
             );
-            let plan = plan(&mut remote, &selector, cluster, &name)?;
+            let mut plan = plan(&mut remote, &selector, cluster, &name)?;
+            let (_, remarks) = permits::read(&mut remote, &selection)?;
+            plan.remarks.extend(remarks.into_iter().map(|it| (it, Vec::new())));
             if !is_plan {
                 let (source_cluster, state) = (remote.cluster().to_owned(), MirrorState::Running);
-                let mirror =
-                    Mirror { name: name.clone(), source, source_cluster, selection, state };
+                let mirror = Mirror {
+                    name: name.clone(),
+                    source,
+                    source_cluster,
+                    selection,
+                    state,
+                    permits: Default::default(),
+                };
                 for outcome in mirrors.home.change(&name, MirrorChange::Create(mirror.into()))? {
                     outcome.map_err(|why| anyhow::anyhow!(why.message))?;
                 }
@@ -114,7 +139,10 @@ fn plan(
     let mut catalog = source.catalog(None)?;
     catalog.retain(|name, it| selector.covers((cluster, mirror), name, it));
     let (groups, failure) = source.group_offsets(|it| selector.takes_group(it))?;
-    let mut plan = MirrorPlan::default();
+    let taken = catalog.keys().map(String::as_str).filter(|it| cluster.topic_named(it).is_some());
+    let mut promoted = source.origins(&Vec::from_iter(taken))?;
+    promoted.retain(|_, it| it.is_promoted);
+    let mut plan = MirrorPlan { promoted, ..MirrorPlan::default() };
     let mut remark = |what: String, topic: Option<&String>| {
         plan.remarks.entry(what).or_default().extend(topic.cloned());
     };

@@ -135,6 +135,7 @@ impl Worker {
         let Some(cluster) = self.cluster() else { return Lags::default() };
         let (known, mut lags) = (self.lag_by_partition.lock().clone(), Lags::default());
         let trust = self.trust.lock();
+        lags.comparison_steps = trust.comparison_steps;
         lags.unwatched_seconds = trust.seen_at().map_or(0.0, |at| (now() - at).as_secs_f64());
         for (_, _, led) in topics::led(&cluster, &self.mirror.name, self.home.id) {
             lags.uncompared += u64::from(!trust.trusts(led));

@@ -1,6 +1,6 @@
 //! DescribeAcls, CreateAcls and DeleteAcls.
 
-mod filter;
+pub mod filter;
 
 use std::collections::BTreeMap;
 

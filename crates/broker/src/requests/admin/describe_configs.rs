@@ -6,7 +6,9 @@ mod types;
 
 use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
+use hawser_mirror::topics::origin_config;
 use hawser_model::dynamic::{self, DynamicSetting, Field, Kind, LOG_LEVEL, Values};
+use hawser_model::metadata::Origin;
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
@@ -157,6 +159,9 @@ fn settings_of(
                 controller::topic_id(admin.view, &TopicRef::Name(resource.resource_name.clone()))?;
             let topic = admin.view.cluster.topic(id).into_iter();
             Ok(match resource.configuration_keys.as_deref() {
+                Some([only]) if only.as_str() == Origin::CONFIG => {
+                    topic.map(|it| setting(only, origin_config(it), Source::Default)).collect()
+                }
                 Some([only]) if only.as_str() == EVER_COMPACTED => topic
                     .map(|it| setting(only, it.ever_compacted.to_string(), Source::Default))
                     .collect(),

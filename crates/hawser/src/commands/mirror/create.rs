@@ -13,8 +13,6 @@ use crate::show;
 
 const HEADING: &str = "Logging in at the source";
 const PASSWORD_VARIABLE: &str = "HAWSER_FROM_PASSWORD";
-const ALWAYS: &str =
-    "Users, ACLs and quotas are not copied. Producers must be restarted when they change clusters.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,6 +29,12 @@ pub struct Arguments {
     /// Copy the offsets of the groups that match this one
     #[arg(long, value_name = "PATTERN", default_value = ".*")]
     groups: String,
+    /// Copy all of the source's ACLs too, and follow their changes
+    #[arg(long)]
+    acls: bool,
+    /// The same for its client quotas
+    #[arg(long)]
+    quotas: bool,
     /// Only say what would be copied, and what would be different here
     #[arg(long)]
     plan: bool,
@@ -55,12 +59,13 @@ pub struct Arguments {
     from_tls_key: Option<PathBuf>,
 }
 
+pub fn submit(target: &Target, new: &NewMirror) -> Result<MirrorPlan> {
+    target.post(&target.any_http_port()?, api::NEW_MIRROR, new)
+}
+
 pub fn run(target: &Target, arguments: Arguments) -> Result<()> {
-    let source = arguments.source()?;
-    let Arguments { name, topics, exclude, groups, plan: is_plan, .. } = arguments;
-    let selection = Selection { topics, excluded_topics: exclude, groups };
-    let new = NewMirror { name: name.clone(), source, selection, is_plan };
-    let plan: MirrorPlan = target.post(&target.any_http_port()?, api::NEW_MIRROR, &new)?;
+    let new = arguments.new_mirror(target)?;
+    let (plan, NewMirror { name, selection, is_plan, .. }) = (submit(target, &new)?, new);
     target.print(&plan, |plan| {
         let partitions: u64 = plan.topics.values().copied().map(u64::from).sum();
         let counts = [
@@ -81,7 +86,13 @@ pub fn run(target: &Target, arguments: Arguments) -> Result<()> {
             true => format!("- {what}"),
             false => format!("- {}: {what}", some_of(topics)),
         }));
-        lines.push(format!("- {ALWAYS}"));
+        let others = [
+            (selection.acls, ", nor ACLs without --acls"),
+            (selection.quotas, ", nor quotas without --quotas"),
+        ];
+        let others = String::from_iter(others.into_iter().filter(|it| !it.0).map(|it| it.1));
+        lines.push(format!("- Users are not copied{others}."));
+        lines.push("- Producers must be restarted when they change clusters.".to_owned());
         lines.push(match is_plan {
             true => "This was a plan: nothing has changed.".to_owned(),
             false => format!("`hawser mirror status {name}` shows how far it has come."),
@@ -92,6 +103,16 @@ pub fn run(target: &Target, arguments: Arguments) -> Result<()> {
 }
 
 impl Arguments {
+    pub fn new_mirror(self, target: &Target) -> Result<NewMirror> {
+        let source = self.source()?;
+        let Self { name, topics, exclude, groups, acls, quotas, plan: is_plan, .. } = self;
+        if acls {
+            target.remote()?.acls().context("--acls cannot take effect in this cluster")?;
+        }
+        let selection = Selection { topics, excluded_topics: exclude, groups, acls, quotas };
+        Ok(NewMirror { name, source, selection, is_plan })
+    }
+
     fn source(&self) -> Result<Source> {
         let login = self.from_user.clone().map(|user| {
             let file = self.from_password_file.as_deref();

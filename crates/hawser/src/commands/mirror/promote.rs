@@ -24,7 +24,7 @@ use crate::remote::{Brokers, Target, check};
 use crate::show;
 
 /// For how long the source must have stood still.
-const QUIET: Duration = Duration::from_millis(1500);
+pub const QUIET: Duration = Duration::from_millis(1500);
 /// A client that has just stopped may leave markers and commits on their way for this long.
 const SETTLING: Duration = Duration::from_secs(3);
 /// A failover waits no longer for a source that hangs.
@@ -75,7 +75,7 @@ pub fn when_caught_up(target: &Target, name: &str, wait: Duration) -> Result<Exi
         }
         std::thread::sleep(ASK_AGAIN_AFTER);
     };
-    let mut promotion = promote(target, name, &look.reports)?;
+    let mut promotion = promote(target, name, &look.reports, &look.source)?;
     // Nothing here can fence the source, so this is the last chance to notice a client that is still there.
     if let Ok(after) = status::survey_source(target, name) {
         let written = progress::written(&look.source, &after).into_iter();
@@ -134,12 +134,12 @@ pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
     };
     missing.extend(progress::uncompared(&running));
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
-    let promotion = Promotion { missing, aborted, ..promote(target, name, &reports)? };
+    let promotion = Promotion { missing, aborted, ..promote(target, name, &reports, &copy)? };
     Ok(print(target, name, &promotion))
 }
 
-fn promote(target: &Target, name: &str, reports: &[Report]) -> Result<Promotion> {
-    change(target, name, MirrorChange::Promote)?;
+fn promote(target: &Target, name: &str, reports: &[Report], copied: &Survey) -> Result<Promotion> {
+    change(target, name, MirrorChange::Promote(progress::forks(copied, &reports[0])))?;
     // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
     _ = status::reports(target, name);
     Ok(Promotion { topics: reports[0].topics.keys().cloned().collect(), ..Promotion::default() })

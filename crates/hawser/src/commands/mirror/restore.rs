@@ -64,7 +64,7 @@ pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
     let mirror = format!("restore-{:.200}", topic.name);
     begin(&target, &mirror, &topic)?;
     wait(&target, &mirror, &topic.name, &stored)?;
-    change(&target, &mirror, MirrorChange::Promote)?;
+    change(&target, &mirror, MirrorChange::Promote(Default::default()))?;
     // Each broker hears of the promotion before it reports, and only then takes writes.
     _ = status::reports(&target, &mirror);
     change(&target, &mirror, MirrorChange::Delete)?;
@@ -106,6 +106,7 @@ fn begin(target: &Target, mirror: &str, stored: &StoredTopic) -> Result<()> {
         source_cluster: folder,
         selection: Default::default(),
         state: MirrorState::Running,
+        permits: Default::default(),
     };
     change(target, mirror, MirrorChange::Create(new.into()))?;
 

@@ -1,10 +1,12 @@
 //! A mirror between two clusters that ask who is calling.
 
+use std::process::Command;
+
 use anyhow::Result;
 use hawser_harness::{Authority, run};
 
 use crate::security::{Locked, password};
-use crate::shell::{feed, numbers};
+use crate::shell::{command, feed, numbers};
 use crate::{complaint_of, one_broker};
 
 #[test]
@@ -59,4 +61,53 @@ fn only_a_super_user_creates_a_mirror_which_logs_in_over_tls_and_shows_no_secret
         numbers(4..10)
     );
     copy.finish().and(source.finish())
+}
+
+#[test]
+fn acls_and_quotas_follow_the_source_on_request_until_the_promotion() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    let say = |site: &Locked, words: &str| run(&mut site.hawser("admin", words));
+    let permits = |site| anyhow::Ok([say(site, "acl list")?, say(site, "quota list")?]);
+    let (none, create) = (
+        permits(&copy)?,
+        format!("create old --from {} --from-user admin", source.cluster.bootstrap()),
+    );
+    let create = |mut command: Command, options: &str| {
+        command.env("HAWSER_FROM_PASSWORD", password("admin"));
+        run(command.args(create.split(' ')).args(options.split_whitespace()))
+    };
+    for words in [
+        "topic create scans --partitions 1",
+        "acl add truck write --topic scans",
+        "acl add thief read --topic scans",
+        "quota set --for-user truck producer_byte_rate=1000",
+        "quota set --for-user thief consumer_byte_rate=1000",
+    ] {
+        say(&source, words)?;
+    }
+    create(copy.hawser("admin", "mirror"), "")?;
+    say(&copy, "mirror status old --wait 60s").and_then(|_| say(&copy, "mirror delete old"))?;
+    assert_eq!(permits(&copy)?, none);
+
+    create(copy.hawser("admin", "mirror"), "--acls --quotas")?;
+    say(&copy, "mirror status old --wait 60s")?;
+    assert_eq!(permits(&copy)?, permits(&source)?);
+
+    say(&copy, "acl add local read --topic bills")?;
+    for words in [
+        "acl remove thief read --topic scans",
+        "acl add thief all --topic scans --deny",
+        "quota set --for-user truck producer_byte_rate=2000",
+        "quota unset --for-user thief consumer_byte_rate",
+    ] {
+        say(&source, words)?;
+    }
+    say(&copy, "mirror promote old")?;
+    say(&source, "acl add local read --topic bills")?;
+    assert_eq!(permits(&copy)?, permits(&source)?);
+
+    let open = one_broker().start()?;
+    let refusal = create(command(&open, "mirror"), "--acls").unwrap_err();
+    assert!(format!("{refusal:#}").contains("ACLs need authentication"), "{refusal:#}");
+    copy.finish().and(source.finish()).and(open.finish())
 }

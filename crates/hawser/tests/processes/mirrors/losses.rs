@@ -6,7 +6,7 @@ use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::InitProducerIdRequest;
 
 use super::{catch_up, delete_before, expect_status, mirror_of, pair, purge, values, write};
-use crate::client::{Connection, open_a_transaction_in};
+use crate::client::{self, Connection, open_a_transaction_in};
 use crate::command_line::spoil;
 use crate::one_broker;
 use crate::shell::{command, feed, numbers, say};
@@ -86,5 +86,34 @@ fn a_copy_does_not_show_the_rest_of_a_transaction_that_its_source_hides() -> Res
     say(&copy, "mirror pause old").and_then(|_| say(&copy, "mirror resume old"))?;
     say(&copy, "mirror promote old")?;
     assert_eq!(values(&copy)?, numbers(0..4));
+    copy.finish().and(source.finish())
+}
+
+/// The source's other brokers keep it in sight, so nothing else has the copy compared.
+#[test]
+fn verify_compares_a_copy_with_its_source_and_finds_a_record_that_only_the_copy_has() -> Result<()>
+{
+    let mut source = one_broker().brokers(3).start()?;
+    say(&source, "topic create scans --partitions 1 --replication-factor 1")?;
+    for lines in ["first\n", "doomed\n", "last\n"] {
+        feed(&mut command(&source, "produce scans"), lines)?;
+    }
+    let copy = mirror_of(&source)?;
+    assert!(say(&copy, "verify")?.contains("the source of 1 mirrored topic"));
+
+    let leader = client::leader(source.node(1).kafka.as_deref().unwrap())?;
+    source.terminate(leader).and_then(|()| source.wait_for_exit(leader))?;
+    source.node(leader).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.restart(leader)?;
+    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+
+    let verify = || {
+        let output = command(&copy, "verify scans").output()?;
+        assert_eq!(output.status.code(), Some(2));
+        anyhow::Ok(String::from_utf8(output.stdout)?)
+    };
+    assert!(verify()?.contains("the copy has records from offset 1 on"));
+    say(&copy, "mirror pause old")?;
+    assert!(verify()?.contains("not compared with its source"));
     copy.finish().and(source.finish())
 }

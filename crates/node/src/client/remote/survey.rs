@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use hawser_mirror::survey::{Catalog, End, GroupOffsets, ListedTopic, Survey, SurveyedTopic};
-use hawser_model::metadata::Topic;
+use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, Offset};
+use hawser_protocol::kafka::messages::describe_acls_response::DescribeAclsResource;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
 use hawser_protocol::kafka::messages::list_offsets_request::{
@@ -18,11 +19,12 @@ use hawser_protocol::kafka::messages::{
 };
 
 use super::Remote;
-use crate::client::{Resource, check};
+use crate::client::{Resource, all_acls, check};
 
 const LIST_GROUPS_VERSION: i16 = 4;
 const OFFSET_FETCH_VERSION: i16 = 8;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
+const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// How many groups or topics one request asks about.
@@ -46,7 +48,7 @@ impl Remote {
             !topics.is_empty()
         });
         let groups_failure = failure.map(|why| format!("{why:#}"));
-        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure })
+        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure, permits_problem: None })
     }
 
     /// The offsets of as many groups as could be asked, and the first reason why some could not.
@@ -168,13 +170,37 @@ impl Remote {
         surveyed.collect()
     }
 
+    pub fn acls(&mut self) -> Result<Vec<DescribeAclsResource>> {
+        let answer = self.call_any(&all_acls(), DESCRIBE_ACLS_VERSION)?;
+        check(answer.error_code).context(answer.error_message.unwrap_or_default())?;
+        Ok(answer.resources)
+    }
+
+    /// Of those topics that a mirror has created. Kafka has none.
+    pub fn origins(&mut self, topics: &[&str]) -> Result<BTreeMap<String, Origin>> {
+        let described = self.describe_topics(topics, Some(Origin::CONFIG))?.into_iter();
+        let origins = described.filter_map(|it| {
+            let origin = serde_json::from_str(it.configs.first()?.value.as_deref()?).ok()?;
+            Some((it.resource_name.to_string(), origin))
+        });
+        Ok(origins.collect())
+    }
+
     /// One result for each topic, which may be an error.
     pub fn topic_configs(&mut self, topics: &[&str]) -> Result<Vec<DescribeConfigsResult>> {
+        self.describe_topics(topics, None)
+    }
+
+    fn describe_topics(
+        &mut self,
+        topics: &[&str],
+        only: Option<&'static str>,
+    ) -> Result<Vec<DescribeConfigsResult>> {
         let mut described = Vec::new();
         for names in topics.chunks(NAMES_AT_ONCE) {
             let topic =
                 DescribeConfigsResource::default().with_resource_type(Resource::Topic as i8);
-            let topic = topic.with_configuration_keys(None);
+            let topic = topic.with_configuration_keys(only.map(|it| vec![it.into()]));
             let asked = names
                 .iter()
                 .map(|name| topic.clone().with_resource_name((*name).to_owned().into()));

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Halt, Mirror, SourceTopicId};
-use hawser_model::{LeaderEpoch, PartitionId};
+use hawser_model::metadata::{Halt, Mirror, Permits, SourceTopicId};
+use hawser_model::{LeaderEpoch, Offset, PartitionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,14 +12,16 @@ pub enum MirrorChange {
     Pause,
     /// Also lets the partitions that have halted try again.
     Resume,
-    /// Ends the copying, and makes all of the mirror's topics writable at once.
-    Promote,
+    /// Ends the copying, and makes all of the mirror's topics writable at once. It gives their forks, by name.
+    Promote(BTreeMap<String, Vec<Offset>>),
     /// Forgets the mirror and its secrets. Its topics stay as they are.
     Delete,
     /// From a broker: creates, grows or alters the copies of these topics.
     Follow(Vec<SourceTopic>),
     /// From the leaders of these partitions, in these epochs.
     Halt(Vec<(PartitionId, (LeaderEpoch, Halt))>),
+    /// From a broker: the source has these ACLs and quotas now.
+    Permit(Permits),
 }
 
 /// What a topic's copy is to be like.
@@ -35,9 +37,10 @@ pub struct SourceTopic {
 
 hawser_format::schema! {
     enum MirrorChange {
-        0 Create(mirror: Box<Mirror>), 1 Pause, 2 Resume, 3 Promote, 4 Delete,
+        0 Create(mirror: Box<Mirror>), 1 Pause, 2 Resume,
+        3 Promote(forks: BTreeMap<String, Vec<Offset>>), 4 Delete,
         5 Follow(topics: Vec<SourceTopic>),
-        6 Halt(halts: Vec<(PartitionId, (LeaderEpoch, Halt))>),
+        6 Halt(halts: Vec<(PartitionId, (LeaderEpoch, Halt))>), 7 Permit(permits: Permits),
     }
     struct SourceTopic {
         0 name: String, 1 id: SourceTopicId, 2 partitions: u32, 3 configs: BTreeMap<String, String>,

@@ -1,0 +1,129 @@
+//! Follows the source's ACLs and quotas, if the mirror is to.
+//!
+//! # Invariant
+//!
+//! No ACL is copied unless every denial that could matter here is, or the copy would allow more than its source.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail};
+use hawser_broker::AclFields;
+use hawser_mirror::topics::{self, Selector};
+use hawser_model::metadata::{
+    Cluster, Entity, EntityName, Operation, Permission, Permits, Quota, QuotaKind, ResourceKind,
+    Selection,
+};
+use hawser_protocol::kafka::messages::DescribeClientQuotasRequest;
+use hawser_protocol::peer::admin::MirrorChange;
+
+use super::topics::repeat;
+use super::worker::Worker;
+use crate::client::{Remote, check};
+
+const DESCRIBE_CLIENT_QUOTAS_VERSION: i16 = 1;
+
+pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
+    let name = &worker.mirror.name;
+    repeat(worker, "following the source's ACLs and quotas", |cluster| {
+        if topics::steward(cluster) == Some(worker.home.id)
+            && let Some(permits) = uncopied(&mut source, cluster, name)?
+        {
+            let outcomes = worker.home.change(name, MirrorChange::Permit(permits))?;
+            outcomes.into_iter().try_for_each(|it| it.map_err(|why| anyhow!(why.message)))?;
+        }
+        Ok(())
+    });
+}
+
+/// The source's ACLs and quotas, unless this cluster is up to date with them.
+pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<Option<Permits>> {
+    let Some(mirror) = cluster.mirror(mirror) else { return Ok(None) };
+    let (permits, _) = read(source, &mirror.selection)?;
+    let is_copied = permits == mirror.permits
+        && permits.acls.iter().all(|it| cluster.access().has(it))
+        && permits.quotas.iter().all(|it| cluster.quotas().has(it));
+    Ok((!is_copied).then_some(permits))
+}
+
+/// Also says what cannot be copied.
+pub fn read(source: &mut Remote, selection: &Selection) -> Result<(Permits, BTreeSet<String>)> {
+    let (mut permits, mut remarks) = Default::default();
+    if selection.acls {
+        add_acls(source, &mut permits, &mut remarks).context("cannot copy the source's ACLs")?;
+    }
+    if selection.quotas {
+        add_quotas(source, &mut permits, &mut remarks)
+            .context("cannot copy the source's quotas")?;
+    }
+    Ok((permits, remarks))
+}
+
+fn add_acls(
+    source: &mut Remote,
+    permits: &mut Permits,
+    remarks: &mut BTreeSet<String>,
+) -> Result<()> {
+    for on in source.acls()? {
+        for it in &on.acls {
+            let fields = AclFields {
+                kind: on.resource_type,
+                matching: on.pattern_type,
+                name: Some(&on.resource_name),
+                principal: Some(&it.principal),
+                host: Some(&it.host),
+                operation: it.operation,
+                permission: it.permission_type,
+            };
+            let may_deny = it.permission_type != Permission::Allow as i8
+                && ResourceKind::from_wire(fields.kind).is_some()
+                && Operation::from_wire(fields.operation).is_some();
+            let (who, what) = (it.principal.as_str(), on.resource_name.as_str());
+            match fields.acl().map_err(|why| why.message) {
+                Ok(acl) => _ = permits.acls.insert(acl),
+                Err(why) if may_deny => {
+                    bail!("the denial for {who:?} on {what:?} would not hold here: {why}")
+                }
+                Err(why) => {
+                    _ = remarks
+                        .insert(format!("an ACL for {who:?} on {what:?} is not copied: {why}"))
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn add_quotas(
+    source: &mut Remote,
+    permits: &mut Permits,
+    remarks: &mut BTreeSet<String>,
+) -> Result<()> {
+    let answer =
+        source.call_any(&DescribeClientQuotasRequest::default(), DESCRIBE_CLIENT_QUOTAS_VERSION)?;
+    check(answer.error_code)?;
+    for entry in answer.entries.into_iter().flatten() {
+        let [user, client_id] = [Entity::USER, Entity::CLIENT_ID].map(|kind| {
+            let name = &entry.entity.iter().find(|it| it.entity_type.as_str() == kind)?.entity_name;
+            Some(name.as_ref().map_or(EntityName::Default, |it| EntityName::Named(it.to_string())))
+        });
+        let entity = Entity { user, client_id };
+        for it in &entry.values {
+            let measure = QuotaKind::ALL.into_iter().find(|kind| kind.key() == it.key.as_str());
+            let per_second = NonZeroU64::new(it.value.ceil().max(1.0) as u64);
+            match measure.filter(|_| entity.parts().count() == entry.entity.len()) {
+                Some(measure) => {
+                    _ = permits.quotas.insert(Quota { entity: entity.clone(), measure, per_second })
+                }
+                None => {
+                    _ = remarks.insert(format!(
+                        "{:?} is not copied: Hawser has no such quota",
+                        it.key.as_str()
+                    ))
+                }
+            }
+        }
+    }
+    Ok(())
+}
