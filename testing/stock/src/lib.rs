@@ -76,7 +76,11 @@ fn jars(name: &str) -> Result<PathBuf> {
 /// `java` with all of Kafka and our own programs on its class path, logging warnings to standard
 /// error. Add a class, such as `org.apache.kafka.tools.TopicCommand`.
 pub fn java() -> Result<Command> {
-    let class_path = std::env::join_paths([java_programs()?, kafka_class_path()?])?;
+    java_with(&[java_programs()?, kafka_class_path()?])
+}
+
+fn java_with(class_path: &[PathBuf]) -> Result<Command> {
+    let class_path = std::env::join_paths(class_path)?;
     let mut java = Command::new("java");
     java.arg("-cp").arg(class_path).arg("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
     Ok(java)
@@ -84,13 +88,37 @@ pub fn java() -> Result<Command> {
 
 /// A folder with our Java programs, compiled.
 fn java_programs() -> Result<PathBuf> {
-    let class_path = kafka_class_path()?;
-    let files = files_under(&sources("java"))?;
-    install_once("java-programs", &files, |folder| {
+    compile("java", &kafka_class_path()?)
+}
+
+fn compile(name: &str, class_path: &Path) -> Result<PathBuf> {
+    require("javac", "default-jdk-headless")?;
+    let files = files_under(&sources(name))?;
+    install_once(&format!("{name}-programs"), &files, |folder| {
         let programs = files.iter().filter(|file| file.extension() == Some("java".as_ref()));
         let mut javac = Command::new("javac");
         run(javac.arg("-proc:none").arg("-cp").arg(class_path).arg("-d").arg(folder).args(programs))
     })
+}
+
+/// `java` with Flink and our job on its class path. Add a class.
+pub fn flink() -> Result<Command> {
+    java_with(&[flink_job()?, jars("flink")?.join("*")])
+}
+
+fn flink_job() -> Result<PathBuf> {
+    compile("flink", &jars("flink")?.join("*"))
+}
+
+/// Kafka's `connect-mirror-maker.sh`.
+pub fn mirror_maker() -> Result<Command> {
+    let mut java = java_with(&[kafka_class_path()?, mirror_maker_jars()?.join("*")])?;
+    java.arg("org.apache.kafka.connect.mirror.MirrorMaker");
+    Ok(java)
+}
+
+fn mirror_maker_jars() -> Result<PathBuf> {
+    jars("mirror-maker")
 }
 
 /// A `PYTHONPATH` with confluent-kafka and kafka-python.
@@ -185,7 +213,9 @@ pub fn install() -> Result<()> {
     std::thread::scope(|scope| {
         let threads = parts.map(|part| scope.spawn(part));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))
-    })
+    })?;
+    // Maven's own cache is not safe for several at once.
+    flink_job().and_then(|_| mirror_maker_jars()).map(drop)
 }
 
 fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {

@@ -4,6 +4,7 @@
 //! every reader must catch up, and then each replica is read off its stopped broker's disk.
 
 mod locks;
+mod second_site;
 mod setup;
 mod slots;
 mod telling;
@@ -21,6 +22,7 @@ use rand::rngs::StdRng;
 use tokio::sync::OwnedMutexGuard;
 
 use locks::Locks;
+use second_site::SecondSite;
 pub use setup::{Root, Setup};
 pub use telling::{FAILURES_KEPT, random, run};
 pub use variety::Variety;
@@ -44,6 +46,7 @@ pub struct Trial {
     desk: Desk,
     locks: Option<Locks>,
     store: Option<std::path::PathBuf>,
+    second_site: Option<SecondSite>,
     /// Disks that have been corrupted and not yet been seen sound.
     corrupt: Vec<DiskAt>,
     /// Another build of this harness that reads the disks at the end, if this one cannot.
@@ -87,6 +90,10 @@ impl Trial {
             let rng = StdRng::seed_from_u64(setup.moves.unwrap_or_default());
             recorder.runtime().spawn(store::interrupt(folder, rng, pen.clone(), desk.clone()));
         }
+        let second_site = (setup.variety == Variety::Mirrored).then(|| {
+            let (source, seed) = (nemesis.cluster().bootstrap(), setup.moves.unwrap_or_default());
+            SecondSite::start(source, setup.shape(dir)?, dir, seed, pen.clone())
+        });
         let trial = Self {
             recorder,
             nemesis,
@@ -95,6 +102,7 @@ impl Trial {
             desk,
             locks,
             store: setup.store(dir),
+            second_site: second_site.transpose()?,
             corrupt: Vec::new(),
             disk_reader: None,
         };
@@ -321,6 +329,7 @@ impl Trial {
         self.recorder.finish()?;
         self.expect_no_casualty()?;
         self.verify()?;
+        self.second_site.take().map_or(Ok(()), |it| it.conclude(&self.pen))?;
         // The readers may have taken minutes. If the machine stalled a disk meanwhile, the cluster
         // is rebuilding replicas, and those would be found unfinished.
         self.every_disk_online()?;

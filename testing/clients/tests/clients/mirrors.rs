@@ -1,6 +1,9 @@
 //! Live applications move to Hawser through a mirror, from Apache Kafka and from another Hawser, while brokers
 //! die on both sides.
 
+mod flink;
+mod way_back;
+
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -85,6 +88,9 @@ fn move_in_from(mut old: Subject) -> Result<()> {
     for topic in ["scans", "totals", "bills"] {
         old.admin().create_topic(topic, 3)?;
     }
+    old.admin().create_topic("tallies", 1)?;
+    let checkpoints = flink::Checkpoints::new()?;
+    let tallies = checkpoints.start(&old)?;
     let mut fleet = Fleet::start(Client::Java, &old, "scans")?;
     let totals = Instance::start(&old)?;
     let reader = Client::FranzGo.consumer(&old, "scans", "billing", "cooperative")?;
@@ -112,9 +118,11 @@ fn move_in_from(mut old: Subject) -> Result<()> {
     fleet.wait_for_progress()?;
     let sent = fleet.finish(&old)?;
     biller.finish()?;
+    flink::expect_tallies(&old, sent.count())?;
+    checkpoints.wait_for_two_more().and_then(|()| tallies.finish())?;
     mirror(&new, "promote old --wait 3m")?;
 
-    for topic in ["scans", "totals", "bills"] {
+    for topic in ["scans", "totals", "bills", "tallies"] {
         ensure!(records(&new, topic)? == records(&old, topic)?, "{topic} differs");
     }
     // Each cluster compacts at its own pace.
@@ -138,6 +146,7 @@ fn move_in_from(mut old: Subject) -> Result<()> {
     drop(old);
 
     let _totals = Instance::start(&new)?;
+    let _tallies = checkpoints.start(&new)?;
     let reader = Client::FranzGo.consumer(&new, "scans", "billing", "cooperative")?;
     let mut biller = Client::Java.producer(&new, "bills", &["lz4", "biller"])?;
     transact(&mut biller, TRANSACTIONS..TRANSACTIONS + 3)?;
@@ -160,6 +169,7 @@ fn move_in_from(mut old: Subject) -> Result<()> {
     Ledger::read(&new, "bills")?.check_holds_exactly(billed)?;
     catch_up(&new)?;
     assert_eq!(counted(&new)?, total);
+    flink::expect_tallies(&new, total)?;
     new.finish()
 }
 

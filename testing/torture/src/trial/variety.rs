@@ -50,6 +50,8 @@ pub enum Variety {
     Careless,
     /// Records leave the disks within a second or two for an object store, which keeps failing
     Tiered,
+    /// A second site mirrors the load of `compacting`, under faults of its own
+    Mirrored,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -57,9 +59,12 @@ pub enum Variety {
 impl Variety {
     pub(super) fn settings(self) -> Vec<(&'static str, &'static str)> {
         match self {
-            Self::Usual | Self::Compacting | Self::Secure | Self::Careless | Self::Heavy => {
-                Vec::new()
-            }
+            Self::Usual
+            | Self::Compacting
+            | Self::Mirrored
+            | Self::Secure
+            | Self::Careless
+            | Self::Heavy => Vec::new(),
             Self::Sorting | Self::Changing | Self::Tiered => SORTING.to_vec(),
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
@@ -98,7 +103,9 @@ impl Variety {
             Self::Heavy => {
                 Load { producers: 300, rounds_per_second: 600, value_bytes: 12_000, ..load }
             }
-            Self::Compacting => Load { compresses: true, idles: true, keeps_tables: true, ..load },
+            Self::Compacting | Self::Mirrored => {
+                Load { compresses: true, idles: true, keeps_tables: true, ..load }
+            }
             Self::Changing => Load { compresses: true, idles: true, churns: true, ..load },
             Self::Secure => Load { compresses: true, idles: true, ..load },
             Self::Expiring => Load { expires_quickly: true, careless: true, ..load },

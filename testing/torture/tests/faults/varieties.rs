@@ -49,3 +49,8 @@ fn tiered_history_stays_whole_while_the_store_fails_and_replicas_move_and_are_re
     setup.load.topic_seed = Some(1);
     ride_out(setup, &[Fault::Kill(1), Fault::Wipe(2), Fault::Pause(3)])
 }
+
+#[test]
+fn a_mirror_ends_up_like_its_source_after_random_faults_at_both_sites() -> Result<()> {
+    hawser_torture::trial::random(3, 5, Variety::Mirrored).map(|summary| println!("{summary}"))
+}
