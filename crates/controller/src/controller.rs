@@ -297,7 +297,10 @@ impl Controller {
                 .unwrap_or_else(|| PendingImage::new(now, image, &self.settings));
         if self.quorum.leading_term().is_some() && image.applied == self.quorum.last() {
             let metadata_log_id = MetadataLogId::new(self.rng.random());
-            let clocks = Clocks::new(self.id, image.notes.steady_time(), outside);
+            let mut clocks = Clocks::new(self.id, image.notes.steady_time(), outside);
+            if image.cluster.metadata_log_id().is_none() {
+                clocks.found_cluster();
+            }
             let mut active =
                 Active::take_over(self.id, pending, clocks, image, metadata_log_id, out);
             active.offer_secret(ClusterSecret::new(self.rng.random()));

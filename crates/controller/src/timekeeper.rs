@@ -85,6 +85,11 @@ impl Timekeeper {
         }
     }
 
+    /// A cluster that is being founded has no stamps of an earlier count. A mirror may backdate its own.
+    pub fn found_cluster(&mut self) {
+        self.current.adjustments.began_at = Timestamp::default();
+    }
+
     pub fn current(&self) -> SteadyTime {
         self.current
     }

@@ -123,7 +123,9 @@ impl Versions {
         if structure(chosen) != structure(&own.cluster) {
             // The other notes may name topics and brokers that are gone.
             let time = Note::Time(std::mem::take(&mut notes).steady_time());
-            notes.apply(&time);
+            if own.cluster.metadata_log_id() == chosen.metadata_log_id() {
+                notes.apply(&time);
+            }
         }
         let is_whole = !self.have_diverged()
             && self.undone().is_empty()

@@ -31,6 +31,10 @@ impl Clocks {
         Self { id, now, timekeeper, wall_clocks, reported_clocks }
     }
 
+    pub fn found_cluster(&mut self) {
+        self.timekeeper.found_cluster();
+    }
+
     pub fn status(&self) -> ClockStatus {
         let leap_ms = self.timekeeper.outage().map(|outage| outage.length.as_millis() as i64);
         ClockStatus { wrong_clocks: self.wall_clocks.wrong().to_vec(), leap_ms }
