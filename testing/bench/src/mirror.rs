@@ -23,6 +23,8 @@ use crate::wire::Connection;
 const BROKERS: u16 = 3;
 const MOST_PARTITIONS_PER_TOPIC: u32 = 10_000;
 const PROBED_PARTITIONS: u32 = 12;
+/// Long enough that the mirror loses sight of its source.
+const PAUSE: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Args)]
@@ -54,6 +56,8 @@ struct Outcome {
     worst_lag_ms: f64,
     /// Of the copy's cluster, under the live load.
     cores: f64,
+    /// From `mirror resume` until both sides have been compared.
+    comparison_seconds: f64,
     promotion_seconds: f64,
 }
 
@@ -68,12 +72,14 @@ impl Mirror {
             "lag, ms",
             "worst",
             "cores",
+            "comparison, s",
             "promotion, s",
         ]);
         for it in &outcomes {
             let rates = [it.consumer_megabytes_per_second, it.history_megabytes_per_second];
             let figures = rates.into_iter().chain([it.median_lag_ms, it.worst_lag_ms]).map(number);
-            let small = [it.cores, it.promotion_seconds].map(|it| format!("{it:.2}"));
+            let small = [it.cores, it.comparison_seconds, it.promotion_seconds]
+                .map(|it| format!("{it:.2}"));
             table.push([it.source.to_string()].into_iter().chain(figures).chain(small));
         }
         publish(out, "mirror", &table, &outcomes)
@@ -99,12 +105,16 @@ impl Mirror {
             (new.hawser().context("it is Hawser")?, [&old, &new].map(Rig::bootstrap));
 
         let (megabytes, reading) = timed(|| read_back(&topics, &clusters[0]))?;
+        let catch_up = || command(copy, &["status", "old", "--wait=10m"]);
         let create = || command(copy, &["create", "old", "--from", &clusters[0]]);
-        let ((), copying) =
-            timed(|| create().and_then(|()| command(copy, &["status", "old", "--wait=10m"])))?;
+        let ((), copying) = timed(|| create().and_then(|()| catch_up()))?;
         let meter = Meter::start(new.pids().into_iter().map(|(_, pid)| pid));
         let mut lags = self.lags(&mut topics, &clusters)?;
         let cores = meter.read().cluster_cores;
+        command(copy, &["pause", "old"])?;
+        thread::sleep(PAUSE);
+        let resume = || command(copy, &["resume", "old"]).and_then(|()| catch_up());
+        let ((), comparison_seconds) = timed(resume)?;
         let ((), promotion_seconds) = timed(|| command(copy, &["promote", "old", "--wait=15s"]))?;
         read_back(&topics, &clusters[1])?;
         lags.sort_by(f64::total_cmp);
@@ -116,6 +126,7 @@ impl Mirror {
             median_lag_ms: lags[lags.len() / 2],
             worst_lag_ms: lags[lags.len() - 1],
             cores,
+            comparison_seconds,
             promotion_seconds,
         })
     }

@@ -57,7 +57,7 @@ pub fn describe(author: &Author, cluster: &Cluster, request: &Request) {
                 MirrorChange::Create(_) => "create",
                 MirrorChange::Pause => "pause",
                 MirrorChange::Resume => "resume",
-                MirrorChange::Promote => "promote",
+                MirrorChange::Promote(_) => "promote",
                 MirrorChange::Delete => "delete",
                 _ => "change",
             };

@@ -2,6 +2,7 @@
 
 mod access;
 mod comparisons;
+mod crossings;
 mod hazards;
 mod losses;
 

@@ -9,8 +9,8 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use hawser_clients::*;
 use hawser_harness::{binary, run, wait_for};
-use hawser_model::Timestamp;
-use hawser_protocol::batch::Builder;
+use hawser_model::{ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::create_topics_request::{
     CreatableTopic, CreatableTopicConfig,
@@ -18,7 +18,9 @@ use hawser_protocol::kafka::messages::create_topics_request::{
 use hawser_protocol::kafka::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
-use hawser_protocol::kafka::messages::{CreateTopicsRequest, DeleteRecordsRequest};
+use hawser_protocol::kafka::messages::{
+    CreateTopicsRequest, DeleteRecordsRequest, InitProducerIdRequest,
+};
 
 use crate::streams::{Instance, catch_up, counted};
 
@@ -335,5 +337,28 @@ fn records_from_kafka_expire_when_they_would_have_there() -> Result<()> {
 
     mirror(&new, "promote old --wait 3m")?;
     retry(|| Ledger::read(&new, "scans")?.check_holds_exactly(1..4))?;
+    new.finish()
+}
+
+#[test]
+fn a_write_after_the_promotion_does_not_pass_for_a_retry_of_a_copied_one() -> Result<()> {
+    let (old, new) = (Subject::kafka(1)?, Subject::hawser(1)?);
+    old.admin().create_topic("scans", 1)?;
+    // Kafka takes any producer id, so both clusters see the very same batch.
+    let init = InitProducerIdRequest::default().with_transactional_id(None);
+    let id = ProducerId::from_wire(*new.admin().connect(1)?.call(4, &init)?.producer_id).unwrap();
+    let stamp = Stamp { id, epoch: Default::default(), sequence: Some(Sequence::ZERO) };
+    let now = Timestamp::new(std::time::UNIX_EPOCH.elapsed()?.as_millis() as i64);
+    let batch = Builder::new().producer(stamp).record(now, None, Some(b"the same")).finish();
+    let write = |cluster: &Subject| {
+        let answer =
+            cluster.admin().connect(1)?.call(9, &produce_request("scans", [(0, &batch)]))?;
+        anyhow::Ok(answer.responses[0].partition_responses[0].base_offset)
+    };
+    assert_eq!(write(&old)?, 0);
+    mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
+    mirror(&new, "promote old --wait 3m")?;
+
+    assert_eq!([write(&new)?, write(&new)?], [1, 1]);
     new.finish()
 }
