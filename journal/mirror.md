@@ -22,6 +22,9 @@ ordinary log, and needed no change. The seams are one append, three metadata rec
 | Promotion | One metadata entry. Each leader then aborts any open transaction whose id no Hawser issues | Sealing each partition first needs a state to recover, and waits for offline partitions |
 | Retention | The copy follows the source's log start, and has none of its own | Its own would delete what the source keeps, or keep what it deletes |
 | Groups | Each coordinator copies its own, clamped to the copy's end. A flag in the record marks a copied offset, and only such a one is replaced | "Only forwards" skips records after a reset at the source. "Only while empty" rewinds a group that has moved here and is being restarted |
+| Retention after the promotion | A batch from Kafka counts as appended at its timestamp, so segments roll and expire as they would have there, in the object store too | A mark in `Origin` would need a second rule in storage and a third in tiering, and would leave a week's history in one segment. The price is that wall clocks which are all ahead hasten that expiry |
+| The way back | The promotion records each partition's *fork*. `reverse` shows what lies beyond, deletes the old topics by id, and copies them afresh | Cutting the old logs back would spare the copying. But it would be the first truncation of committed records, in replicas, producer state and objects |
+| ACLs and quotas | The mirror records those that it last saw, and removes what the source drops. A denial that Hawser cannot express stops them all | Making both clusters equal would delete this cluster's own. Copying once would miss a revocation |
 | Caught up | The command line surveys the copy over Kafka's protocol, and a broker the source | The brokers' own figures are not confirmed, and so are only for metrics |
 
 A fetcher keeps nothing. After any error it reads the last batch of the local log, has the source confirm that batch's epoch, and fetches that batch again to compare it.
@@ -36,6 +39,7 @@ A fetcher keeps nothing. After any error it reads the last batch of the local lo
 - **That a group with a member here has moved.** It may read other topics at the source, whose offsets then stood still unnoticed.
 - **That a marker needs no guard.** A transaction that only names a read-only partition would have had its marker take an offset there.
 
+- **That an old stamp is enough to expire a record.** Nothing counted as older than the cluster, and a migration's cluster is new. That floor is now set only when a salvage begins the count again.
 - **That time can tell whether a hole held a tombstone.** A copy halted if it met a hole after more than `delete.retention.ms` behind, and each batch kept how much of that was left.
   That rule needed two fixes, still missed a setting that was lowered and raised again, and halted copies that lacked nothing. The comparison replaced it.
 
@@ -67,18 +71,29 @@ The history's time runs from `create` to a successful `status`, so it includes c
 
 Those runs asked for 4 MiB of each partition, which a Hawser source sets aside whole, so a fetch brought one partition's history. Each partition's share now follows what it last brought. That has not been measured.
 
+## Hazards
+
+Eleven ways in which other mirrors have gone wrong, and the test of each. The torture variety `mirrored` adds random faults at both sites.
+
+| hazard | test |
+|---|---|
+| 1. Both clusters issue one producer id, so a new write passes for a retry | `a_write_after_the_promotion_does_not_pass_for_a_retry_of_a_copied_one` |
+| 2. Rewritten ids collide in a chain, or on the way back | `transactions_keep_their_outcomes_through_a_chain_of_sites_and_back_to_the_first` |
+| 3. A group's offset carries the source's leader epoch | `a_copied_offset_has_no_leader_epoch_lies_within_the_log_and_stays_after_the_promotion` |
+| 4. It lies beyond the copy's end | the same |
+| 5. A stale offset is copied over a live one | `groups_follow_the_source_within_the_copy_until_they_move_here` |
+| 6. A transaction is open at the failover | `a_forced_promotion_names_and_aborts_open_transactions_even_if_the_leader_dies_at_once` |
+| 7. A new leader trims what the source keeps | `live_applications_move_in_from_kafka_with_every_record_at_its_old_offset` |
+| 8. An idle partition is never trimmed | `a_copy_follows_new_topics_partitions_configs_and_log_starts` |
+| 9. The source loses its tail, and reuses offsets | `a_kafka_that_loses_expires_or_re_creates_a_topic_stops_only_that_one` |
+| 10. Both sites have written at the same offsets | `a_site_that_is_lost_fails_over_and_comes_back_with_its_offsets` |
+| 11. That fork lies in tiered data | `a_failover_is_reversed_although_its_fork_has_left_both_sites_disks_for_the_object_store` |
+
 ## Not built
 
-In the order in which it should be:
+1. **Trust that outlives a leader.** A rolling restart here has the whole copy compared again.
+2. **The way back without copying everything.**
+3. **Append times from a Hawser source,** whose history [gets a second term](bugs/retention-restarts-at-a-promotion.md) of retention.
+4. **The simulator** has no mirror.
 
-1. **Retention after the promotion** counts from the copying, so history gets up to a second term. Backdating `appended_at` to the records' timestamps is right for a Kafka source, but would
-   delete too early for a Hawser one, and the rule on tombstones reads that stamp. A mark in `Origin`, below which retention goes by timestamps alone, would do neither harm.
-2. **The way back without copying everything.** The promotion should record each partition's end. `mirror reverse` at the old site would show and set aside what lies beyond, and make its topics
-   copies. That is the first truncation of committed records, and the first writable topic to become read-only, so it needs the model checker.
-3. **`verify`.** A broker would give each source batch's `Likeness`, and compacted topics would be compared by their latest values, as replicas are.
-4. **ACLs and quotas.** Each needs a mark like that on offsets, or a revocation at the source could not be followed. A DENY that Hawser cannot express must stop the copy.
-5. **The simulator** has no mirror. The fetcher is a state machine already, so it needs only a second cluster to talk to.
-6. **The console** can draw `/api/mirrors`. Flink has not been run. A return to Kafka has no tested recipe.
-
-Known limits: a mirror yields to clients only by waiting for its own commits. A Hawser source hides a torn transaction only from `read_committed` readers, so its copy shows it. A full
-disk stops a copy's log start too.
+Known limits: a mirror yields to clients only by waiting for its own commits. A full disk stops a copy's log start too. An ACL that the source drops between a `delete` and a new `create` stays here.
