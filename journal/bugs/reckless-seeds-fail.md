@@ -46,3 +46,6 @@ and 1000000880006506, in which the check found a fork: a change without records,
 | 1000003300000318 | A broker never served again | It had seen lost decisions, and one of its disks hung while opening, so it was refused in silence. The status and the log now say so, and the simulated operator pulls the disk |
 | 1000003300002401 | A partition stayed offline after a salvage | A right wait: a dead holder and two absent replicas might have been the ISR of a lost decision. The simulated operator counted only holders, and did not declare the disk gone |
 | 1000003300003154 | No write in a siege | [A refused join held up the others](refused-join-holds-up-the-others.md) |
+
+**On `93e64449`,** 5,000 reckless seeds from 1000004400000000 passed. Ordinary seed 4620030 later failed with "a stand-in has ended a move". The controller had called a repair off, since a complete replica had rejoined,
+and had dropped only the newcomer, which was never a holder. That rule is there to keep holders, so the check now allows just this case.

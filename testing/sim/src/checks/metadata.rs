@@ -449,7 +449,17 @@ impl Checks {
                     && after.moving.is_none()
                     && after.leader == Some(replica.id)
                     && after.replicas.len() < before.replicas.len();
-                assert!(!has_ended_move, "a stand-in has ended a move: {}", change());
+                // A repair is called off once a complete replica is back. That drops no holder.
+                let is_called_off = before.holders().all(is_kept)
+                    && after.in_sync().any(|it| it.id != replica.id)
+                    && before.moving.as_ref().is_some_and(|it| {
+                        it.original.iter().all(|&id| after.replica(id).is_some())
+                    });
+                assert!(
+                    !has_ended_move || is_called_off,
+                    "a stand-in has ended a move: {}",
+                    change()
+                );
                 let leads = before.leader == Some(replica.id) && after.leader == before.leader;
                 let is_released = |it: &Replica| !is_kept(it) && after.replica(it.id).is_some();
                 let has_released = leads && before.holders().any(is_released);
