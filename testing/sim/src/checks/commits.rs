@@ -15,6 +15,9 @@ impl Checks {
     /// Someone has claimed that this is committed.
     pub(super) fn committed(&mut self, partition: PartitionId, entry: Entry) {
         let history = self.histories.entry(partition).or_default();
+        if history.outliving.contains(&entry) {
+            return;
+        }
         if let Some(known) = history.from(entry.base).next().filter(|it| it.base < entry.end()) {
             return assert!(*known == entry, "{partition} committed both {known:?} and {entry:?}");
         }

@@ -51,6 +51,8 @@ pub struct History {
     pub(crate) start: Offset,
     /// The disks may do without the records before this, since the object store has them.
     pub(super) spared_end: Offset,
+    /// Committed batches that an unclean election took from the log, and that the object store keeps.
+    pub(super) outliving: Vec<Entry>,
     /// A client has been told that all before this is gone.
     pub told_start: Offset,
     /// An unclean election may choose a replica with gaps up to here. Only a story sets this.

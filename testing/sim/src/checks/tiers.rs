@@ -27,6 +27,14 @@ pub struct Tiers {
 }
 
 impl Checks {
+    /// For a story in which an operator elects a replica that has the history only before `offset`,
+    /// although all of it is uploaded.
+    pub fn expect_uploads_to_outlive_the_log(&mut self, id: PartitionId, offset: Offset) {
+        let history = self.histories.entry(id).or_default();
+        history.outliving = history.from(offset).copied().collect();
+        self.expect_loss_from(id, offset);
+    }
+
     /// `next` follows `before` in some branch of the metadata.
     pub(super) fn tiers_published(&mut self, before: &Cluster, next: &Cluster) {
         self.tiers.dropped.extend(next.dropped_folders());
@@ -56,7 +64,8 @@ impl Checks {
 
     fn check_uploaded(&mut self, id: PartitionId, uploaded: &Uploaded, from: Offset) {
         let mut reader = Tiering::new(Limits::default(), Nonce::default());
-        let mut range = from.max(uploaded.start)..uploaded.end;
+        let outlived = self.history(id).filter(|it| !it.outliving.is_empty());
+        let mut range = outlived.map_or(from, |it| it.spared_end).max(uploaded.start)..uploaded.end;
         while !range.is_empty() {
             let (manifest, max_bytes) = (uploaded.manifest, 1 << 20);
             let read = Command::Read { manifest, range: range.clone(), max_bytes };

@@ -50,6 +50,7 @@ mod skips;
 mod slow_reads;
 mod stage;
 mod stalls;
+mod tiers;
 mod torn_transactions;
 mod transactions;
 mod truncation;

@@ -44,7 +44,11 @@ pub fn truck_with(protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim
     truck_in(setup(), protocol, settings)
 }
 
-fn truck_in(setup: Setup, protocol: Protocol, settings: &[(&'static str, &str)]) -> (Sim, Truck) {
+pub fn truck_in(
+    setup: Setup,
+    protocol: Protocol,
+    settings: &[(&'static str, &str)],
+) -> (Sim, Truck) {
     let mut sim = Sim::with(setup);
     let log = coordinate(&mut sim, Topic::TRANSACTIONS);
     let brokers = if sim.leader(log) == Some(A) { [B, C, A] } else { [A, B, C] };

@@ -1,0 +1,103 @@
+//! What is uploaded outlives the disks, and the controllers' memory of it.
+
+use super::*;
+use crate::restored_controllers::{back_up_controllers, restore_controllers};
+use crate::salvage::drop_metadata_copies;
+use crate::unclean::elect_unclean;
+
+#[test]
+fn an_unclean_election_keeps_what_is_uploaded_and_shows_no_other_history_at_its_offsets() {
+    for stranded in [0, 3, 30] {
+        let (mut sim, scans, mut truck) = tiered(&[("local.retention.ms", "-2")]);
+        let mut written = write_history(&mut sim, &mut truck, 5);
+        let cut = cut_off(&mut sim, A);
+        (0..stranded).for_each(|it| _ = sim.send(A, &Parcel::plain(scans, &format!("lost {it}"))));
+        sim.run_until_led_by_another_than(scans, A);
+        sim.kill(A, Crash);
+        sim.clear(cut);
+        written.extend((0..10).map(|it| format!("later {it}")));
+        written[5..].iter().for_each(|it| _ = sim.write(&truck.pack(it)));
+        sim.run_until(|sim| uploaded_end(sim, scans) == 15);
+        let epoch = sim.partition(scans).epoch.to_wire();
+        [B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+        sim.start(A);
+        sim.run_for(seconds(10));
+
+        sim.checks.expect_uploads_to_outlive_the_log(scans, Offset::new(5));
+        let told = elect_unclean(&mut sim, scans);
+        assert!(told.contains("the object store keeps the records before offset 15"), "{told}");
+        start_all(&mut sim);
+        let resumed = sim.write(&Parcel::plain(scans, "new"));
+        written.push("new".to_owned());
+        for _ in 0..2 {
+            assert_eq!(sim.consume(scans), written);
+            assert_eq!(end_of_epoch(&mut sim, scans, 0), Ok((0, 5)));
+            assert!(
+                end_of_epoch(&mut sim, scans, epoch).is_ok_and(|it| it.0 == epoch && it.1 >= 15)
+            );
+            sim.run_until(|sim| uploaded_end(sim, scans) > resumed);
+            sim.run_until_settled();
+            fail_over(&mut sim, scans);
+        }
+    }
+}
+
+#[test]
+fn what_is_uploaded_survives_the_loss_of_every_replica() {
+    let (mut sim, scans, mut truck) = tiered(&[]);
+    let mut written = write_history(&mut sim, &mut truck, 20);
+    offload(&mut sim, scans, 20);
+    delete_before(&mut sim, scans, 2);
+    [A, B, C].map(|it| sim.disk_holding(scans, it)).into_iter().for_each(|it| sim.destroy_disk(it));
+    sim.run_for(seconds(20));
+
+    sim.checks.expect_uploads_to_outlive_the_log(scans, Offset::ZERO);
+    elect_unclean(&mut sim, scans);
+    let resumed = sim.write(&Parcel::plain(scans, "new"));
+    written.push("new".to_owned());
+    assert_eq!(sim.consume(scans), written[2..]);
+    offload(&mut sim, scans, resumed + 1);
+    assert_eq!(sim.consume(scans), written[2..]);
+}
+
+#[test]
+fn a_batch_that_is_corrupt_on_every_disk_is_read_from_the_store() {
+    let (mut sim, scans, mut truck) = tiered(&[("local.retention.ms", "-2")]);
+    write_history(&mut sim, &mut truck, 3);
+    sim.write(&truck.pack("the victim"));
+    write_history(&mut sim, &mut truck, 3);
+    sim.run_until(|sim| uploaded_end(sim, scans) == 7);
+    for node in [A, B, C] {
+        sim.corrupt_within(sim.disk_holding(scans, node), ".journal", b"the victim");
+    }
+
+    assert_eq!(sim.consume(scans)[3], "the victim");
+    assert_eq!(local_start(&sim, scans), 4);
+    sim.audit();
+}
+
+#[test]
+fn controllers_that_have_forgotten_uploads_find_them_again_and_delete_none() {
+    for (uploaded_before, deleted) in [(0, 0), (10, 0), (10, 18)] {
+        let (mut sim, scans, mut truck) = tiered(&[]);
+        let mut written = write_history(&mut sim, &mut truck, uploaded_before);
+        offload(&mut sim, scans, uploaded_before as u64);
+        let backups = back_up_controllers(&mut sim);
+        written.extend(write_history(&mut sim, &mut truck, 20));
+        offload(&mut sim, scans, written.len() as u64);
+        delete_before(&mut sim, scans, deleted);
+        sim.run_for(seconds(2));
+
+        sim.kill(A, Blackout);
+        restore_controllers(&mut sim, &backups);
+        drop_metadata_copies(&mut sim);
+        start_all(&mut sim);
+        sim.run_for(seconds(30));
+
+        assert!(sim.checks.coverage.times("tier: looked for a later manifest") > 0);
+        let end = sim.write(&truck.pack("new")) + 1;
+        written.push("new".to_owned());
+        offload(&mut sim, scans, end);
+        assert_eq!(sim.consume(scans), written[deleted as usize..]);
+    }
+}
