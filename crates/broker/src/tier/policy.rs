@@ -3,8 +3,9 @@
 //! # Invariant
 //!
 //! Unless `remote.copy.lag.ms` says otherwise, an upload is due within [`LONGEST_WAIT`] of a commit.
-//! Each small object in a row makes the next wait longer. So whatever its topic's configs are, a slow
-//! partition soon makes only one object in that time, or in its retention if that is shorter.
+//! Each small object makes the next one wait longer, and each large one less long. So whatever its topic's
+//! configs are, a slow partition soon makes objects that are nearly large, or only one in that time, or
+//! in its retention if that is shorter.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -137,7 +138,7 @@ impl Backlog {
     ) {
         self.least_age = match bytes < view.config.settings.small_object_bytes {
             true => (self.least_age.max(SHORTEST_WAIT) * 5 / 4).min(LONGEST_WAIT),
-            false => Duration::ZERO,
+            false => self.least_age * 4 / 5,
         };
         if began.is_some() {
             (self.since, self.due_since) = (began, None);

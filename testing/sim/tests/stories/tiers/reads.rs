@@ -9,14 +9,14 @@ use super::*;
 use crate::last_replica::read_committed;
 use crate::transactions::{Truck, truck_in};
 
-/// Every answer that a client can get about the log's records.
+/// Every answer that a client can get about the log. The checks see to the records' contents.
 fn answers(sim: &mut Sim, id: PartitionId, end: u64) -> Vec<String> {
     let mut all =
         Vec::from_iter((-3..105).map(|it| format!("{it} {:?}", list_offset(sim, id, it))));
     all.extend((0..6).map(|it| format!("epoch {it} {:?}", end_of_epoch(sim, id, it))));
     for offset in 0..end + 2 {
         let batches = sim.fetch_at(sim.leader(id).unwrap(), id, offset);
-        all.push(format!("{offset} {:?}", batches.map(|it| it.first().cloned())));
+        all.push(format!("{offset} {:?}", batches.map(|it| it.first().map(|it| it.header))));
     }
     all
 }
@@ -35,9 +35,11 @@ fn every_answer_is_that_of_an_untiered_twin() {
         afflict(&mut sim, Mishap::Refused, move |node, it| epoch == 3 && is_put(node, it));
         for _ in 0..8 {
             let times = [(); 3].map(|()| hawser_model::Timestamp::new(sim.dice.number(0..=100)));
-            let add = |batch: Builder, time| batch.record(time, None, Some(&[7; 200]));
-            let batch = times.into_iter().fold(Builder::new(), add).finish();
-            [end, _] = twins.map(|id| sim.write(&Parcel::of(id, batch.clone())) + 3);
+            [end, _] = twins.map(|id| {
+                let value = format!("{id} {end:.<200}");
+                let add = |batch: Builder, time| batch.record(time, None, Some(value.as_bytes()));
+                sim.write(&Parcel::of(id, times.into_iter().fold(Builder::new(), add).finish())) + 3
+            });
         }
         compare(&mut sim, end);
         offload(&mut sim, twins[0], end.min(72));
