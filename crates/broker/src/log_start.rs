@@ -64,7 +64,8 @@ impl StartProposals {
             let log = &replica.log;
             let start = LogStart { epoch, offset: offset.min(log.committed()) };
             let partition = replica.partition;
-            (start.offset > log.earliest()).then_some(StartProposal { partition, start, reason })
+            let is_new = start.offset > log.earliest() || reason == DeletionReason::Forgotten;
+            is_new.then_some(StartProposal { partition, start, reason })
         });
         match proposal {
             Some(proposal) => self.queued.push((proposal, waiter)),

@@ -67,6 +67,9 @@ pub struct ProducerState {
     /// Whether the topic is known to keep its producers' timestamps. Otherwise a retry may need its
     /// original's log append time, which is then kept, although it makes the saved state longer.
     pub(crate) has_create_times: bool,
+    /// A tiered log's start offset. The disk records only its own, later start, and the controllers may
+    /// be restored from a backup.
+    pub(crate) tiered_start: Offset,
     /// No producer that wrote at or after this offset has been dropped from `producers`.
     remembers_from: Offset,
     /// When the last batch was appended.
@@ -96,6 +99,7 @@ struct Saved {
     index: Index,
     /// See [`Transactions::listed_from`].
     listed_from: Offset,
+    tiered_start: Offset,
 }
 
 hawser_format::schema! {
@@ -103,7 +107,7 @@ hawser_format::schema! {
         0 epochs: Epochs, 1 open: Vec<(ProducerId, Offset)>, 2 aborted: Vec<Aborted>,
         3 expired: Option<Expired>, 4 overtaken: Vec<OvertakenBatch>, 5 remembers_from: Offset,
         6 archive: Vec<Bytes> [optional], 7 listed_from: Offset [optional],
-        12 index: Index [optional],
+        12 index: Index [optional], 13 tiered_start: Offset [optional],
     }
 }
 
@@ -267,6 +271,7 @@ impl ProducerState {
             archive: archive.hashes,
             index: archive.index,
             listed_from: listed_from.unwrap_or_default(),
+            tiered_start: self.tiered_start,
         };
         hawser_format::encode_with(FeatureLevel::OLDEST, size, |part| {
             part.begin_array(2);
@@ -296,6 +301,7 @@ impl ProducerState {
     ) -> Result<bool, Unreadable> {
         let (saved, producers): SavedPart = hawser_format::decode(part)?;
         self.epochs = saved.epochs;
+        self.tiered_start = self.tiered_start.max(saved.tiered_start);
         producers.into_iter().for_each(|producer| put(&mut self.producers, producer));
         self.transactions.restore(saved.open, saved.aborted, saved.listed_from);
         let is_whole = saved.expired.is_some();

@@ -233,9 +233,10 @@ impl ReplicaManager {
         let disk = self.disks.get(hosted.slot);
         let is_in_sync = partition.in_sync().any(|replica| replica.id == replica_id);
         let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
+        let was_tiered = hosted.replica.log.tier().is_some();
+        hosted.replica.log.set_tier(topic.is_tiered().then_some(partition));
         hosted.replica.assign(partition, takes_records, now.latest);
-        if topic.is_tiered() || hosted.replica.log.tier().is_some() {
-            hosted.replica.log.set_tier(topic.is_tiered().then_some(partition));
+        if topic.is_tiered() || was_tiered {
             self.tier.follow(env, replica_id, Some(hosted));
         }
         if topic.origin.as_ref().is_some_and(|it| it.is_promoted)

@@ -63,10 +63,7 @@ impl Store {
         result: Result<Reply, Failure>,
     ) -> Option<(Result<Reply, Failure>, Option<PartitionId>)> {
         if let Err(failure) = &result {
-            if self.warning.is_due(WARN_EVERY, env.view.now()) {
-                tracing::warn!(%failure, "tiered storage has failed, and will try again");
-            }
-            self.last_failure = Some((env.view.now(), failure.to_string()));
+            self.note_failure(env.view, failure.to_string());
         }
         match self.callers.remove(&id).expect("a command is answered once") {
             Caller::Waiter(waiter) => {
@@ -75,6 +72,13 @@ impl Store {
             }
             Caller::Readers(partition) => Some((result, partition)),
         }
+    }
+
+    pub fn note_failure(&mut self, view: &View, failure: String) {
+        if self.warning.is_due(WARN_EVERY, view.now()) {
+            tracing::warn!(%failure, "tiered storage has failed, and will try again");
+        }
+        self.last_failure = Some((view.now(), failure));
     }
 
     pub fn late_failure(&self, view: &View) -> Option<String> {

@@ -65,12 +65,18 @@ impl Chore for Upload {
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
         let (verdict, log) = (self.backlog.judge(view, led, hosted), &mut hosted.replica.log);
+        let (start, earliest) = (led.partition.start.offset, log.earliest());
+        if earliest > start {
+            let (proposer, reason) =
+                (Some((&*hosted, led.partition.epoch)), DeletionReason::Forgotten);
+            work.parts.starts.propose(work.env.out, proposer, earliest, reason, Waiter::Nobody);
+            return Next::Rest(Some(WAIT_FOR_CONTROLLER));
+        }
         if is_ahead_of_metadata(led, log) || self.doubts_pointer {
             let command = Command::Discover { folder: led.folder, partition: led.id.index };
             work.store.call(work.env, command, task);
             return Next::Wait;
         }
-        let start = led.partition.start.offset;
         match verdict {
             // A new leader has yet to learn that the records before the start were committed.
             _ if log.start() < start => Next::Retry,
@@ -116,7 +122,10 @@ impl Chore for Upload {
                 (self.doubts_pointer, self.has_looked) = (false, true);
                 let log = &hosted.replica.log;
                 let Some(later) = found.filter(|it| is_later(led, log, it)) else {
-                    return accept_local_start(work, led, found);
+                    if is_ahead_of_metadata(led, log) {
+                        work.store.note_failure(work.env.view, describe_lack(led, log));
+                    }
+                    return Next::Retry;
                 };
                 self.backlog.count_from(later.end, 0, hosted);
                 later
@@ -199,20 +208,13 @@ fn is_later(led: Led, log: &Log, found: &Uploaded) -> bool {
     is_own && led.uploaded().is_none_or(|it| (found.end, found.start) > (it.end, it.start))
 }
 
-/// The store has nothing later than the metadata. So the lost decision, if any, raised a start.
-fn accept_local_start(work: &mut Work, led: Led, found: Option<Uploaded>) -> Next {
-    let hosted = work.parts.replicas.get(led.replica_id).expect("it leads");
-    let log = &hosted.replica.log;
-    match led.uploaded() {
-        _ if !is_ahead_of_metadata(led, log) => {}
-        // This is not the store that was written to.
-        Some(uploaded) if found.is_none_or(|it| it.end < uploaded.end) => {}
-        Some(uploaded) => work.proposals.advance(led, uploaded, log.start()),
-        None => {
-            let (proposer, reason) =
-                (Some((hosted, led.partition.epoch)), DeletionReason::Forgotten);
-            work.parts.starts.propose(work.env.out, proposer, log.start(), reason, Waiter::Nobody)
-        }
-    }
-    Next::Retry
+/// It may be the wrong store, so nothing is given up because a list lacks it.
+fn describe_lack(led: Led, log: &Log) -> String {
+    format!(
+        "the object store lacks records of {}-{} before offset {}. Check tiering.url, or give them \
+         up with DeleteRecords",
+        led.topic.name,
+        led.id.index,
+        log.start()
+    )
 }

@@ -23,7 +23,7 @@ pub fn advance_log_start(pending: &mut PendingImage, proposal: StartProposal) {
             topic.settings.cleanup.delete && topic.mirrored().is_none()
         }
         DeletionReason::Source => topic.mirrored().is_some(),
-        DeletionReason::Forgotten => topic.is_tiered() && partition.tiered.is_none(),
+        DeletionReason::Forgotten => topic.is_tiered(),
     };
     if is_justified && start.epoch == partition.epoch && start > partition.start {
         pending.record(Record::LogStart(id, start));

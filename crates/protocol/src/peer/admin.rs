@@ -132,7 +132,7 @@ pub enum DeletionReason {
     DeleteRecords,
     /// A mirror's source has deleted them.
     Source,
-    /// A tiered log's disks deleted them before its first upload, by a decision that is lost.
+    /// A tiered log's disk remembers their deletion, which restored controllers have forgotten.
     Forgotten,
 }
 

@@ -53,8 +53,13 @@ impl Log {
     /// Takes the partition's latest metadata. `None` if its topic is not tiered.
     pub fn set_tier(&mut self, partition: Option<&Partition>) {
         let Some(partition) = partition else { return self.tier = None };
+        // An empty log may be saving the pieces of a jump, which brings its leader's start.
+        if partition.start.offset > self.producer_state.tiered_start && self.end() > Offset::ZERO {
+            self.producer_state.tiered_start = partition.start.offset;
+            self.save();
+        }
         let tier = self.tier.get_or_insert_default();
-        tier.earliest = partition.start.offset;
+        tier.earliest = partition.start.offset.max(self.producer_state.tiered_start);
         tier.spared_end = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.spared_end());
         self.drop_spared();
     }

@@ -268,7 +268,13 @@ impl Checks {
             let latest = self.cluster().position.index;
             if (after..index).contains(&latest) {
                 let mut next = self.cluster().clone();
-                change.records.iter().for_each(|record| next.apply(record));
+                for record in &change.records {
+                    // Turning tiering off erases the local starts that this same change has raised.
+                    if matches!(record, Record::Topic { id, .. } if next.folder_of(*id).is_some()) {
+                        self.tiers_published(&self.cluster().clone(), &next);
+                    }
+                    next.apply(record);
+                }
                 next.reach(change.position);
                 self.advance(next);
                 change.records.iter().for_each(log);

@@ -81,7 +81,10 @@ impl Checks {
 
     pub(crate) fn apply_to_bucket(&mut self, request: &Request) -> Result<Response, StoreError> {
         if let Request::Delete { keys } = request {
-            for (id, object) in keys.iter().filter_map(|key| self.tiers.published.get(key)) {
+            for (id, object) in keys
+                .iter()
+                .filter_map(|key| self.tiers.published.get(key.trim_end_matches(".head")))
+            {
                 self.coverage.count("tier: an object was deleted");
                 let is_dropped = self.tiers.dropped.contains(&object.manifest.folder);
                 assert!(

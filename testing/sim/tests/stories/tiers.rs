@@ -61,7 +61,7 @@ fn offload(sim: &mut Sim, id: PartitionId, end: u64) {
 }
 
 fn objects(sim: &Sim) -> usize {
-    sim.checks.tiers.bucket.objects.len()
+    sim.checks.tiers.bucket.objects.keys().filter(|key| !key.ends_with(".head")).count()
 }
 
 fn afflict(sim: &mut Sim, mishap: Mishap, which: impl Fn(NodeId, &StoreRequest) -> bool + 'static) {

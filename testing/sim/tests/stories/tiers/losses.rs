@@ -83,6 +83,7 @@ fn controllers_that_have_forgotten_uploads_find_them_again_and_delete_none() {
         let mut written = write_history(&mut sim, &mut truck, uploaded_before);
         offload(&mut sim, scans, uploaded_before as u64);
         let backups = back_up_controllers(&mut sim);
+        let old_bucket = sim.checks.tiers.bucket.clone();
         written.extend(write_history(&mut sim, &mut truck, 20));
         offload(&mut sim, scans, written.len() as u64);
         delete_before(&mut sim, scans, deleted);
@@ -91,13 +92,42 @@ fn controllers_that_have_forgotten_uploads_find_them_again_and_delete_none() {
         sim.kill(A, Blackout);
         restore_controllers(&mut sim, &backups);
         drop_metadata_copies(&mut sim);
+        // For a while the brokers see an empty store, or an old copy of it.
+        let bucket = std::mem::replace(&mut sim.checks.tiers.bucket, old_bucket);
         start_all(&mut sim);
         sim.run_for(seconds(30));
+        assert_eq!(sim.start_offset(scans), deleted);
+        assert_eq!(sim.fetch_at(sim.leader(scans).unwrap(), scans, 19), Ok(Vec::new()));
+        assert!(lag(&mut sim, scans).failure.unwrap().contains("Check tiering.url"));
+        sim.checks.tiers.bucket = bucket;
+        sim.run_for(seconds(10));
 
         assert!(sim.checks.coverage.times("tier: looked for a later manifest") > 0);
         let end = sim.write(&truck.pack("new")) + 1;
         written.push("new".to_owned());
         offload(&mut sim, scans, end);
         assert_eq!(sim.consume(scans), written[deleted as usize..]);
+    }
+}
+
+#[test]
+fn a_deletion_that_the_controllers_have_forgotten_is_decided_again() {
+    for uploaded in [0, 10] {
+        let (mut sim, scans, mut truck) = tiered(&[]);
+        write_history(&mut sim, &mut truck, uploaded as usize);
+        offload(&mut sim, scans, uploaded);
+        let backups = back_up_controllers(&mut sim);
+        sim.object_store.set_down(true);
+        let written = write_history(&mut sim, &mut truck, 10);
+        delete_before(&mut sim, scans, uploaded + 5);
+        sim.run_for(seconds(2));
+
+        sim.kill(A, Blackout);
+        restore_controllers(&mut sim, &backups);
+        drop_metadata_copies(&mut sim);
+        sim.object_store.set_down(false);
+        start_all(&mut sim);
+        offload(&mut sim, scans, uploaded + 10);
+        assert_eq!(sim.consume(scans), written[5..]);
     }
 }
