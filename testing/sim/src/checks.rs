@@ -114,6 +114,7 @@ impl Checks {
                 }
             }
             Message::ToBroker(FromController::Snapshot(cluster)) => {
+                self.tiers_in_snapshot(cluster);
                 self.snapshot_published(cluster)
             }
             Message::ToController(FromBroker::Heartbeat(heartbeat)) => {
@@ -121,6 +122,7 @@ impl Checks {
                 heartbeat.candidates.iter().for_each(|candidate| self.candidacy_sent(candidate));
             }
             Message::ToController(FromBroker::Ask { id, request, .. }) => {
+                self.uploads_proposed(request);
                 self.order_sent(*id, request)
             }
             Message::ToController(FromBroker::Recover(consent)) => {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Cluster, Tiered, TopicFolder, Uploaded};
 use hawser_model::{Nonce, Offset, PartitionId};
+use hawser_protocol::peer::admin::{self, TierChange};
 use hawser_tiering::{
     Command, Failure, Limits, MemoryStore, Reply, Request, Response, StoreError, Tiering,
     object_key,
@@ -24,6 +25,8 @@ pub struct Tiers {
     /// The objects that a published pointer has named, by key.
     published: BTreeMap<String, (PartitionId, Uploaded)>,
     dropped: BTreeSet<TopicFolder>,
+    /// The greatest uploaded end that a leader has proposed.
+    proposed: BTreeMap<PartitionId, Offset>,
 }
 
 impl Checks {
@@ -35,12 +38,31 @@ impl Checks {
         self.expect_loss_from(id, offset);
     }
 
+    pub(super) fn uploads_proposed(&mut self, request: &admin::Request) {
+        let admin::Request::Tier(changes) = request else { return };
+        for change in changes {
+            if let TierChange::Advance(proposal) = change {
+                let end = self.tiers.proposed.entry(proposal.partition).or_default();
+                *end = proposal.tiered.uploaded.end.max(*end);
+            }
+        }
+    }
+
+    /// A snapshot in which tiering has been turned off does not show which local starts came before.
+    pub(super) fn tiers_in_snapshot(&mut self, snapshot: &Cluster) {
+        for (&id, &end) in &self.tiers.proposed {
+            if was_turned_off(id, &self.metadata.cluster, snapshot) {
+                let history = self.histories.entry(id).or_default();
+                history.deleted_end = history.deleted_end.max(end);
+            }
+        }
+    }
+
     /// `next` follows `before` in some branch of the metadata.
     pub(super) fn tiers_published(&mut self, before: &Cluster, next: &Cluster) {
         self.tiers.dropped.extend(next.dropped_folders());
         for (id, partition) in next.partitions() {
-            let generation = |it: &Cluster| it.topic(id.topic).map_or(0, |it| it.tier_generation);
-            if generation(next) > generation(before) {
+            if was_turned_off(id, before, next) {
                 self.coverage.count("tier: turned off");
                 let local_start = self.local_start(id);
                 let history = self.histories.entry(id).or_default();
@@ -127,4 +149,9 @@ impl Checks {
         });
         overdue.map_or(Ok(()), |it| Err(format!("the object store still has {it:?}")))
     }
+}
+
+fn was_turned_off(id: PartitionId, before: &Cluster, next: &Cluster) -> bool {
+    let generation = |it: &Cluster| it.topic(id.topic).map_or(0, |it| it.tier_generation);
+    generation(next) > generation(before)
 }
