@@ -37,6 +37,7 @@ use crate::replicas::PREFETCHED;
 use crate::requests::{Context, Requests, prefetch_for, written_by};
 use crate::view::Standing;
 use crate::waiter::{Outcome, Waiter};
+use crate::workers::Workers;
 
 const BETWEEN_SLICES: Duration = Duration::from_millis(1);
 
@@ -75,6 +76,11 @@ impl Broker {
         }
     }
 
+    /// Lends the steps more threads, which changes nothing but their speed.
+    pub fn employ(&mut self, workers: impl Workers + 'static) {
+        self.replicas.employ(Box::new(workers));
+    }
+
     /// Handles all the events that have arrived, if any, and appends the resulting effects to
     /// `out`. Returns the latest time by which it must be called again.
     pub fn step(
@@ -108,6 +114,7 @@ impl Broker {
             self.attach_disks();
         }
         self.replicas.take_up_slice(&mut self.shared.env());
+        self.replicas.shorten_tails(&self.shared.view);
         self.settle();
         self.advance_phase();
         self.settle();

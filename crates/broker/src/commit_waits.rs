@@ -103,19 +103,15 @@ impl CommitWaits {
         }
     }
 
-    /// Ends the waits that are decided, and tells `observe` how long each of them took.
+    /// Ends the waits that are decided, and tells `end` how each has ended and how long it took.
     pub fn settle(
         &mut self,
-        out: &mut Outbox,
         replica: &LocalReplica,
         now: Instant,
-        mut observe: impl FnMut(Duration),
+        mut end: impl FnMut(Waiter, Result<(), InDoubt>, Duration),
     ) {
         let log = &replica.log;
-        let mut finish = |wait: Wait, result| {
-            observe(now - wait.since);
-            out.wake(wait.waiter, Outcome::Committed(result));
-        };
+        let mut finish = |wait: Wait, result| end(wait.waiter, result, now - wait.since);
         while let Some(wait) = self.waits.pop_front_if(|wait| wait.last < log.committed()) {
             let result = if wait.is_in(log) { Ok(()) } else { Err(InDoubt::Unknown) };
             finish(wait, result);
@@ -158,7 +154,8 @@ mod tests {
         let last = leader.append(log, batch(), Timestamp::new(0));
         waits.add(log, last, Instant::default(), SECOND, waiter(1));
         let ended = times.map(|time| {
-            waits.settle(&mut out, &replica, Instant::default() + time, drop);
+            let end = |waiter, result, _| out.wake(waiter, Outcome::Committed(result));
+            waits.settle(&replica, Instant::default() + time, end);
             woken(&mut out)
         });
         (ended, waits.has_overdue_batch(&replica.log))

@@ -27,6 +27,10 @@ pub struct Compacting {
 }
 
 impl Compacting {
+    pub fn is_active(&self) -> bool {
+        self.settings.is_some() || self.are_settings_confirmed
+    }
+
     /// Advances the replica's compaction. Returns a command for the disk, which must be submitted
     /// after the changes that this call queues in the log.
     pub fn settle(

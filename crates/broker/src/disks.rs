@@ -25,7 +25,7 @@ use hawser_model::metadata::{self, Cluster, DiskState, Witness};
 use hawser_model::{DiskId, Instant, Offset, Timestamp};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
-use hawser_storage::{Command, FetchPart, Priority, ReadError, TimeQuery, WorkQueue};
+use hawser_storage::{Command, FetchPart, Priority, ReadError, Ticket, TimeQuery, WorkQueue};
 
 use crate::clock::Every;
 use crate::env::Env;
@@ -39,6 +39,7 @@ use copies::Copies;
 pub use disk::Disk;
 use disk::Stage;
 use final_commits::FinalCommits;
+pub use writes::Staged;
 
 const TELL_TIME_EVERY: Duration = Duration::from_millis(200);
 
@@ -95,6 +96,12 @@ impl Disks {
 
     pub fn working(&self) -> impl Iterator<Item = (DiskSlot, DiskId)> {
         self.disks.iter().filter_map(|(&slot, disk)| Some((slot, disk.working()?)))
+    }
+
+    /// The ticket that each working disk's next write will have, by ascending slot.
+    pub fn next_tickets(&mut self) -> impl Iterator<Item = (DiskSlot, Ticket)> {
+        let working = self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some());
+        working.map(|(&slot, disk)| (slot, disk.writes().next_ticket()))
     }
 
     pub fn slot_of(&self, id: DiskId) -> Option<DiskSlot> {

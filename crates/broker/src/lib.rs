@@ -59,6 +59,7 @@ mod tick_budget;
 mod tier;
 mod view;
 mod waiter;
+mod workers;
 
 pub use broker::Broker;
 pub use config::{Config, ListenerId, Security, Settings};
@@ -71,3 +72,4 @@ pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRe
 pub use producer_ids::ProducerIdKey;
 pub use recovered_disk::RecoveredDisk;
 pub use requests::admin::acls::filter::Fields as AclFields;
+pub use workers::{Job, Workers};

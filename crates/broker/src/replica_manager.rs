@@ -8,7 +8,9 @@
 //! The broker hosts exactly the replicas that its metadata places on its working disks, each in the
 //! role that the metadata gives it, but for those that [wait for their first](assigning). By the end of a step, every touched replica has been settled.
 
+mod agenda;
 mod assigning;
+mod chores;
 mod disk_events;
 mod mending;
 mod paging;
@@ -33,7 +35,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{DeletionReason, Request};
 use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
-use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull, Step};
+use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull};
 
 use crate::backfills::Backfills;
 use crate::clock::Every;
@@ -44,15 +46,17 @@ use crate::event::ConnectionId;
 use crate::log_start::{StartProposals, proposing_epoch};
 use crate::metrics::WaitHistogram;
 use crate::overload_detector::OverloadDetector;
-use crate::replicas::{Hosted, Leading, Replicas};
+use crate::replicas::{Hosted, Leading, Replicas, SHARDS};
 use crate::stream::{Feeds, Pulls};
 use crate::tail_budget::TailBudget;
 use crate::tier::Tier;
 use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
+use crate::workers::Workers;
+use agenda::Agenda;
 use passed_over::PassedOver;
 use reports::Reports;
-use settling::Agenda;
+use settling::Settled;
 
 /// How long a compacted replica waits to hear from the controller that its settings are current.
 const WAIT_FOR_SETTINGS: Duration = Duration::from_secs(5);
@@ -77,6 +81,8 @@ pub struct ReplicaManager {
     tails: TailBudget,
     overload_detector: OverloadDetector,
     agenda: Agenda,
+    /// Empty except while the replicas are settled.
+    settled: [Settled; SHARDS],
     reports: Reports,
     commit_latency: WaitHistogram,
     /// The partitions whose bounds or leader have changed, for the fetches that wait on them.
@@ -243,6 +249,10 @@ impl ReplicaManager {
 
 /// What the broker's step drives.
 impl ReplicaManager {
+    pub fn employ(&mut self, workers: Box<dyn Workers>) {
+        self.replicas.employ(workers);
+    }
+
     pub fn take_pull(&mut self, env: &mut Env, from: NodeId, pull: Pull) {
         if self.feeds.take_pull(env, &mut self.replicas, from, pull) {
             self.confirmations.recheck();
@@ -250,16 +260,10 @@ impl ReplicaManager {
     }
 
     pub fn take_feed(&mut self, env: &Env, from: NodeId, feed: Feed) {
-        let admit = |hosted: &Hosted, step: &mut Step, bytes| {
-            if let Step::Accept { keep, .. } = step {
-                *keep = self.passed_over.before_cut(env.view, &mut self.disks, hosted, *keep);
-            }
-            // A follower that is known to lack space is sent only what commits cannot do without.
-            let has_asked = hosted.replica.follower().is_some_and(|it| it.has_free_space);
-            bytes == 0 || !has_asked || self.disks.get(hosted.slot).draw_credit(bytes)
+        let before_cut = |disks: &mut Disks, hosted: &Hosted, keep| {
+            self.passed_over.before_cut(env.view, disks, hosted, keep)
         };
-        let in_conflict = |replica_id| self.reports.changed(replica_id);
-        self.pulls.take_feed(env, &mut self.replicas, from, feed, admit, in_conflict);
+        self.pulls.take_feed(env, &mut self.replicas, &mut self.disks, from, feed, before_cut);
     }
 
     pub fn take_backlog_report(&mut self, view: &View, from: NodeId, report: BacklogReport) {
@@ -433,10 +437,14 @@ impl ReplicaManager {
         self.disks.save_metadata(&view.cluster, holds_writes);
     }
 
-    /// Sends what the step has staged as one write to each disk, and frees memory.
+    /// Has the replicas free what earlier steps have committed beyond the budget, once they are settled.
+    pub fn shorten_tails(&mut self, view: &View) {
+        self.tails.enforce(&mut self.replicas, view.config.settings.tail_bytes, view.now());
+    }
+
+    /// Sends what the step has staged as one write to each disk.
     pub fn submit(&mut self, env: &mut Env) {
         assert!(self.is_settled(), "the disks' writes would lack an unsettled replica's changes");
-        self.tails.enforce(&mut self.replicas, env.view.config.settings.tail_bytes, env.view.now());
         self.disks.submit(env);
     }
 }

@@ -1,4 +1,5 @@
 //! The table of the replicas that this broker hosts, which tracks the ones that have changed.
+//! It is divided into [shards](shard), so that several threads can settle it.
 //!
 //! # Invariant
 //!
@@ -6,14 +7,14 @@
 //! replica (marks it as dirty), and from [`Replicas::settle_touched`], which is where it is settled.
 //! The few changes that have no consequences to settle each have a method of their own.
 
-mod ahead;
+mod shard;
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, LeaderGaps, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId, Retention,
+    Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, PartitionId, ReplicaId, Retention,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -21,10 +22,16 @@ use hawser_protocol::peer::pull::{Follow, Step};
 use hawser_replication::{Leader, LocalReplica, Log};
 use hawser_storage::Neighbourhood;
 
-pub use self::ahead::{Ahead, PREFETCHED};
+use self::shard::Shard;
+pub use self::shard::{PREFETCHED, Post};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
+use crate::workers::{Job, Workers};
+
+/// The same on every machine, so that each behaves as the simulator does. There are more than
+/// threads, so that a thread which begins late is given less.
+pub const SHARDS: usize = 8;
 
 const TOUCHES_PER_TICK: usize = 4000;
 
@@ -88,11 +95,9 @@ pub struct Feeder<'a> {
 
 #[derive(Default)]
 pub struct Replicas {
-    hosted: Map<ReplicaId, Box<Hosted>>,
-    touched: Vec<ReplicaId>,
+    shards: [Shard; SHARDS],
+    workers: Box<dyn Workers>,
     to_touch: Vec<ReplicaId>,
-    /// The sum of every replica's `producer_bytes`.
-    producer_bytes: usize,
     followers_read_until: Cell<Instant>,
 }
 
@@ -157,22 +162,62 @@ impl Feeder<'_> {
     }
 }
 
+/// The ids of a broker's replicas often have a stride in common, so they are hashed.
+fn shard_of(replica_id: ReplicaId) -> usize {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    (replica_id.get().wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - SHARDS.ilog2())) as usize
+}
+
 impl Replicas {
+    pub fn employ(&mut self, workers: Box<dyn Workers>) {
+        self.workers = workers;
+    }
+
+    fn hosted(&self) -> impl Iterator<Item = &Hosted> {
+        self.shards.iter().flat_map(|it| it.hosted.values().map(Box::as_ref))
+    }
+
+    fn get_mut(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
+        self.shards[shard_of(replica_id)].hosted.get_mut(&replica_id).map(Box::as_mut)
+    }
+
+    /// The replica's shard, once that has taken all its posts.
+    fn caught_up(&mut self, replica_id: ReplicaId) -> &mut Shard {
+        let shard = &mut self.shards[shard_of(replica_id)];
+        shard.take_posts();
+        shard
+    }
+
+    /// The replica takes this when it is settled, or is made to catch up.
+    pub fn post(&mut self, replica_id: ReplicaId, post: Post) {
+        self.shards[shard_of(replica_id)].posts.push((replica_id, post));
+    }
+
+    /// Has a replica take its posts, which it must before its role or its subscriptions change.
+    pub fn catch_up(&mut self, replica_id: ReplicaId) {
+        self.caught_up(replica_id);
+    }
+
+    /// Takes no more than the first [`PREFETCHED`].
+    pub fn prefetch(&self, replica_ids: impl Iterator<Item = ReplicaId>) {
+        shard::prefetch_all(replica_ids.filter_map(|it| self.get(it)));
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &LocalReplica> {
-        self.hosted.values().map(|hosted| &hosted.replica)
+        self.hosted().map(|hosted| &hosted.replica)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = ReplicaId> {
-        self.hosted.keys().copied()
+        self.shards.iter().flat_map(|it| it.hosted.keys().copied())
     }
 
     pub fn on_disk(&self, slot: DiskSlot) -> Vec<(PartitionId, ReplicaId)> {
-        let there = self.hosted.values().filter(|hosted| hosted.slot == slot);
+        let there = self.hosted().filter(|hosted| hosted.slot == slot);
         there.map(|hosted| (hosted.replica.partition, hosted.replica.id)).collect()
     }
 
     pub fn get(&self, replica_id: ReplicaId) -> Option<&Hosted> {
-        self.hosted.get(&replica_id).map(Box::as_ref)
+        self.shards[shard_of(replica_id)].hosted.get(&replica_id).map(Box::as_ref)
     }
 
     pub fn log(&self, replica_id: ReplicaId) -> Option<&Log> {
@@ -201,12 +246,12 @@ impl Replicas {
     }
 
     pub fn count(&self) -> usize {
-        self.hosted.len()
+        self.shards.iter().map(|it| it.hosted.len()).sum()
     }
 
     /// The memory that the producers of all replicas take, in bytes.
     pub fn producer_bytes(&self) -> usize {
-        self.producer_bytes
+        self.shards.iter().map(|it| it.producer_bytes).sum()
     }
 
     pub fn add(&mut self, hosted: impl Into<Box<Hosted>>) {
@@ -214,17 +259,20 @@ impl Replicas {
         self.remove(hosted.replica.id);
         (hosted.is_watched, hosted.is_unnoted) = (false, false);
         hosted.producer_bytes = hosted.replica.log.producer_state().memory_bytes();
-        self.producer_bytes += hosted.producer_bytes;
-        self.hosted.insert(hosted.replica.id, hosted);
+        let shard = self.caught_up(hosted.replica.id);
+        shard.producer_bytes += hosted.producer_bytes;
+        shard.hosted.insert(hosted.replica.id, hosted);
     }
 
     pub fn remove(&mut self, replica_id: ReplicaId) -> Option<Box<Hosted>> {
-        self.hosted.remove(&replica_id).inspect(|it| self.producer_bytes -= it.producer_bytes)
+        let shard = self.caught_up(replica_id);
+        shard.hosted.remove(&replica_id).inspect(|it| shard.producer_bytes -= it.producer_bytes)
     }
 
     /// Returns a replica for editing, and touches it so that this step settles it.
     pub fn edit(&mut self, replica_id: ReplicaId) -> Option<&mut Hosted> {
-        Some(self.hosted.get_mut(&replica_id)?.touch(&mut self.touched))
+        let shard = &mut self.shards[shard_of(replica_id)];
+        Some(shard.hosted.get_mut(&replica_id)?.touch(&mut shard.touched))
     }
 
     pub fn edit_or_add(
@@ -232,7 +280,8 @@ impl Replicas {
         replica_id: ReplicaId,
         new: impl FnOnce() -> Hosted,
     ) -> &mut Hosted {
-        self.hosted.entry(replica_id).or_insert_with(|| Box::new(new())).touch(&mut self.touched)
+        let shard = self.caught_up(replica_id);
+        shard.hosted.entry(replica_id).or_insert_with(|| Box::new(new())).touch(&mut shard.touched)
     }
 
     pub fn edit_leader(&mut self, replica_id: ReplicaId) -> Option<(&mut Leader, &mut Log)> {
@@ -243,13 +292,10 @@ impl Replicas {
         self.edit(replica_id);
     }
 
-    /// Touches a watched replica, unless what it was watched for is over, as a commit usually is.
-    pub fn end_watch(&mut self, replica_id: ReplicaId) {
-        let Some(hosted) = self.hosted.get_mut(&replica_id) else { return };
-        hosted.is_watched = false;
-        if hosted.needs_watching {
-            hosted.touch(&mut self.touched);
-        }
+    /// Like [`Self::edit_leader`], for a change in who follows it.
+    pub fn edit_subscriptions(&mut self, replica_id: ReplicaId) -> Option<(&mut Leader, &mut Log)> {
+        self.catch_up(replica_id);
+        self.edit_leader(replica_id)
     }
 
     /// For a caller that runs after this step's settling, or has very many replicas to touch. The latest
@@ -265,65 +311,55 @@ impl Replicas {
 
     /// A leader that has a commit waiting is watched, so settling it can wait.
     pub fn unsubscribe(&mut self, leader: ReplicaId, follower: ReplicaId) {
-        if let Some((role, _)) = self.hosted.get_mut(&leader).and_then(|it| it.replica.as_leader())
-        {
+        self.catch_up(leader);
+        if let Some((role, _)) = self.get_mut(leader).and_then(|it| it.replica.as_leader()) {
             role.unsubscribe(follower);
             self.touch_later(leader);
         }
     }
 
+    /// Whether any replica is touched, or has a post to take.
     pub fn any_touched(&self) -> bool {
-        !self.touched.is_empty()
+        self.shards.iter().any(|it| it.visits_due() > 0)
     }
 
-    /// Calls `settle` on each touched replica, in the order in which they were touched.
-    pub fn settle_touched(&mut self, mut settle: impl FnMut(&mut Hosted)) {
-        // A few replicas are still in the cache from their edits.
-        let mut touched = std::mem::take(&mut self.touched);
-        for (place, &replica_id) in touched.iter().enumerate() {
-            if touched.len() > 4 * PREFETCHED && place.is_multiple_of(PREFETCHED) {
-                self.prefetch(touched[place..].iter().copied());
-            }
-            if let Some(hosted) = self.hosted.get_mut(&replica_id) {
-                hosted.is_touched = false;
-                settle(hosted);
-                let bytes = hosted.replica.log.producer_state().memory_bytes();
-                self.producer_bytes -= std::mem::replace(&mut hosted.producer_bytes, bytes);
-                self.producer_bytes += bytes;
-            }
-        }
-        touched.clear();
-        self.touched = touched;
+    /// Delivers the posts, and calls `settle` on each touched replica, with its shard's results.
+    pub fn settle_touched<T: Send>(
+        &mut self,
+        results: &mut [T; SHARDS],
+        settle: impl Fn(&mut Hosted, &mut T) + Sync,
+    ) {
+        let (visits, settle) = (self.shards.iter().map(Shard::visits_due).sum(), &settle);
+        let mut results = results.iter_mut();
+        let mut jobs = self.shards.each_mut().map(|shard| {
+            let results = results.next().expect("each shard has results");
+            move || shard.settle(|hosted| settle(hosted, results))
+        });
+        self.workers.run(&mut jobs.each_mut().map(|job| job as Job), visits);
     }
 
     pub fn feeder(&mut self, replica_id: ReplicaId) -> Option<Feeder<'_>> {
-        let (leader, log) = self.hosted.get_mut(&replica_id)?.replica.as_leader()?;
+        let (leader, log) = self.get_mut(replica_id)?.replica.as_leader()?;
         Some(Feeder { leader, log })
     }
 
     /// A follower's request to follow its leader, and the broker to send that to.
     pub fn ask_to_follow(&mut self, replica_id: ReplicaId) -> Option<(NodeId, Follow)> {
-        let hosted = self.hosted.get_mut(&replica_id)?;
+        self.catch_up(replica_id);
+        let hosted = self.get_mut(replica_id)?;
         let partition = hosted.replica.partition;
         let (follower, log) = hosted.replica.as_follower()?;
         Some((follower.leader, follower.ask(log, partition, hosted.disk_session)))
     }
 
-    /// Frees the memory of a replica's committed batches before `end`.
-    pub fn evict(&mut self, replica_id: ReplicaId, end: Offset) {
-        if let Some(hosted) = self.hosted.get_mut(&replica_id) {
-            hosted.replica.log.forget_before(end);
-        }
-    }
-
     /// Returns false if the replica is not hosted here.
     pub fn set_size(&mut self, replica_id: ReplicaId, bytes: u64) -> bool {
-        self.hosted.get_mut(&replica_id).map(|hosted| hosted.bytes = bytes).is_some()
+        self.get_mut(replica_id).map(|hosted| hosted.bytes = bytes).is_some()
     }
 
     /// A replica, and how many bytes it has committed since the last call. If none, its queues shrink.
     pub fn take_traffic(&mut self, replica_id: ReplicaId) -> Option<(&Hosted, u64)> {
-        let hosted = self.hosted.get_mut(&replica_id)?;
+        let hosted = self.get_mut(replica_id)?;
         let weight = hosted.replica.log.committed_weight();
         let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
         if traffic == 0 {
@@ -336,8 +372,11 @@ impl Replicas {
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::Timestamp;
+    use hawser_storage::Ticket;
+
     use super::*;
-    use crate::fixtures::{REPLICA, SLOT, leader_of, partition};
+    use crate::fixtures::{REPLICA, SLOT, batch, leader_of, partition};
 
     #[test]
     fn a_replica_is_settled_once_however_often_it_was_edited_and_not_at_all_otherwise() {
@@ -346,11 +385,34 @@ mod tests {
         replicas.set_size(REPLICA, 100);
         assert!(!replicas.any_touched());
 
-        let mut settled = Vec::new();
+        let mut settled: [Vec<_>; SHARDS] = Default::default();
         for _ in 0..2 {
             assert!(replicas.edit(REPLICA).is_some() && replicas.edit_leader(REPLICA).is_some());
-            replicas.settle_touched(|hosted| settled.push(hosted.replica.id));
+            replicas
+                .settle_touched(&mut settled, |hosted, settled| settled.push(hosted.replica.id));
         }
-        assert_eq!(settled, [REPLICA; 2]);
+        assert_eq!(settled.concat(), [REPLICA; 2]);
+    }
+
+    #[test]
+    fn a_replica_takes_its_posts_before_it_leaves() {
+        let (mut replicas, mut replica) = (Replicas::default(), leader_of(&partition()));
+        let (leader, log) = replica.as_leader().unwrap();
+        leader.append(log, batch(), Timestamp::new(0));
+        log.take_changes(Ticket(1), &mut Vec::new());
+        replicas.add(Hosted::new(replica, SLOT, Nonce::default(), 0));
+
+        replicas.post(REPLICA, Post::Fsynced(Ticket(1)));
+        assert!(replicas.any_touched());
+        assert_eq!(replicas.remove(REPLICA).unwrap().replica.log.on_disk().end.get(), 1);
+    }
+
+    #[test]
+    fn ids_with_a_common_stride_are_spread_over_all_shards() {
+        for stride in 1..500 {
+            let mut counts = [0; SHARDS];
+            (0..800).for_each(|it| counts[shard_of(ReplicaId::new(it * stride))] += 1);
+            assert!(counts.iter().all(|it| (50..150).contains(it)), "{stride}: {counts:?}");
+        }
     }
 }

@@ -5,5 +5,5 @@
 mod feeds;
 mod pulls;
 
-pub use feeds::{Feeds, Probe};
+pub use feeds::{Fed, Feeds, Probe};
 pub use pulls::Pulls;

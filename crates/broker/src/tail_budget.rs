@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 
-use crate::replicas::Replicas;
+use crate::replicas::{Post, Replicas};
 
 /// A batch is evicted after this long even within the budget, so that an idle broker frees the
 /// memory.
@@ -41,7 +41,7 @@ impl TailBudget {
             .pop_front_if(|it| self.total_bytes > limit_bytes as u64 || now - it.at > LONGEST_STAY)
         {
             self.total_bytes -= oldest.bytes;
-            replicas.evict(oldest.replica_id, oldest.end);
+            replicas.post(oldest.replica_id, Post::Evict(oldest.end));
             if self.charges.is_empty() {
                 self.charges.shrink_to_fit();
             }

@@ -24,6 +24,7 @@ use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::relay::Relay;
 use crate::tiering::Tiering;
+use crate::workers::Workers;
 
 pub struct BrokerLoop {
     pub events: Mailbox<Event>,
@@ -47,6 +48,7 @@ pub struct BrokerLoop {
 impl BrokerLoop {
     pub async fn run(mut self, config: hawser_broker::Config) {
         let mut broker = Broker::new(config, clock::now());
+        broker.employ(Workers::for_this_machine());
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
         let mut configs = crate::dynamic::Watch::default();

@@ -59,6 +59,7 @@ mod threads;
 mod tiering;
 mod tls;
 mod usage;
+mod workers;
 
 pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;

@@ -73,6 +73,16 @@ impl Peer {
         self.subscription.as_ref()?.progress
     }
 
+    /// What is waiting to be sent to the follower.
+    pub fn pending(&self, log: &Log) -> Option<Pending> {
+        self.subscription.as_ref()?.pending(log, self.is_electable())
+    }
+
+    /// The least size of the follower's next step, if it is electable and that step is an append.
+    pub fn next_append_bytes(&self, log: &Log) -> Option<usize> {
+        self.subscription.as_ref().filter(|_| self.is_electable())?.next_append_bytes(log)
+    }
+
     /// The end of the follower's fsynced log. `None` until it has adopted the leader's epoch.
     fn durable(&self) -> Option<Offset> {
         self.progress().filter(|progress| progress.adopted).map(|progress| progress.durable)
@@ -336,9 +346,7 @@ impl Leader {
 
     /// The followers that have something waiting to be sent to them.
     pub fn pending<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = (&'a Peer, Pending)> {
-        self.peers.iter().filter_map(|peer| {
-            Some((peer, peer.subscription.as_ref()?.pending(log, peer.is_electable())?))
-        })
+        self.peers.iter().filter_map(|peer| Some((peer, peer.pending(log)?)))
     }
 
     pub fn pending_for<'a>(

@@ -21,8 +21,7 @@ use crate::metrics::WaitHistogram;
 #[derive(Default)]
 pub struct Writes {
     last_ticket: Ticket,
-    staged: Vec<Change>,
-    staged_replicas: Vec<ReplicaId>,
+    staged: Staged,
     /// A write that waits for the copy of the metadata, and the commands behind it.
     held: VecDeque<Command>,
     awaiting_fsync: VecDeque<Write>,
@@ -43,6 +42,28 @@ struct Write {
     replicas: Vec<ReplicaId>,
 }
 
+/// Changes for a disk's next write.
+#[derive(Default)]
+pub struct Staged {
+    changes: Vec<Change>,
+    replicas: Vec<ReplicaId>,
+    record_bytes: usize,
+}
+
+impl Staged {
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub fn take_changes_of(&mut self, replica: &mut LocalReplica, ticket: Ticket) {
+        let earlier = self.changes.len();
+        if replica.log.take_changes(ticket, &mut self.changes) {
+            self.replicas.push(replica.id);
+            self.record_bytes += self.changes[earlier..].iter().map(record_bytes).sum::<usize>();
+        }
+    }
+}
+
 impl Writes {
     /// How long the oldest write has waited for the disk's fsync.
     pub fn backlog(&self, now: Instant) -> Duration {
@@ -55,7 +76,7 @@ impl Writes {
         self.awaiting_fsync.iter_mut().flat_map(|it| &mut it.since).for_each(|it| *it = now);
     }
 
-    fn next_ticket(&self) -> Ticket {
+    pub fn next_ticket(&self) -> Ticket {
         Ticket(self.last_ticket.0 + 1)
     }
 
@@ -74,14 +95,23 @@ impl Writes {
     pub fn stage(&mut self, change: Change) {
         assert!(!self.is_closed, "the mark of a clean shutdown is a disk's last write");
         self.is_closed = matches!(change, Change::Close { .. });
-        self.staged.push(change);
+        self.staged.record_bytes += record_bytes(&change);
+        self.staged.changes.push(change);
     }
 
     pub fn stage_changes_of(&mut self, replica: &mut LocalReplica) {
-        if replica.log.take_changes(self.next_ticket(), &mut self.staged) {
-            assert!(!self.is_closed, "the mark of a clean shutdown is a disk's last write");
-            self.staged_replicas.push(replica.id);
-        }
+        let mut staged = Staged::default();
+        staged.take_changes_of(replica, self.next_ticket());
+        self.stage_all(&mut staged);
+    }
+
+    /// Empties `more`, whose changes must have been taken for the next ticket.
+    pub fn stage_all(&mut self, more: &mut Staged) {
+        let is_open = !self.is_closed || more.is_empty();
+        assert!(is_open, "the mark of a clean shutdown is a disk's last write");
+        self.staged.changes.append(&mut more.changes);
+        self.staged.replicas.append(&mut more.replicas);
+        self.staged.record_bytes += std::mem::take(&mut more.record_bytes);
     }
 
     /// Whether the disk has yet to be given this feature level. It then counts as given.
@@ -94,12 +124,11 @@ impl Writes {
         if self.staged.is_empty() {
             return;
         }
-        let (ticket, replicas) = (self.next_ticket(), std::mem::take(&mut self.staged_replicas));
-        let record_bytes = self.staged.iter().map(record_bytes).sum();
+        let ticket = self.next_ticket();
+        let Staged { changes, replicas, record_bytes } = std::mem::take(&mut self.staged);
         self.last_ticket = ticket;
         self.unsynced_bytes += record_bytes;
         self.awaiting_fsync.push_back(Write { ticket, since: None, record_bytes, replicas });
-        let changes = std::mem::take(&mut self.staged);
         self.hold(Command::Write { ticket, witness, changes });
     }
 

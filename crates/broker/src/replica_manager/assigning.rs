@@ -90,6 +90,7 @@ impl ReplicaManager {
         replicas: Vec<(PartitionId, ReplicaId)>,
     ) {
         for (done, (id, replica_id)) in replicas.into_iter().enumerate() {
+            self.replicas.catch_up(replica_id);
             let has_room = done < env.view.config.settings.slice_replicas;
             match has_room || !self.can_wait(env.view, id, replica_id) {
                 true => self.reconcile(env, id, replica_id),

@@ -11,8 +11,7 @@ use crate::env::Env;
 use crate::event::DiskSlot;
 use crate::input::DiskEvent;
 use crate::metadata::Affected;
-use crate::replicas::Ahead;
-use crate::replicas::Hosted;
+use crate::replicas::{Hosted, Post};
 
 /// A step attaches no further disk once it has this many slices of replicas.
 const SLICES_ATTACHED: usize = 80;
@@ -44,14 +43,11 @@ impl ReplicaManager {
         let (path, now) = (disk.path(), env.view.now());
         match completion {
             Completion::Durable { ticket, .. } => {
-                let mut written = Vec::new();
-                disk.take_durable(ticket, now, |replica_id| written.push(replica_id));
-                let (is_live, mut written) = (!written.is_empty(), Ahead::of(written));
-                while let Some(replica_id) = written.next(&self.replicas, |it| Some(*it)) {
-                    if let Some(hosted) = self.replicas.edit(replica_id) {
-                        hosted.replica.log.fsynced(ticket);
-                    }
-                }
+                let mut is_live = false;
+                disk.take_durable(ticket, now, |replica_id| {
+                    is_live = true;
+                    self.replicas.post(replica_id, Post::Fsynced(ticket));
+                });
                 // A write that only deletes keeps no client waiting.
                 if is_live {
                     self.backfills.note_live_write(now);

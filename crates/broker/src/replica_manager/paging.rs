@@ -16,16 +16,21 @@ use crate::waiter::{Outcome, ReplicaTask};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-pub fn read_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
-    let (replica_id, log) = (hosted.replica.id, &hosted.replica.log);
-    let Some(leader) = hosted.replica.leader() else { return };
+/// The page to read now, and the leader's epoch.
+pub fn due_page(hosted: &Hosted) -> Option<(LeaderEpoch, u32)> {
+    let (leader, log) = (hosted.replica.leader()?, &hosted.replica.log);
     // Producers ask for a missing page over and over, until a follower has jumped and can take over.
     let for_follower = || leader.awaited_page(log);
     let urgent = log.has_missing_page().then(for_follower).flatten();
     let wanted = urgent.or_else(|| log.wanted_page()).or_else(for_follower);
-    if let Some(number) = wanted.filter(|_| hosted.page_read.is_none() && log.are_pages_durable()) {
-        hosted.page_read = Some((leader.epoch(), number));
-        let task = ReplicaTask::ReadPage { replica_id, epoch: leader.epoch(), number };
+    let number = wanted.filter(|_| hosted.page_read.is_none() && log.are_pages_durable())?;
+    Some((leader.epoch(), number))
+}
+
+pub fn read_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
+    if let Some((epoch, number)) = due_page(hosted) {
+        hosted.page_read = Some((epoch, number));
+        let task = ReplicaTask::ReadPage { replica_id: hosted.replica.id, epoch, number };
         disks.read_page(env, hosted, number, task.into());
     }
 }

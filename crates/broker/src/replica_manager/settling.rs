@@ -1,172 +1,192 @@
 //! Settles each replica that a step has touched: advances its high watermark, and passes its
 //! changes to its disk, its peers and its clients.
 //!
+//! The shards are settled side by side. Each changes only its own replicas, and lists what follows
+//! for the rest of the broker. Those lists are then passed on in the order of the shards.
+//!
 //! # Invariant
 //!
 //! A settled replica has nothing left to tell its disk, its peers, or waiting Fetch and Produce
 //! requests. If the passing of time alone could change that, the replica is *watched*, and so is
 //! settled again at the next tick.
 
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, ReplicaId};
+use hawser_model::{ClusterNow, Instant, NodeId, Offset, PartitionId, ReplicaId};
+use hawser_protocol::peer::control::Proposal;
+use hawser_protocol::peer::pull::Progress;
+use hawser_storage::Ticket;
 
-use super::{ReplicaManager, paging, producer_memory, scanning};
-use crate::clock::Every;
+use super::ReplicaManager;
+use super::chores::has_chores;
+use crate::disks::Staged;
 use crate::env::Env;
-use crate::replicas::{Hosted, Replicas};
-use crate::tick_budget::TickBudget;
+use crate::event::DiskSlot;
+use crate::replicas::Hosted;
+use crate::stream::{Fed, Feeds};
 use crate::view::View;
+use crate::waiter::{InDoubt, Outcome, Waiter};
 
-/// How often the high watermark is written to disk for a replica that has no other write to carry
-/// it.
-const NOTE_COMMITS_EVERY: Duration = Duration::from_secs(1);
-
-/// Limits how fast producer state is saved, since replicas with many producers tend to be due at
-/// the same time. Saving this much takes about a twentieth of the broker thread's time.
-const SAVED_BYTES_PER_TICK: usize = 512 << 10;
-
-/// The work that settling leaves for later ticks.
-#[derive(Default)]
-pub struct Agenda {
-    /// The replicas to touch at the next tick, since the passing of time alone may change them.
-    watched: Vec<ReplicaId>,
-    /// The replicas whose latest high watermark has not been written to disk yet.
-    unnoted: Vec<ReplicaId>,
-    note_commits: Every,
-    saving: TickBudget<SAVED_BYTES_PER_TICK>,
+/// All that settling may read, besides the replica.
+struct Settling<'a> {
+    view: &'a View,
+    feeds: &'a Feeds,
+    now: ClusterNow,
+    overload_time: Instant,
+    /// The ticket of each disk's next write, by ascending slot.
+    tickets: Vec<(DiskSlot, Ticket)>,
+    are_followers_read: bool,
+    has_ticked: bool,
 }
 
-impl Agenda {
-    pub fn tick(&mut self, replicas: &mut Replicas, view: &View) {
-        self.saving.tick();
-        // Followers cannot refuse producers, so far over the budget this work is not rationed.
-        if producer_memory::is_far_over_budget(view, replicas) {
-            producer_memory::relieve(view, replicas);
-        } else if self.saving.has_remaining() {
-            self.saving.spend(producer_memory::relieve(view, replicas));
-        }
-        replicas.tick();
-        std::mem::take(&mut self.watched).into_iter().for_each(|it| replicas.end_watch(it));
-        if self.note_commits.is_due(NOTE_COMMITS_EVERY, view.now()) {
-            for replica_id in std::mem::take(&mut self.unnoted) {
-                if let Some(hosted) = replicas.edit(replica_id) {
-                    hosted.is_unnoted = false;
-                    hosted.replica.log.note_commit();
-                }
-            }
-        }
-    }
+/// What follows from settling one shard. Aligned, so that two threads write to no cache line in common.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Settled {
+    writes: BTreeMap<DiskSlot, Staged>,
+    fed: Fed,
+    /// With each follower's leader.
+    progress: Vec<(NodeId, ReplicaId, Progress)>,
+    proposals: Vec<(ReplicaId, Proposal)>,
+    /// With how long each wait took.
+    ended_waits: Vec<(Waiter, Result<(), InDoubt>, Duration)>,
+    changed_partitions: Vec<PartitionId>,
+    /// The end and the size of the batches that have been committed, and stay in memory.
+    tail_charges: Vec<(ReplicaId, Offset, u64)>,
+    due_uploads: Vec<ReplicaId>,
+    watched: Vec<ReplicaId>,
+    unnoted: Vec<ReplicaId>,
+    chores: Vec<ReplicaId>,
 }
 
 impl ReplicaManager {
     pub fn settle_replicas(&mut self, env: &mut Env) {
-        // Settling one replica concerns no other, so the table is out of reach meanwhile.
-        let mut replicas = std::mem::take(&mut self.replicas);
-        let now = env.view.clock.cluster_now();
-        let are_followers_read = replicas.are_followers_read(now.instant);
-        replicas.settle_touched(|hosted| {
-            // Such batches would only leave the cache, and crowd out those that consumers will ask for.
-            if !are_followers_read && let Some((_, log)) = hosted.replica.as_follower() {
-                log.forget_before(log.stored_end());
-            }
-            self.settle(env, hosted, now)
-        });
-        self.replicas = replicas;
+        let has_ticked = take(&mut self.agenda.has_ticked);
+        for replica_id in self.settle_shards(env, has_ticked) {
+            self.do_chores(env, replica_id);
+        }
+        self.settle_shards(env, has_ticked);
     }
 
-    fn settle(&mut self, env: &mut Env, hosted: &mut Hosted, now: ClusterNow) {
-        // Only these two judge ages, and need the partition's leader gaps.
-        let judges_ages =
-            hosted.compacting.settings.is_some() || hosted.replica.log.is_sweep_due(now);
-        let now = if judges_ages { env.view.cluster_now_in(hosted.replica.partition) } else { now };
-        let replica_id = hosted.replica.id;
-        let is_disk_full = self.disks.get(hosted.slot).is_full();
-        if let Some(order) =
-            hosted.compacting.settle(&mut hosted.replica, is_disk_full, env.out, now)
-        {
-            self.disks.command(hosted.slot, order);
+    /// Returns the replicas that have chores.
+    fn settle_shards(&mut self, env: &mut Env, has_ticked: bool) -> Vec<ReplicaId> {
+        let mut chores = Vec::new();
+        if !self.replicas.any_touched() {
+            return chores;
         }
-        let mut needs_watching = self.settle_role(env, hosted);
-        needs_watching |= self.settle_log(hosted, now);
-        paging::read_if_due(env, &mut self.disks, hosted);
-        if needs_watching || !hosted.waits.is_empty() {
-            hosted.waits.settle(env.out, &hosted.replica, now.instant, |waited| {
-                self.commit_latency.observe(waited)
+        let now = env.view.clock.cluster_now();
+        let settling = Settling {
+            view: env.view,
+            feeds: &self.feeds,
+            now,
+            overload_time: self.overload_detector.time(),
+            tickets: self.disks.next_tickets().collect(),
+            are_followers_read: self.replicas.are_followers_read(now.instant),
+            has_ticked,
+        };
+        self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
+
+        for settled in &mut self.settled {
+            for (&slot, staged) in settled.writes.iter_mut().filter(|it| !it.1.is_empty()) {
+                self.disks.get_mut(slot).writes().stage_all(staged);
+            }
+            self.feeds.take_fed(&mut settled.fed);
+            for (leader, replica_id, progress) in settled.progress.drain(..) {
+                self.pulls.report(leader, replica_id, progress);
+            }
+            for (replica_id, proposal) in take(&mut settled.proposals) {
+                self.reports.propose(env, replica_id, proposal);
+            }
+            for (waiter, result, waited) in settled.ended_waits.drain(..) {
+                self.commit_latency.observe(waited);
+                env.out.wake(waiter, Outcome::Committed(result));
+            }
+            for (replica_id, end, bytes) in settled.tail_charges.drain(..) {
+                self.tails.charge(replica_id, end, bytes, now.instant);
+            }
+            settled.due_uploads.drain(..).for_each(|it| self.tier.wake_upload(it));
+            self.changed_partitions.append(&mut settled.changed_partitions);
+            self.agenda.watched.append(&mut settled.watched);
+            self.agenda.unnoted.append(&mut settled.unnoted);
+            chores.append(&mut settled.chores);
+        }
+        chores
+    }
+}
+
+impl Settling<'_> {
+    fn settle(&self, hosted: &mut Hosted, out: &mut Settled) {
+        let mut needs_watching = self.settle_role(hosted, out);
+        self.settle_log(hosted, out);
+        if has_chores(hosted, self.now) {
+            out.chores.push(hosted.replica.id);
+            // The save may be put off for lack of budget.
+            needs_watching |= hosted.replica.log.is_save_due();
+        }
+        if !hosted.waits.is_empty() {
+            hosted.waits.settle(&hosted.replica, self.now.instant, |waiter, result, waited| {
+                out.ended_waits.push((waiter, result, waited))
             });
         }
         hosted.needs_watching = needs_watching || !hosted.waits.is_empty();
-        if hosted.needs_watching && !std::mem::replace(&mut hosted.is_watched, true) {
-            self.agenda.watched.push(replica_id);
+        if hosted.needs_watching && !replace(&mut hosted.is_watched, true) {
+            out.watched.push(hosted.replica.id);
         }
     }
 
-    /// A leader advances the high watermark, reviews the ISR, and queues new batches for its
-    /// followers. A follower reports its progress. Returns true if the replica must be watched.
-    fn settle_role(&mut self, env: &mut Env, hosted: &mut Hosted) -> bool {
-        let (view, replica_id, partition) = (env.view, hosted.replica.id, hosted.replica.partition);
-        let is_stuck = hosted.replica.leader().is_some() && self.backfills.lacks_source(replica_id);
-        if is_stuck {
-            self.tier.spare_gaps(view, hosted);
-            scanning::scan_if_due(env, &mut self.disks, hosted);
+    /// A leader advances the high watermark, reviews the ISR, and feeds its followers. A follower
+    /// reports its progress. Returns true if the replica must be watched.
+    fn settle_role(&self, Hosted { replica, .. }: &mut Hosted, out: &mut Settled) -> bool {
+        let (view, replica_id, partition) = (self.view, replica.id, replica.partition);
+        if let Some((follower, log)) = replica.as_follower() {
+            // Such batches would only leave the cache, and crowd out those that consumers will ask for.
+            if !self.are_followers_read {
+                log.forget_before(log.stored_end());
+            }
+            if let Some(progress) = follower.unreported_progress(log) {
+                out.progress.push((follower.leader, replica_id, progress));
+            }
         }
-        let Some((leader, log)) = hosted.replica.as_leader() else {
-            if let Some((follower, log)) = hosted.replica.as_follower()
-                && let Some(progress) = follower.unreported_progress(log)
-            {
-                self.pulls.report(follower.leader, replica_id, progress);
-            }
-            if self.reports.is_offline(replica_id) {
-                scanning::scan_if_due(env, &mut self.disks, hosted);
-            }
-            return false;
-        };
+        let Some((leader, log)) = replica.as_leader() else { return false };
         leader.advance_commit(log);
-        let (timeout, now) = (view.config.settings.stall_timeout, self.overload_detector.time());
+        let (timeout, now) = (view.config.settings.stall_timeout, self.overload_time);
         if let Some(proposal) = leader.review(partition, log, &view.cluster, timeout, now) {
-            self.reports.propose(env, replica_id, proposal.clone());
+            out.proposals.push((replica_id, proposal.clone()));
         }
         // The review may have dropped a follower that was joining the ISR, and that commits waited
         // for.
         leader.advance_commit(log);
-        for (peer, pending) in leader.pending(log) {
-            self.feeds.offer(peer, pending);
-        }
-        leader.needs_watching(log)
+        let owes_bounds = self.feeds.feed_followers(leader, log, self.has_ticked, &mut out.fed);
+        owes_bounds || leader.needs_watching(log)
     }
 
-    /// Passes the log's changes to the disk, to waiting fetches and to backfill. Returns true if a
-    /// save of producer state was put off for lack of budget.
-    fn settle_log(&mut self, hosted: &mut Hosted, now: ClusterNow) -> bool {
-        let (replica, saving) = (&mut hosted.replica, &mut self.agenda.saving);
-        if replica.log.has_too_many_producers() {
-            saving.spend(replica.log.archive_idle_producers());
-        } else if saving.has_remaining() {
-            saving.spend(replica.log.expire_producers(now));
+    /// Passes the log's changes to the disk and to waiting fetches.
+    fn settle_log(&self, hosted: &mut Hosted, out: &mut Settled) {
+        let replica = &mut hosted.replica;
+        replica.log.date_producers(self.now);
+        if replica.log.has_changes() {
+            let place = self.tickets.partition_point(|it| it.0 < hosted.slot);
+            let (slot, ticket) = self.tickets[place];
+            assert_eq!(slot, hosted.slot, "only a working disk has replicas");
+            out.writes.entry(slot).or_default().take_changes_of(replica, ticket);
         }
-        if replica.log.is_save_due() && saving.has_remaining() {
-            saving.spend(replica.log.save());
-        }
-        self.disks.get_mut(hosted.slot).writes().stage_changes_of(replica);
         if replica.log.ends_wait_for_bytes() {
-            self.tier.wake_upload(replica.id);
+            out.due_uploads.push(replica.id);
         }
         let log = &replica.log;
         if log.bounds() != hosted.settled_bounds {
             hosted.settled_bounds = log.bounds();
-            self.changed_partitions.push(replica.partition);
+            out.changed_partitions.push(replica.partition);
             let weight = log.committed_weight();
-            let added = weight - std::mem::replace(&mut hosted.settled_weight, weight);
+            let added = weight - replace(&mut hosted.settled_weight, weight);
             if log.has_committed_in_memory() {
-                self.tails.charge(replica.id, log.committed(), added, now.instant);
+                out.tail_charges.push((replica.id, log.committed(), added));
             }
-            if log.has_unnoted_commit() && !std::mem::replace(&mut hosted.is_unnoted, true) {
-                self.agenda.unnoted.push(replica.id);
+            if log.has_unnoted_commit() && !replace(&mut hosted.is_unnoted, true) {
+                out.unnoted.push(replica.id);
             }
         }
-        if !log.gaps().is_empty() && self.backfills.want(replica.id, hosted.slot) {
-            self.reports.changed(replica.id);
-        }
-        log.is_save_due()
     }
 }

@@ -8,6 +8,8 @@
 //! delay commits. Jumps come last and are rate-limited, so a replica that has jumped can keep up
 //! while the others wait for their jumps.
 
+mod fed;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use hawser_model::metadata::Cluster;
@@ -16,9 +18,10 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, Step, Update};
 use hawser_replication::{Exchange, Peer, Pending};
 
+pub use self::fed::Fed;
 use crate::env::Env;
 use crate::lease::version_to_tell;
-use crate::replicas::{Ahead, PREFETCHED, Replicas};
+use crate::replicas::{Post, Replicas};
 use crate::tick_budget::TickBudget;
 use crate::view::View;
 
@@ -56,9 +59,8 @@ struct Stream {
     electable_due: VecDeque<ReplicaId>,
     learners_due: VecDeque<ReplicaId>,
     jumps_due: VecDeque<ReplicaId>,
-    /// Followers that lack only the new high watermark or other bounds, which are sent at the next
-    /// tick.
-    can_wait: Vec<ReplicaId>,
+    /// Items that have been made already, with their sizes, which count as in flight.
+    ready: VecDeque<(Item, usize)>,
     credit: usize,
     /// The number, and the size in bytes, of each feed that has not been acknowledged.
     in_flight: VecDeque<(u64, usize)>,
@@ -69,16 +71,23 @@ struct Subscriber {
     leader: ReplicaId,
     attempt: Attempt,
     is_due: bool,
-    is_waiting: bool,
+}
+
+/// A follower for which its leader has something.
+#[derive(Clone, Copy)]
+struct Offer {
+    follower: ReplicaId,
+    is_electable: bool,
+    pending: Pending,
+}
+
+impl Offer {
+    fn new(peer: &Peer, pending: Pending) -> Self {
+        Self { follower: peer.replica.id, is_electable: peer.is_electable(), pending }
+    }
 }
 
 impl Feeds {
-    pub fn offer(&mut self, peer: &Peer, pending: Pending) {
-        if let Some(stream) = self.streams.get_mut(&peer.replica.node) {
-            stream.offer(peer, pending);
-        }
-    }
-
     pub fn followers(&self) -> impl Iterator<Item = NodeId> {
         self.streams.keys().copied()
     }
@@ -98,13 +107,6 @@ impl Feeds {
         self.jumping.tick();
         for (&node, stream) in &mut self.streams {
             stream.exchange.tick(cluster.is_up(node), now);
-            for replica_id in stream.can_wait.drain(..) {
-                let Some(subscriber) = stream.subscribers.get_mut(&replica_id) else { continue };
-                subscriber.is_waiting = false;
-                if !std::mem::replace(&mut subscriber.is_due, true) {
-                    stream.electable_due.push_back(replica_id);
-                }
-            }
         }
     }
 
@@ -141,8 +143,7 @@ impl Feeds {
             return false;
         }
         stream.renew_credit(credit);
-        let mut updates = Ahead::of(updates);
-        while let Some((replica_id, update)) = updates.next(replicas, |it| stream.leader_of(it.0)) {
+        for (replica_id, update) in updates {
             stream.take_update(&env.view.cluster, replicas, replica_id, update);
         }
         true
@@ -181,33 +182,22 @@ impl Stream {
             electable_due: VecDeque::new(),
             learners_due: VecDeque::new(),
             jumps_due: VecDeque::new(),
-            can_wait: Vec::new(),
+            ready: VecDeque::new(),
             credit: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
         }
     }
 
-    fn leader_of(&self, follower: ReplicaId) -> Option<ReplicaId> {
-        Some(self.subscribers.get(&follower)?.leader)
-    }
-
-    fn offer(&mut self, peer: &Peer, pending: Pending) {
-        let replica_id = peer.replica.id;
-        let Some(subscriber) = self.subscribers.get_mut(&replica_id) else { return };
-        match pending {
-            Pending::Records if !std::mem::replace(&mut subscriber.is_due, true) => {
-                let electable = peer.is_electable();
-                let due = if electable { &mut self.electable_due } else { &mut self.learners_due };
-                due.push_back(replica_id);
-            }
-            Pending::Jump if !std::mem::replace(&mut subscriber.is_due, true) => {
-                self.jumps_due.push_back(replica_id);
-            }
-            Pending::Bounds if !std::mem::replace(&mut subscriber.is_waiting, true) => {
-                self.can_wait.push(replica_id);
-            }
-            Pending::Records | Pending::Jump | Pending::Bounds => {}
+    fn offer(&mut self, Offer { follower, is_electable, pending }: Offer) {
+        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
+        if !std::mem::replace(&mut subscriber.is_due, true) {
+            let due = match pending {
+                Pending::Jump => &mut self.jumps_due,
+                Pending::Records if !is_electable => &mut self.learners_due,
+                Pending::Records | Pending::Bounds => &mut self.electable_due,
+            };
+            due.push_back(follower);
         }
     }
 
@@ -247,7 +237,7 @@ impl Stream {
         if !jumping.has_remaining()
             && let Some((peer, pending @ Pending::Jump)) = leader.pending_for(log, replica_id)
         {
-            self.offer(peer, pending);
+            self.offer(Offer::new(peer, pending));
             return None;
         }
         let fed = feeder.feed(replica_id, FEED_BYTES);
@@ -266,8 +256,10 @@ impl Stream {
             Step::Jump { .. } => jumping.spend(size + log.piece_search_cost()),
             _ => {}
         }
-        if let Some((peer, pending)) = leader.pending_for(log, replica_id) {
-            self.offer(peer, pending);
+        match leader.pending_for(log, replica_id) {
+            Some((_, Pending::Bounds)) => replicas.touch_later(own),
+            Some((peer, pending)) => self.offer(Offer::new(peer, pending)),
+            None => {}
         }
         // Producers that write between two pieces must be sent again, so one jump is finished
         // before the next is served.
@@ -284,15 +276,14 @@ impl Stream {
         replicas: &mut Replicas,
         jumping: &mut Jumping,
     ) -> Option<Feed> {
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        // A long queue is of replicas that have left the cache since they were settled.
-        let is_long = self.electable_due.len() > PREFETCHED;
+        let (mut items, mut bytes) = (Vec::with_capacity(self.ready.len()), 0);
+        while let Some((item, size)) = self.ready.pop_front_if(|_| bytes < FEED_BYTES) {
+            items.push(item);
+            bytes += size;
+        }
         while bytes < FEED_BYTES
             && let Some(replica_id) = self.next_due(jumping.has_remaining())
         {
-            if is_long && items.len().is_multiple_of(PREFETCHED) {
-                replicas.prefetch(self.electable_due.iter().filter_map(|&it| self.leader_of(it)));
-            }
             if let Some((item, size)) = self.item_for(replica_id, replicas, jumping) {
                 items.push(item);
                 bytes += size;
@@ -325,15 +316,16 @@ impl Stream {
                 self.take_follow(cluster, replicas, replica_id, attempt, follow)
             }
             Update::Progress(progress) => {
-                let ours = self.subscribers.get(&replica_id);
-                if let Some((leader, _)) = ours.and_then(|it| replicas.edit_leader(it.leader)) {
-                    leader.record_progress(replica_id, progress);
+                if let Some(subscriber) = self.subscribers.get(&replica_id) {
+                    replicas.post(subscriber.leader, Post::Progress(replica_id, progress));
                 }
             }
             Update::Unfollow { epoch } => {
                 self.parked.remove(&replica_id);
                 let ours = self.subscribers.remove(&replica_id);
-                if let Some((leader, _)) = ours.and_then(|it| replicas.edit_leader(it.leader)) {
+                if let Some((leader, _)) =
+                    ours.and_then(|it| replicas.edit_subscriptions(it.leader))
+                {
                     leader.unsubscribe(replica_id);
                     leader.hear_of(epoch);
                 }
@@ -355,10 +347,10 @@ impl Stream {
         }
         let by = self.exchange.session().follower;
         if let Some(ours) = partition.filter(|it| it.epoch == follow.epoch).and_then(|it| it.leader)
-            && let Some((leader, log)) = replicas.edit_leader(ours)
+            && let Some((leader, log)) = replicas.edit_subscriptions(ours)
             && leader.subscribe(log, replica_id, by, &follow)
         {
-            let subscriber = Subscriber { leader: ours, attempt, is_due: false, is_waiting: false };
+            let subscriber = Subscriber { leader: ours, attempt, is_due: false };
             self.subscribers.insert(replica_id, subscriber);
         } else {
             self.parked.insert(replica_id, (attempt, follow));

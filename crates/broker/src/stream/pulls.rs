@@ -11,14 +11,16 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::{Instant, LeaderEpoch, Map, NodeId, ReplicaId};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Offset, ReplicaId};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::pull::{Attempt, Feed, Item, Progress, Pull, Session, Step, Update};
 use hawser_replication::Exchange;
 
+use crate::disks::Disks;
 use crate::env::Env;
-use crate::replicas::{Ahead, Hosted, Replicas};
+use crate::event::DiskSlot;
+use crate::replicas::{Hosted, Post, Replicas};
 
 const CREDIT_BYTES: u32 = 16 << 20;
 
@@ -30,11 +32,18 @@ pub struct Pulls {
 
 struct Stream {
     exchange: Exchange,
-    following: Map<ReplicaId, Attempt>,
+    following: Map<ReplicaId, Following>,
     last_attempt: Attempt,
     updates: Vec<(ReplicaId, Update)>,
     /// The bytes received since the last pull, which the leader still counts against our credit.
     received_bytes: usize,
+}
+
+struct Following {
+    attempt: Attempt,
+    /// The disk on whose credit the replica draws. A follower that is known to lack space needs none,
+    /// since it is sent only what commits cannot do without.
+    draws_on: Option<DiskSlot>,
 }
 
 impl Pulls {
@@ -64,7 +73,8 @@ impl Pulls {
         let Some((leader, follow)) = replicas.ask_to_follow(replica_id) else { return };
         let stream = self.stream_to(env, leader);
         stream.last_attempt.0 += 1;
-        stream.following.insert(replica_id, stream.last_attempt);
+        let draws_on = replicas.get(replica_id).map(|it| it.slot).filter(|_| follow.has_free_space);
+        stream.following.insert(replica_id, Following { attempt: stream.last_attempt, draws_on });
         stream.updates.push((replica_id, Update::Follow(stream.last_attempt, Box::new(follow))));
     }
 
@@ -82,17 +92,16 @@ impl Pulls {
         })
     }
 
-    /// Gives a feed's items to their replicas. `in_conflict` is told of each replica that stops
-    /// following because of one, and `admit` is asked about each step and its size.
-    /// A replica that is refused one gets no more, until it sends a new follow request.
+    /// Posts a feed's items to their replicas. `before_cut` may lower the offset from which a log is
+    /// truncated. A replica whose disk refuses a step gets no more, until it sends a new follow request.
     pub fn take_feed(
         &mut self,
         env: &Env,
         replicas: &mut Replicas,
+        disks: &mut Disks,
         leader: NodeId,
         feed: Feed,
-        mut admit: impl FnMut(&Hosted, &mut Step, usize) -> bool,
-        mut in_conflict: impl FnMut(ReplicaId),
+        mut before_cut: impl FnMut(&mut Disks, &Hosted, Offset) -> Offset,
     ) {
         let Some(stream) = self.streams.get_mut(&leader) else { return };
         match feed.session().cmp(&stream.exchange.session()) {
@@ -108,26 +117,30 @@ impl Pulls {
         if !stream.exchange.receive(&envelope, !items.is_empty(), env.view.now()) {
             return self.start_over(env, replicas, leader);
         }
-        stream.received_bytes += items.iter().map(|item| size_of_step(&item.step)).sum::<usize>();
+        for Item { replica_id, attempt, mut step } in items {
+            let bytes = size_of_step(&step);
+            stream.received_bytes += bytes;
+            let following = stream.following.get_mut(&replica_id);
+            let Some(following) = following.filter(|it| it.attempt == attempt) else { continue };
+            if bytes > 0 && following.draws_on.is_some_and(|it| !disks.get(it).draw_credit(bytes)) {
+                stream.last_attempt.0 += 1;
+                following.attempt = stream.last_attempt;
+                continue;
+            }
+            if let Step::Accept { keep, .. } = &mut step {
+                replicas.catch_up(replica_id);
+                let hosted = replicas.get(replica_id).expect("a following replica is hosted");
+                *keep = before_cut(disks, hosted, *keep);
+            }
+            // Only an append leaves all that backfills and disks have been told of the log as it is.
+            let can_wait = matches!(step, Step::Append { .. });
+            replicas.post(replica_id, Post::Step(step));
+            if !can_wait {
+                replicas.catch_up(replica_id);
+            }
+        }
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();
-        }
-        let mut items = Ahead::of(items);
-        while let Some(Item { replica_id, attempt, mut step }) =
-            items.next(replicas, |it| Some(it.replica_id))
-        {
-            if stream.following.get(&replica_id) != Some(&attempt) {
-                continue;
-            }
-            let bytes = size_of_step(&step);
-            if replicas.get(replica_id).is_some_and(|it| !admit(it, &mut step, bytes)) {
-                stream.last_attempt.0 += 1;
-                stream.following.insert(replica_id, stream.last_attempt);
-                continue;
-            }
-            if take_step(replicas, replica_id, step) {
-                in_conflict(replica_id);
-            }
         }
     }
 
@@ -150,24 +163,6 @@ impl Pulls {
             env.out.send(leader, Message::Pull(Pull { envelope, credit: CREDIT_BYTES, updates }));
         }
     }
-}
-
-/// Returns true if the step has put the replica in conflict with its leader.
-fn take_step(replicas: &mut Replicas, replica_id: ReplicaId, step: Step) -> bool {
-    let replica = &mut replicas.edit(replica_id).expect("a following replica is hosted").replica;
-    let partition = replica.partition;
-    let (follower, log) = replica.as_follower().expect("a following replica is a follower");
-    let was_in_conflict = follower.is_in_conflict();
-    follower.take(log, step);
-    let is_new_conflict = follower.is_in_conflict() && !was_in_conflict;
-    if is_new_conflict {
-        tracing::error!(
-            %partition, %replica_id, leader = %follower.leader, committed = %log.committed(),
-            "the leader lacks records that this replica knows to be committed; it has stopped \
-             following and keeps them"
-        );
-    }
-    is_new_conflict
 }
 
 fn size_of_step(step: &Step) -> usize {

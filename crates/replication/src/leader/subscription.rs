@@ -189,6 +189,15 @@ impl Subscription {
         }
     }
 
+    /// For an electable follower: the size of the first batch, if the next step is an append.
+    pub fn next_append_bytes(&self, log: &Log) -> Option<usize> {
+        let is_append = self.is_streaming()
+            && self.progress_request != ProgressRequest::Due
+            && self.last_sent_targets == log.compaction.targets;
+        let mut unsent = log.in_memory(self.next..self.goal(log, true)).filter(|_| is_append)?;
+        Some(unsent.next().map_or(0, Batch::size))
+    }
+
     pub fn step(
         &mut self,
         log: &mut Log,

@@ -34,6 +34,10 @@ impl Log {
         self.durability.awaits_barrier()
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     /// Moves the queued changes into the write that will have `ticket`. False if there were none.
     pub fn take_changes(&mut self, ticket: Ticket, write: &mut Vec<Change>) -> bool {
         if self.changes.is_empty() {

@@ -53,11 +53,16 @@ impl Log {
         }
     }
 
+    /// Notes that every producer that the log knows has written by now, whatever its stamp says.
+    pub fn date_producers(&mut self, now: ClusterNow) {
+        self.producer_state.producers.date(now);
+    }
+
     /// Takes expired producers out of memory, if a sweep is due. Returns
     /// the CPU cost, in the unit of [`Self::save`].
     pub fn expire_producers(&mut self, now: ClusterNow) -> usize {
         let Limits { producer_expiry: expiry, page_producers, .. } = self.limits;
-        self.producer_state.producers.date(now);
+        self.date_producers(now);
         if !self.is_sweep_due(now) {
             return 0;
         }
