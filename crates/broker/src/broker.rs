@@ -34,7 +34,7 @@ use crate::mirrors::Mirrors;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::PREFETCHED;
-use crate::requests::{Context, Requests, prefetch_for, written_by};
+use crate::requests::{Context, Requests, written_by};
 use crate::view::Standing;
 use crate::waiter::{Outcome, Waiter};
 use crate::workers::Workers;
@@ -131,7 +131,7 @@ impl Broker {
 
     fn handle_run(&mut self, run: &mut Vec<Event>) {
         if run.len() > 1 {
-            prefetch_for(&self.shared.view, self.replicas.replicas(), run);
+            self.requests.prefetch_for(&self.shared.view, self.replicas.replicas(), run);
         }
         for event in run.drain(..) {
             self.handle(event);
@@ -259,7 +259,7 @@ impl Broker {
         while let Some((waiter, outcome)) = self.shared.out.pop_woken() {
             self.resume(waiter, outcome);
         }
-        self.replicas.take_changed_partitions().for_each(|it| self.requests.wake_fetches(it));
+        self.requests.wake_fetches(self.replicas.take_changed_partitions());
     }
 
     fn resume(&mut self, waiter: Waiter, outcome: Outcome) {

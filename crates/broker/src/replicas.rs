@@ -23,7 +23,7 @@ use hawser_replication::{Leader, LocalReplica, Log};
 use hawser_storage::Neighbourhood;
 
 use self::shard::Shard;
-pub use self::shard::{PREFETCHED, Post};
+pub use self::shard::{Access, PREFETCHED, Post};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
@@ -165,7 +165,8 @@ impl Feeder<'_> {
 /// The ids of a broker's replicas often have a stride in common, so they are hashed.
 fn shard_of(replica_id: ReplicaId) -> usize {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    (replica_id.get().wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - SHARDS.ilog2())) as usize
+    let mixed = replica_id.get().wrapping_mul(GOLDEN_RATIO);
+    ((mixed ^ (mixed >> 32)).wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - SHARDS.ilog2())) as usize
 }
 
 impl Replicas {
@@ -199,8 +200,8 @@ impl Replicas {
     }
 
     /// Takes no more than the first [`PREFETCHED`].
-    pub fn prefetch(&self, replica_ids: impl Iterator<Item = ReplicaId>) {
-        shard::prefetch_all(replica_ids.filter_map(|it| self.get(it)));
+    pub fn prefetch(&self, replica_ids: impl Iterator<Item = ReplicaId>, access: Access) {
+        shard::prefetch_all(replica_ids.filter_map(|it| self.get(it)), access);
     }
 
     pub fn all(&self) -> impl Iterator<Item = &LocalReplica> {

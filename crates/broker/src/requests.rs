@@ -20,6 +20,7 @@ mod metadata;
 mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
+mod prefetching;
 mod produce;
 mod profile;
 mod purgatory;
@@ -38,11 +39,13 @@ use hawser_model::{Instant, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
-pub use self::produce::{prefetch_for, written_by};
+pub use self::prefetching::written_by;
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, Effect, Greeting, RequestId};
+use crate::input::Event;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
+use crate::replicas::Replicas;
 use crate::view::{Standing, View};
 use crate::waiter::{Outcome, RequestItem, SessionKey};
 pub use admin::describe_configs::is_own_identity;
@@ -106,6 +109,10 @@ impl Requests {
     /// While the broker's lease is in doubt, only the admin is served.
     pub fn doubt_rights(&mut self, is_in_doubt: bool) {
         self.connections.are_rights_in_doubt = is_in_doubt;
+    }
+
+    pub fn prefetch_for(&self, view: &View, replicas: &Replicas, events: &[Event]) {
+        prefetching::prefetch_for(&self.connections, view, replicas, events);
     }
 
     pub fn serve(&mut self, cx: &mut Context, id: RequestId, request: Request) {
@@ -185,8 +192,8 @@ impl Requests {
         });
     }
 
-    pub fn wake_fetches(&mut self, partition: PartitionId) {
-        self.fetches.wake(partition);
+    pub fn wake_fetches(&mut self, partitions: impl Iterator<Item = PartitionId>) {
+        self.fetches.wake(partitions);
     }
 
     /// Answers the next woken fetch if it now finds enough records. Returns false if there is none.

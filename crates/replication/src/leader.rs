@@ -188,6 +188,11 @@ impl Leader {
         self.meets_min_isr
     }
 
+    pub(crate) fn prefetch_standing(&self) {
+        crate::prefetch(&self.deposed);
+        crate::prefetch(&self.epoch_start);
+    }
+
     pub fn is_deposed(&self) -> bool {
         self.deposed
     }

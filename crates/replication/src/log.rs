@@ -38,13 +38,16 @@ use self::torn::TornSearch;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
-use crate::prefetch::prefetch_end;
+use crate::prefetch::{prefetch, prefetch_end};
 use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
 
 /// What a batch costs to keep in memory or to replay, beyond its own bytes.
 const BATCH_OVERHEAD_BYTES: u64 = 192;
+
+/// A batch's body has its count of records within so many bytes.
+const COUNTED_BYTES: usize = 45;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -191,6 +194,19 @@ impl Log {
         prefetch_end(&self.producer_state.epochs.0);
         prefetch_end(&self.epochs.0);
         prefetch_end(&self.changes);
+    }
+
+    pub(crate) fn prefetch_tail(&self) {
+        self.tail.prefetch();
+    }
+
+    /// Begins to fetch the first bytes of the newest batches, which say whether they have any record.
+    pub fn prefetch_newest_records(&self) {
+        self.tail
+            .newest_first()
+            .take(2)
+            .flat_map(|it| it.body.get(..COUNTED_BYTES))
+            .for_each(prefetch);
     }
 
     fn refold_uncommitted(&mut self) {

@@ -38,6 +38,12 @@ impl LocalReplica {
         self.leader().into_iter().for_each(crate::prefetch);
     }
 
+    /// The same for a consumer, which needs less.
+    pub fn prefetch_for_read(&self) {
+        self.log.prefetch_tail();
+        self.leader().into_iter().for_each(Leader::prefetch_standing);
+    }
+
     /// Takes the role and the log start offset that the partition's latest metadata calls for.
     pub fn assign(&mut self, partition: &Partition, has_free_space: bool, now: Timestamp) {
         self.take_role(partition, has_free_space, now);

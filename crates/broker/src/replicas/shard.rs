@@ -34,6 +34,13 @@ pub enum Post {
     NoteCommit,
 }
 
+/// What a replica is prefetched for.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Edit,
+    Read,
+}
+
 /// Aligned, so that two threads write to no cache line in common.
 #[derive(Default)]
 #[repr(align(128))]
@@ -55,7 +62,10 @@ impl Shard {
         while posts.len() > 0 {
             let next = posts.as_slice().iter().take(PREFETCHED);
             next.clone().for_each(|(_, post)| post.prefetch());
-            prefetch_all(next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)));
+            prefetch_all(
+                next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
+                Access::Edit,
+            );
             for (replica_id, post) in posts.by_ref().take(PREFETCHED) {
                 if let Some(hosted) = self.hosted.get_mut(&replica_id)
                     && post.deliver(hosted)
@@ -76,7 +86,10 @@ impl Shard {
         for (place, replica_id) in self.touched.iter().enumerate() {
             if place < edited && place.is_multiple_of(PREFETCHED) {
                 let next = self.touched[place..edited].iter();
-                prefetch_all(next.filter_map(|id| self.hosted.get(id).map(Box::as_ref)));
+                prefetch_all(
+                    next.filter_map(|id| self.hosted.get(id).map(Box::as_ref)),
+                    Access::Edit,
+                );
             }
             if let Some(hosted) = self.hosted.get_mut(replica_id) {
                 hosted.is_touched = false;
@@ -140,13 +153,17 @@ fn take_step(replica: &mut LocalReplica, step: Step) {
 
 /// [Prefetches](hawser_replication::prefetch) the first [`PREFETCHED`]. Each pass reads what the
 /// last has asked for.
-pub fn prefetch_all<'a>(replicas: impl Iterator<Item = &'a Hosted>) {
+pub fn prefetch_all<'a>(replicas: impl Iterator<Item = &'a Hosted>, access: Access) {
     let mut found: [Option<&Hosted>; PREFETCHED] = [None; _];
     for (place, hosted) in found.iter_mut().zip(replicas) {
         prefetch(hosted);
         *place = Some(hosted);
     }
     let found = || found.iter().map_while(|it| *it);
+    if let Access::Read = access {
+        found().for_each(|it| it.replica.prefetch_for_read());
+        return found().for_each(|it| it.replica.log.prefetch_newest_records());
+    }
     for hosted in found() {
         hosted.replica.prefetch();
         hosted.waits.prefetch();

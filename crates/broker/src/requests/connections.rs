@@ -86,6 +86,10 @@ impl Connections {
         self.open.iter().filter(move |(_, it)| is_wanted(it.profile)).map(|(id, _)| *id)
     }
 
+    pub fn prefetch(&self, id: ConnectionId) {
+        self.open.get(&id).into_iter().for_each(hawser_replication::prefetch);
+    }
+
     pub fn close(&mut self, id: ConnectionId) {
         self.open.remove(&id);
     }

@@ -7,6 +7,7 @@ mod answer;
 mod empty;
 mod look;
 mod memory;
+mod partitions;
 mod session;
 mod sources;
 
@@ -28,8 +29,9 @@ use crate::outbox::Outbox;
 use crate::waiter::{SessionKey, Waiter};
 pub use answer::Answer;
 use look::Look;
+use partitions::{Seen, Wanted};
 pub use session::Fetches;
-use session::{EmptyBatches, Open, Reader, Wanted};
+use session::{EmptyBatches, Open, Reader};
 
 /// From this version on, any in-sync replica may answer (KIP-392).
 const FOLLOWER_VERSION: i16 = 11;
@@ -145,7 +147,7 @@ fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchReq
     for topic in &request.topics {
         let named = topic_ref(&topic.topic, topic.topic_id);
         for partition in &topic.partitions {
-            session.want(Wanted {
+            session.partitions.want(Wanted {
                 topic: named.clone(),
                 index: partition.partition,
                 epoch: LeaderEpoch::from_wire(partition.current_leader_epoch),
@@ -167,8 +169,9 @@ pub fn is_ready(cx: &Context, fetches: &mut Fetches, key: SessionKey) -> bool {
 /// If the request finds too little, its session is woken when one of its partitions changes.
 fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Open) -> bool {
     let (mut found_bytes, mut found_batches, mut idle) = (0, 0, Vec::new());
-    for (place, wanted) in fetches.get(key).due() {
-        match look::look(cx, wanted, &open.reader) {
+    for (place, _, look) in look::look_at_each(cx, fetches.get(key).partitions.due(), &open.reader)
+    {
+        match look {
             Look::Records(records) => {
                 let Some(sizes) = records.sizes(cx) else { return true };
                 for size in sizes {
@@ -177,10 +180,12 @@ fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Ope
                         return true;
                     }
                 }
-                idle.push((place, records.partition, None));
+                idle.push((place, records.partition, Seen::TooLittle));
             }
-            Look::Nothing { partition, bounds, .. } => idle.push((place, partition, Some(bounds))),
-            Look::NotYet(partition) => idle.push((place, partition, None)),
+            Look::Nothing { partition, bounds, .. } => {
+                idle.push((place, partition, Seen::Nothing(bounds)))
+            }
+            Look::NotYet(partition) => idle.push((place, partition, Seen::TooLittle)),
             Look::Now(_) | Look::PastTheEnd(_) => return true,
         }
     }

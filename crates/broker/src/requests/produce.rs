@@ -7,7 +7,6 @@
 mod decision;
 mod newcomers;
 mod ownership;
-mod prefetching;
 mod refusals;
 mod retriable_errors;
 mod retries;
@@ -31,7 +30,6 @@ use hawser_protocol::peer::transaction::Protocol;
 use hawser_replication::RetrySearch;
 
 use self::decision::decide;
-pub use self::prefetching::{prefetch_for, written_by};
 use self::refusals::{Origin, Refusals};
 use self::retries::Found;
 use self::state::{Attempt, Decision, Event, Records};

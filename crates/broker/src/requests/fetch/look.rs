@@ -16,8 +16,11 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Leader, Log};
 
-use super::session::{EmptyBatches, Reader, Wanted};
+use super::partitions::{Place, Wanted};
+use super::session::{EmptyBatches, Reader};
+use crate::replicas::{Access, PREFETCHED};
 use crate::requests::context::Context;
+use crate::requests::prefetching::prefetch_leaders;
 use crate::view::{Named, View};
 
 pub enum Look {
@@ -61,7 +64,26 @@ impl Records {
     }
 }
 
-pub fn look(cx: &Context, wanted: &Wanted, reader: &Reader) -> Look {
+/// Examines these partitions as they are asked for, and prefetches a few ahead.
+pub fn look_at_each<'a>(
+    cx: &'a Context,
+    mut partitions: impl Iterator<Item = (Place, &'a Wanted)> + Clone,
+    reader: &'a Reader,
+) -> impl Iterator<Item = (Place, &'a Wanted, Look)> {
+    // The first is often the only one that is needed.
+    let mut prefetched = 1;
+    std::iter::from_fn(move || {
+        if prefetched == 0 {
+            let names = partitions.clone().map(|(_, it)| (&it.topic, it.index));
+            prefetch_leaders(cx.view, cx.replicas(), names, Access::Read);
+            prefetched = PREFETCHED;
+        }
+        prefetched -= 1;
+        partitions.next().map(|(place, wanted)| (place, wanted, look(cx, wanted, reader)))
+    })
+}
+
+fn look(cx: &Context, wanted: &Wanted, reader: &Reader) -> Look {
     let named = match cx.view.find_for(&reader.rights, Read, &wanted.topic, wanted.index) {
         Ok(named) => named,
         Err(code) => return Look::Now(Err(code.into())),

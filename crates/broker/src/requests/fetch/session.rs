@@ -1,21 +1,16 @@
-//! Fetch sessions (KIP-227): the partitions that each consumer fetches, and which of them may have
-//! changed.
-//!
-//! # Invariant
-//!
-//! Each partition of a session is either *due* to be examined, or is *watched* and becomes due when
-//! its log or its leader changes. A partition that is not due has nothing that the client has not
-//! been told.
+//! Fetch sessions (KIP-227): the [partitions](super::partitions) that each consumer fetches, the memory
+//! that they take, and the sessions that a change in a partition wakes.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_access::Rights;
-use hawser_model::{LeaderEpoch, Map, Nonce, PartitionId};
-use hawser_protocol::kafka::fetch::Bounds;
+use hawser_model::{Map, Nonce, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
+use smallvec::SmallVec;
 
 use super::memory::{Grant, Memory};
+use super::partitions::{Partitions, Place, Seen, Wanted};
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, RequestId};
 use crate::outbox::Timer;
@@ -33,16 +28,10 @@ const MEMORY_BYTES: usize = 256 << 20;
 const TEMPORARY_BYTES: usize = 128 << 20;
 /// A request of this size may always wait.
 const SMALL_BYTES: usize = 16 << 10;
-const ENTRY_BYTES: usize = 256;
-
-/// Identifies a partition within a session. A session never reuses a place.
-pub type Place = u64;
-/// Orders the partitions that are due. Each that becomes due gets a greater one than all before.
-type Turn = u64;
 
 pub struct Fetches {
     sessions: BTreeMap<SessionKey, Session>,
-    watchers: Map<PartitionId, Vec<(SessionKey, Place)>>,
+    watchers: Map<PartitionId, SmallVec<[(SessionKey, Place); 1]>>,
     /// The sessions that have an open request, and in which a partition may have changed.
     woken: Vec<SessionKey>,
     last_serial: u64,
@@ -56,13 +45,8 @@ pub struct Session {
     pub id: i32,
     pub open: Option<Open>,
     last_epoch: i32,
-    entries: BTreeMap<Place, Entry>,
-    places: BTreeMap<(TopicRef, i32), Place>,
-    last_place: Place,
-    due: BTreeMap<Turn, Place>,
-    last_turn: Turn,
+    pub partitions: Partitions,
     is_woken: bool,
-    bytes: usize,
     grant: Grant,
 }
 
@@ -119,110 +103,25 @@ impl EmptyBatches {
     }
 }
 
-#[derive(Clone)]
-pub struct Wanted {
-    pub topic: TopicRef,
-    pub index: i32,
-    pub epoch: Option<LeaderEpoch>,
-    pub offset: i64,
-    pub max_bytes: usize,
-}
-
-struct Entry {
-    wanted: Wanted,
-    told: Option<Bounds>,
-    /// `None` unless it is due.
-    turn: Option<Turn>,
-    watched: Option<PartitionId>,
-}
-
-impl Wanted {
-    fn memory_bytes(&self) -> usize {
-        ENTRY_BYTES + if let TopicRef::Name(name) = &self.topic { name.len() } else { 0 }
-    }
-}
-
 impl Session {
     fn new(id: i32, payer: Payer) -> Self {
         Self {
             id,
             open: None,
             last_epoch: 0,
-            entries: BTreeMap::new(),
-            places: BTreeMap::new(),
-            last_place: 0,
-            due: BTreeMap::new(),
-            last_turn: 0,
+            partitions: Partitions::default(),
             is_woken: false,
-            bytes: 0,
             grant: Grant::empty(payer),
         }
     }
 
     fn grant_from(&mut self, memory: &mut Memory, limit_bytes: usize) -> bool {
-        memory.resize(&mut self.grant, self.bytes, limit_bytes)
+        memory.resize(&mut self.grant, self.partitions.memory_bytes(), limit_bytes)
     }
 
     /// For something else that the session's client holds.
     pub fn new_grant(&self) -> Grant {
         Grant::empty(self.grant.payer().clone())
-    }
-
-    pub fn want(&mut self, wanted: Wanted) {
-        self.last_place += 1;
-        // As in Kafka, a partition that is named twice is fetched once, with the last values given.
-        let name = (wanted.topic.clone(), wanted.index);
-        let place = *self.places.entry(name).or_insert(self.last_place);
-        if let Some(entry) = self.entries.get_mut(&place) {
-            // It has been served, so those that have not go first.
-            if std::mem::replace(&mut entry.wanted, wanted).offset != entry.wanted.offset {
-                self.send_to_back(place);
-            }
-        } else {
-            self.bytes += wanted.memory_bytes();
-            self.entries.insert(place, Entry { wanted, told: None, turn: None, watched: None });
-        }
-        self.make_due(place);
-    }
-
-    fn remove(&mut self, topic: TopicRef, index: i32) -> Option<(Place, Entry)> {
-        let place = self.places.remove(&(topic, index))?;
-        let entry = self.entries.remove(&place)?;
-        self.bytes -= entry.wanted.memory_bytes();
-        entry.turn.and_then(|turn| self.due.remove(&turn));
-        Some((place, entry))
-    }
-
-    pub fn due(&self) -> impl Iterator<Item = (Place, &Wanted)> {
-        self.due.values().map(|&place| (place, &self.entries[&place].wanted))
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = (Place, &Wanted)> {
-        self.entries.iter().map(|(&place, entry)| (place, &entry.wanted))
-    }
-
-    /// Records the bounds that the client is sent. Returns true if they differ from the previous
-    /// ones.
-    pub fn tell(&mut self, place: Place, bounds: Option<Bounds>) -> bool {
-        self.entries
-            .get_mut(&place)
-            .is_some_and(|it| std::mem::replace(&mut it.told, bounds) != bounds)
-    }
-
-    /// Makes a partition the last that is due. Only the first in a response is sure to be sent a batch,
-    /// however large, so every partition must come first in its turn.
-    pub fn send_to_back(&mut self, place: Place) {
-        let turn = self.entries.get_mut(&place).and_then(|entry| entry.turn.take());
-        turn.and_then(|turn| self.due.remove(&turn));
-        self.make_due(place);
-    }
-
-    fn make_due(&mut self, place: Place) {
-        if let Some(Entry { turn: turn @ None, .. }) = self.entries.get_mut(&place) {
-            self.last_turn += 1;
-            *turn = Some(self.last_turn);
-            self.due.insert(self.last_turn, place);
-        }
     }
 }
 
@@ -281,14 +180,14 @@ impl Fetches {
         uses_ids: bool,
     ) -> Result<SessionKey, ErrorCode> {
         let session = self.session(key);
-        if session.entries.len() > PARTITIONS_PER_SESSION {
+        if session.partitions.count() > PARTITIONS_PER_SESSION {
             self.close(key);
             return Err(ErrorCode::FetchSessionIdNotFound);
         }
         // The Java client switches between topic names and ids within a session after it has
         // bootstrapped again. A response's version can carry only one of the two.
         let is_other_kind = |(_, it): (_, &Wanted)| matches!(it.topic, TopicRef::Id(_)) != uses_ids;
-        if session.all().next().is_some_and(is_other_kind) {
+        if session.partitions.all().next().is_some_and(is_other_kind) {
             self.close(key);
             return Err(ErrorCode::FetchSessionTopicIdError);
         }
@@ -302,10 +201,10 @@ impl Fetches {
     /// Removes a partition from a session. Its watch is removed too, since the write that would
     /// clear the watch may never come.
     pub fn forget(&mut self, key: SessionKey, topic: TopicRef, index: i32) {
-        if let Some((place, entry)) = self.session(key).remove(topic, index)
-            && let Some(watchers) = entry.watched.and_then(|it| self.watchers.get_mut(&it))
+        if let Some((place, watched)) = self.session(key).partitions.remove(topic, index)
+            && let Some(watchers) = watched.and_then(|it| self.watchers.get_mut(&it))
         {
-            watchers.retain(|&watcher| watcher != (key, place));
+            watchers.retain(|watcher| *watcher != (key, place));
         }
     }
 
@@ -324,7 +223,7 @@ impl Fetches {
     pub fn may_wait(&mut self, key: SessionKey) -> bool {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         session.id != 0
-            || session.bytes <= SMALL_BYTES
+            || session.partitions.memory_bytes() <= SMALL_BYTES
             || session.grant_from(&mut self.memory, MEMORY_BYTES + TEMPORARY_BYTES)
     }
 
@@ -332,36 +231,38 @@ impl Fetches {
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
         let mut session = self.sessions.remove(&key)?;
         self.memory.release(&mut session.grant);
-        for partition in session.entries.values().filter_map(|entry| entry.watched) {
+        for partition in session.partitions.watched() {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
-                watchers.retain(|&(watcher, _)| watcher != key);
+                watchers.retain(|(watcher, _)| *watcher != key);
             }
         }
         session.open
     }
 
-    /// Watches these partitions for changes. A partition that is given with bounds has no records
-    /// to send, and stops being due if the client already knows those bounds.
-    pub fn watch(&mut self, key: SessionKey, idle: Vec<(Place, PartitionId, Option<Bounds>)>) {
+    /// Watches these partitions for changes.
+    pub fn watch(&mut self, key: SessionKey, examined: Vec<(Place, PartitionId, Seen)>) {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
-        for (place, partition, bounds) in idle {
-            let Some(entry) = session.entries.get_mut(&place) else { continue };
-            let is_told = bounds.is_some() && (session.id == 0 || bounds == entry.told);
-            entry.turn.take_if(|_| is_told).and_then(|turn| session.due.remove(&turn));
-            if entry.watched.replace(partition) != Some(partition) {
+        for (place, partition, seen) in examined {
+            if session.partitions.watch(place, partition, seen) {
                 self.watchers.entry(partition).or_default().push((key, place));
+            }
+            // Its response will list every partition, due or not.
+            if session.id == 0 && matches!(seen, Seen::Nothing(_)) {
+                session.partitions.end_turn(place);
             }
         }
     }
 
-    pub fn wake(&mut self, partition: PartitionId) {
-        for (key, place) in self.watchers.remove(&partition).unwrap_or_default() {
-            let Some(session) = self.sessions.get_mut(&key) else { continue };
-            let Some(entry) = session.entries.get_mut(&place) else { continue };
-            entry.watched = None;
-            session.make_due(place);
-            if session.open.is_some() && !std::mem::replace(&mut session.is_woken, true) {
-                self.woken.push(key);
+    pub fn wake(&mut self, partitions: impl Iterator<Item = PartitionId>) {
+        // In a loop of their own, the lookups wait for memory together.
+        let watched = Vec::from_iter(partitions.filter_map(|it| self.watchers.remove_entry(&it)));
+        for (partition, watchers) in watched {
+            for (key, place) in watchers {
+                let Some(session) = self.sessions.get_mut(&key) else { continue };
+                session.partitions.wake(place, partition);
+                if session.open.is_some() && !std::mem::replace(&mut session.is_woken, true) {
+                    self.woken.push(key);
+                }
             }
         }
     }
@@ -385,6 +286,7 @@ fn keys_of(connection: ConnectionId) -> RangeInclusive<SessionKey> {
 mod tests {
     use hawser_model::TopicId;
 
+    use super::super::partitions::ENTRY_BYTES;
     use super::*;
 
     fn user(number: u64) -> Payer {
@@ -401,9 +303,9 @@ mod tests {
             Wanted { topic: topic.clone(), index: 0, epoch: None, offset: 0, max_bytes: 1 };
 
         for _ in 0..100 {
-            fetches.session(key).want(wanted.clone());
-            let (place, _) = fetches.get(key).due().next().unwrap();
-            fetches.watch(key, vec![(place, idle, None)]);
+            fetches.session(key).partitions.want(wanted.clone());
+            let (place, _) = fetches.get(key).partitions.due().next().unwrap();
+            fetches.watch(key, vec![(place, idle, Seen::TooLittle)]);
             fetches.forget(key, topic.clone(), 0);
         }
 
@@ -419,7 +321,7 @@ mod tests {
             for index in 0..5000 {
                 let wanted =
                     Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
-                fetches.session(key).want(wanted);
+                fetches.session(key).partitions.want(wanted);
             }
             fetches.may_wait(key)
         };
@@ -435,7 +337,7 @@ mod tests {
             for index in 0..5000 {
                 let wanted =
                     Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
-                fetches.session(key).want(wanted);
+                fetches.session(key).partitions.want(wanted);
             }
             (key, fetches.grant_memory(key))
         };
@@ -463,7 +365,7 @@ mod tests {
             for index in 0..partitions {
                 let wanted =
                     Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
-                fetches.session(key).want(wanted);
+                fetches.session(key).partitions.want(wanted);
             }
             fetches.grant_memory(key)
         };

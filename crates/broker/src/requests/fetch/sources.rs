@@ -16,9 +16,10 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 
 use super::empty;
-use super::look::{Look, Records, look};
+use super::look::{Look, Records, look_at_each};
 use super::memory::{Grant, Memory};
-use super::session::{Fetches, Open, Place, Wanted};
+use super::partitions::{Place, Seen, Wanted};
+use super::session::{Fetches, Open};
 use crate::event::DiskSlot;
 use crate::requests::context::Context;
 use crate::waiter::SessionKey;
@@ -80,12 +81,17 @@ pub fn choose(
 ) -> Chosen {
     let (session, memory) = fetches.with_reading_memory(key);
     let mut chosen = Chosen::new(session.new_grant(), open.max_bytes);
-    let (mut examined, mut idle, at_all) = (Vec::new(), Vec::new(), open.is_full || in_doubt);
-    let (all, due) = (at_all.then(|| session.all()), (!at_all).then(|| session.due()));
-    for (place, wanted) in all.into_iter().flatten().chain(due.into_iter().flatten()) {
-        let look = look(cx, wanted, &open.reader);
-        if let Look::Nothing { partition, bounds, .. } = look {
-            idle.push((place, partition, Some(bounds)));
+    let (mut examined, mut seen, at_all) = (Vec::new(), Vec::new(), open.is_full || in_doubt);
+    let partitions = &session.partitions;
+    let (all, due) = (at_all.then(|| partitions.all()), (!at_all).then(|| partitions.due()));
+    let partitions = all.into_iter().flatten().chain(due.into_iter().flatten());
+    for (place, wanted, look) in look_at_each(cx, partitions, &open.reader) {
+        match &look {
+            &Look::Nothing { partition, bounds, .. } => {
+                seen.push((place, partition, Seen::Nothing(bounds)))
+            }
+            Look::Records(records) => seen.push((place, records.partition, Seen::Served)),
+            _ => {}
         }
         let source = match look {
             Look::Records(records) => chosen.share_out(cx, memory, place, wanted, records),
@@ -108,14 +114,14 @@ pub fn choose(
 
     let session = fetches.session(key);
     for (place, wanted, source) in examined {
-        let has_new_bounds = session.tell(place, source.bounds());
+        let has_new_bounds = session.partitions.tell(place, source.bounds());
         if open.is_full || has_new_bounds || !source.has_only_bounds() {
             chosen.sources.push((wanted, source));
         }
     }
     if session.id != 0 {
-        chosen.first_served.into_iter().for_each(|place| session.send_to_back(place));
-        fetches.watch(key, idle);
+        chosen.first_served.into_iter().for_each(|place| session.partitions.send_to_back(place));
+        fetches.watch(key, seen);
     }
     chosen
 }
