@@ -158,7 +158,7 @@ impl Generator {
             team,
         };
         let mut generator = Self { shared, workers: Vec::new(), readers, producers_so_far: 0 };
-        let cores = thread::available_parallelism()?.get();
+        let cores = crate::cores::ALL.len();
         let producers = generator.shared.team.share(generator.shared.load.producers).count();
         for seated in
             generator.enlist(producers, cores.div_ceil(CORES_PER_WORKER).min(producers))?

@@ -5,6 +5,7 @@ mod backfill;
 mod bad_day;
 mod breadth;
 mod cold_reads;
+mod cores;
 mod costs;
 mod crowd;
 mod device;

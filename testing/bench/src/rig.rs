@@ -20,7 +20,7 @@ use crate::host::Host;
 use crate::load::Load;
 use crate::table::name_of;
 use crate::team::Team;
-use crate::{page_cache, secure};
+use crate::{cores, page_cache, secure};
 
 const CONTROLLERS: u16 = 3;
 /// We cannot drop another machine's page cache, so its owner must, at least this often.
@@ -65,6 +65,9 @@ pub struct RigOptions {
     /// says what the brokers' devices are.
     #[arg(long)]
     pub device: Option<Device>,
+    /// Gives each broker this many cores of its own, and the generator the rest.
+    #[arg(long, conflicts_with = "bootstrap", value_parser = clap::value_parser!(u16).range(1..))]
+    broker_cores: Option<u16>,
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
     data: PathBuf,
@@ -167,6 +170,9 @@ impl Rig {
         let (hosts, team) = (hosts.collect::<Result<_>>()?, Team::alone());
         let warm_up = Duration::from_secs(warm_up);
         let mut rig = Self { system, warm_up, team, hosts, nodes, _volumes: volumes };
+        if let Some(each) = options.broker_cores {
+            cores::share_out(load.brokers, each, |broker| rig.restart(broker, |_| {}))?;
+        }
         if device.is_some() {
             let hosts = (1..=load.brokers.into()).map(|broker| rig.local_host(broker, dir));
             rig.hosts = hosts.collect::<Result<_>>()?;
