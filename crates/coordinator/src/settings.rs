@@ -46,8 +46,15 @@ impl Settings {
         overridden(self.consumer_session_timeout, configs.get(SESSION_TIMEOUT))
     }
 
-    pub fn heartbeat_interval(&self, configs: &Values) -> Duration {
+    pub fn asked_heartbeat_interval(&self, configs: &Values) -> Duration {
         overridden(self.consumer_heartbeat_interval, configs.get(HEARTBEAT_INTERVAL))
+    }
+
+    /// Two changes that are each valid by themselves can make the interval outlast the session.
+    pub fn heartbeat_interval(&self, configs: &Values) -> Duration {
+        let (interval, timeout) =
+            (self.asked_heartbeat_interval(configs), self.session_timeout(configs));
+        if interval < timeout { interval } else { timeout / 3 }
     }
 }
 
@@ -72,5 +79,17 @@ impl Default for Settings {
             tombstone_batch_bytes: 1 << 20,
             skipped_batches: Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_pair_of_configs_lets_members_expire_between_their_heartbeats() {
+        let configs = [(HEARTBEAT_INTERVAL, "30000"), (SESSION_TIMEOUT, "21000")];
+        let configs = configs.map(|(key, value)| (key.to_owned(), value.to_owned())).into();
+        assert_eq!(Settings::default().heartbeat_interval(&configs), Duration::from_secs(7));
     }
 }

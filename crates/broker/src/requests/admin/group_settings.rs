@@ -21,7 +21,9 @@ pub fn in_force(view: &View, configs: &Values) -> [(&'static str, Duration); 2] 
 pub fn check_group_change(view: &View, change: &SettingsChange) -> Result<(), Rejection> {
     let Some(group) = &change.group else { return Ok(()) };
     let configs = change.applied_to(view.cluster.configs().of(Some(group)))?;
-    let [(_, interval), (_, timeout)] = in_force(view, &configs);
+    let settings = &view.config.settings.coordinator;
+    let (interval, timeout) =
+        (settings.asked_heartbeat_interval(&configs), settings.session_timeout(&configs));
     if interval < timeout {
         return Ok(());
     }
