@@ -134,6 +134,9 @@ impl Report {
 
     pub fn describe(&self) -> String {
         let Self { partitions, replicas, problems, .. } = self;
+        if *partitions == 0 && problems.is_empty() {
+            return "Nothing was compared: there is no topic that this user may see.".to_owned();
+        }
         if problems.is_empty() {
             let size = show::bytes(self.bytes);
             let objects = match self.objects {
