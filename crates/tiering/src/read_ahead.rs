@@ -95,27 +95,27 @@ impl ReadAhead {
     }
 }
 
-/// Starts to load the blocks in `rest` that fit in `window` bytes of memory. It waits for no object's
-/// head, so that several load at once: a later read finds them.
+/// Starts to load the blocks in `rest` that fit in `window` bytes of memory. Heads are loaded twice as far
+/// ahead, so that no block's request has to wait for one.
 async fn look_ahead(
     objects: Rc<Objects>,
     spawner: LocalSpawner,
     manifest: ManifestName,
     mut rest: Range<Offset>,
-    mut window: usize,
+    window: usize,
 ) -> Result<(), Failure> {
+    let mut ahead = 0_usize;
     for _ in 0..MOST_OBJECTS_AHEAD {
-        if rest.is_empty() || window == 0 {
+        if rest.is_empty() || ahead / 2 >= window {
             break;
         }
         let Some(entry) = objects.find(manifest, rest.start, |_| true).await? else { break };
         let name = entry.name(manifest);
-        window = window.saturating_sub(head_memory_bytes(name));
+        ahead += head_memory_bytes(name);
         if let Some(head) = objects.cache.loaded::<Head>(Key::Head(name)) {
             for block in &head.blocks[head.blocks_in(&rest)] {
-                let Some(left) = window.checked_sub(block.memory_bytes()) else { return Ok(()) };
-                window = left;
-                if !objects.cache.touch(Key::Block(name, block.end)) {
+                ahead += block.memory_bytes();
+                if ahead <= window && !objects.cache.touch(Key::Block(name, block.end)) {
                     let (objects, block) = (objects.clone(), block.clone());
                     spawn(&spawner, async move { objects.block(name, &block).await });
                 }
@@ -123,7 +123,7 @@ async fn look_ahead(
         } else {
             let (objects, bytes) = (objects.clone(), entry.summary.bytes);
             spawn(&spawner, async move { objects.head(name).await });
-            window = window.saturating_sub((bytes.end - bytes.start) as usize);
+            ahead = ahead.saturating_add((bytes.end - bytes.start) as usize);
         }
         rest.start = name.end;
     }
