@@ -12,7 +12,7 @@ These were compared by counting, and only the last was built.
 |---|---|---|
 | one manifest, rewritten | 2, and about 1 MB of manifest at 20,000 objects | every old manifest, under its readers' feet |
 | a tree of manifest pages | 2, and sometimes 3 | old roots and pages, from a list of garbage that must itself be committed |
-| **each object's head lists the earlier ones** | 1 | only expired objects |
+| **each object's head lists the earlier ones** | 2 at once, with a spare copy of the head | only expired objects |
 
 The head's list counts as an odometer does, in base 32: 32 entries give way to one that names the last of their objects, whose own
 head lists them. With 40,000 objects no head reached 6,000 bytes, and a read or a search from a cold cache took at most six
@@ -22,7 +22,15 @@ A key begins with the object's end offset. So deleting needs no list of garbage:
 including what failed attempts and late writes have left. A key ends with the checksum of the head, which has those of its blocks
 and of earlier heads. So the pointer in the metadata vouches for every byte, and a listing alone yields a pointer.
 
-The price: one object in 32 is on the path to others. If the store loses it, those cannot be read either.
+At first an upload was one write. But one object in 32 is on the path to others, and the newest to all, so one flipped bit could
+hide a week. The spare head confines any loss to the object's own records.
+
+## Is it the right store?
+
+Reading an upload back proves only that *some* store has it. A review pointed one broker at a folder of its own, and unmounted a
+share: a partition's first object went there, and all three replicas dropped their records. Now a later object is written only
+where the one before it is, and a first only where most brokers have left a mark as they started. Still not noticed: all
+brokers starting on one and the same wrong store.
 
 ## Restoring
 
@@ -30,3 +38,34 @@ Adopting the objects in place would be instant, but two clusters would then shar
 other's only copy. The producer ids and leader epochs in them would collide too. The mirror has solved all that, so a restore is a
 mirror whose source is the store. It costs a copy. For the same reason objects have no snapshot of the producer state, only
 each batch's whole header, from which it follows: a new replica gets the state from its leader.
+
+## Measurements
+
+`hawser-bench tiering` on a quiet EPYC, with four brokers and MinIO on the same cores, and 40,000 events of 1 KiB a second over 533
+partitions. The upload trials had 12 cores and the others 20, at the same time. All this was before heads were read further ahead.
+
+| | runs | target |
+|---|---|---|
+| cores, untiered and tiered | 4.41, 4.78, 4.27 and 4.85, 4.28, 5.15 | a tenth more: 6% on average, within the noise |
+| p99 in ms, untiered and tiered | 35, 30, 18 and 107, 65, 78 | a tenth more: **missed** |
+| moving an idle replica, 1 GB and 20 GB | 0.03, 0.02, 0.02 s and 0.02 s | 10 s: met |
+| a node's peak memory, 1 GB and 20 GB | 577, 587, 599 MB and 627 MB | flat: met |
+| one consumer, in MB/s | 630, 612, 634, 527, of the store's 3,504 to 4,393 | 80%: **missed** |
+| the same with 50 ms added | 364, 387, 423, 389, of 1,130 to 1,171 | 80%: **missed** |
+| p99 in ms before and during those eight | 21:27, 28:117, 16:87, 16:87, 22:40, 30:57, 53:20, 17:22 | a quarter more: **missed** |
+| uploading one partition, in MB/s | 120, 201, 200, 163 | |
+
+The store's figure is for 64 requests at once. The same consumer, which waits for each fetch, read 927 to 1,420 MB/s from the disks, and
+that is its roofline. With a local retention of 15 s every partition falls due in the same second, which is the suspected cause
+of the uploads' p99. Neither that nor the replays' p99 has been traced.
+
+Later changes were timed on three cores of a busy machine, with 50 ms added, in MB/s. The third turn had twice the load.
+
+| change | before | after | |
+|---|---|---|---|
+| heads are read twice as far ahead as blocks | 338, 358, 215 | 481, 433, 210 | kept: a block's request had waited for its head's |
+| a second thread for the sockets | 481, 433, 210 | 443, 358, 169 | dropped, though three cores cannot show what it might gain |
+
+Signing each upload's body took 0.7 s of CPU for each GB, by `perf`. It is off, since the upload is read back.
+
+The fuzzer ran 942,581 inputs of `tiered-objects` and found nothing.
