@@ -91,6 +91,10 @@ pub struct CheckedObject {
 pub struct StoredTopic {
     pub folder: String,
     pub id: hawser_model::metadata::SourceTopicId,
+    /// Whether the cluster that answers has uploaded it.
+    pub is_own: bool,
+    pub bytes: u64,
+    pub greatest_time: Option<hawser_model::Timestamp>,
     pub name: String,
     pub partitions: u32,
     pub configs: BTreeMap<String, String>,

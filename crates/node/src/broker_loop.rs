@@ -75,13 +75,14 @@ impl BrokerLoop {
                 authenticator.vouch(broker.has_lease());
             }
             self.answers.learn_key(broker.cluster());
+            self.tiering.learn(broker.cluster());
             if let Some(values) = configs.news(broker.cluster()) {
                 crate::log::follow(values);
                 self.answers.follow(values);
             }
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
-            effects.drain(..).for_each(|effect| self.carry_out(effect));
+            effects.drain(..).for_each(|effect| self.carry_out(effect, &broker));
             let next = self.answers.end_step(took).map_or(next, |due| due.min(next));
             self.inspector.admit(&broker);
             if has_exited {
@@ -97,7 +98,7 @@ impl BrokerLoop {
         }
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    fn carry_out(&mut self, effect: Effect, broker: &Broker) {
         match effect {
             Effect::Respond { id, response } => self.answers.put(id, response),
             Effect::Close(connection) => self.answers.close(connection),
@@ -110,7 +111,8 @@ impl BrokerLoop {
             Effect::Intakes(topics) => self.answers.set_intakes(topics),
             Effect::Tier { id, command } => {
                 let events = self.events.clone();
-                self.tiering.submit(command, move |result| events.send(Event::Tier { id, result }));
+                let then = Box::new(move |result| events.send(Event::Tier { id, result }));
+                self.tiering.carry_out(broker.cluster(), command, then);
             }
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),

@@ -6,15 +6,17 @@
 //! reached keeps no node from starting.
 
 mod bucket;
+mod roll;
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hawser_model::metadata::{TopicFolder, Uploaded};
-use hawser_model::{Map, Nonce};
+use hawser_model::metadata::{Cluster, TopicFolder, Uploaded};
+use hawser_model::{Map, NodeId, Nonce};
 use hawser_tiering::{Command, Failure, Job, Limits, Output, Reply, Request, Response, StoreError};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use self::bucket::Bucket;
@@ -32,7 +34,15 @@ enum Input {
 
 /// Without a store, it fails every command.
 #[derive(Clone)]
-pub struct Tiering(Option<Mailbox<Input>>);
+pub struct Tiering(Option<Arc<Running>>);
+
+struct Running {
+    inputs: Mailbox<Input>,
+    bucket: Arc<Bucket>,
+    thread: Handle,
+    own: NodeId,
+    signing: Once,
+}
 
 impl Tiering {
     pub fn start(config: &Config, metrics: Arc<Metrics>) -> Result<Self> {
@@ -41,7 +51,10 @@ impl Tiering {
         let Some(location) = location else { return Ok(Self(None)) };
         let limits = Limits { cache_bytes: settings.cache_bytes, ..Limits::default() };
         let (inputs, runtime) = (Mailbox::new(), threads::event_loop()?);
-        let (bucket, handle) = (Arc::new(Bucket::new(location)), Self(Some(inputs.clone())));
+        let (bucket, thread) = (Arc::new(Bucket::new(location)), runtime.handle().clone());
+        let (own, signing) = (config.id, Once::new());
+        let running =
+            Running { inputs: inputs.clone(), bucket: bucket.clone(), thread, own, signing };
         std::thread::Builder::new().name("tiering".to_owned()).spawn(move || {
             runtime.block_on(serve(
                 hawser_tiering::Tiering::new(limits, boot),
@@ -50,23 +63,46 @@ impl Tiering {
                 metrics,
             ))
         })?;
-        Ok(handle)
+        Ok(Self(Some(running.into())))
     }
 
-    pub fn submit(
-        &self,
-        command: Command,
-        then: impl FnOnce(Result<Reply, Failure>) + Send + 'static,
-    ) {
+    /// Costs nothing once it has been given the cluster's id.
+    pub fn learn(&self, cluster: &Cluster) {
+        if let Some((it, id)) = self.0.as_ref().zip(cluster.metadata_log_id()) {
+            it.signing
+                .call_once(|| drop(it.thread.spawn(roll::sign(it.bucket.clone(), id, it.own))));
+        }
+    }
+
+    /// Carries out a command of the broker's.
+    pub fn carry_out(&self, cluster: &Cluster, command: Command, then: Recipient) {
+        let (running, id) = match (&self.0, &command) {
+            (Some(running), Command::Write(it)) if it.base.is_none() => {
+                (running, it.folder.cluster)
+            }
+            _ => return self.submit(command, then),
+        };
+        let brokers = cluster.brokers().filter(|it| it.has_object_store).map(|it| it.id);
+        let (brokers, bucket, tiering) =
+            (Vec::from_iter(brokers), running.bucket.clone(), self.clone());
+        running.thread.spawn(async move {
+            match roll::check(&bucket, id, &brokers).await {
+                Ok(()) => tiering.submit(command, then),
+                Err(failure) => then(Err(failure)),
+            }
+        });
+    }
+
+    fn submit(&self, command: Command, then: Recipient) {
         match &self.0 {
-            Some(inputs) => inputs.send(Input::Command(command, Box::new(then))),
+            Some(it) => it.inputs.send(Input::Command(command, then)),
             None => then(Err(Failure::Unavailable("this broker has no `tiering.url`".into()))),
         }
     }
 
     pub async fn ask(&self, command: Command) -> Result<Reply, Failure> {
         let (sender, reply) = oneshot::channel();
-        self.submit(command, |result| _ = sender.send(result));
+        self.submit(command, Box::new(|result| _ = sender.send(result)));
         reply.await.expect("every command is answered")
     }
 

@@ -111,6 +111,14 @@ pub struct ObjectSummary {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FolderSummary {
+    pub folder: TopicFolder,
+    pub topic: TopicDescription,
+    pub bytes: u64,
+    pub greatest_time: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Written(Uploaded),
     /// With the aborted transactions that reach into the chunk.
@@ -129,7 +137,7 @@ pub enum Reply {
         object: ObjectSummary,
         damage: Option<String>,
     },
-    Topics(Vec<(TopicFolder, TopicDescription)>),
+    Topics(Vec<FolderSummary>),
     Done,
 }
 

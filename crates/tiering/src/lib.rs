@@ -29,7 +29,7 @@ mod verify;
 mod write;
 
 pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
-pub use command::{TopicDescription, Write};
+pub use command::{FolderSummary, TopicDescription, Write};
 pub use engine::{Job, Output, Tiering};
 pub use keys::{object_key, topic_folder};
 pub use object::{Head, reseal};

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use hawser_model::Offset;
 use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
 
-use crate::command::{Failure, TopicDescription};
+use crate::command::{Failure, FolderSummary};
 use crate::keys::{object_key, parse, partition_folder, spare_key, topic_folder};
 use crate::object::Head;
 use crate::objects::Objects;
@@ -107,16 +107,26 @@ pub async fn discover(
 }
 
 /// Each topic is described as it was at its latest upload.
-pub async fn topics(objects: &Objects) -> Result<Vec<(TopicFolder, TopicDescription)>, Failure> {
+pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });
     let mut topics = Vec::new();
     for cluster in within(String::new()).await? {
         for topic in within(cluster).await? {
             let partitions = within(topic).await?.into_iter();
             let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
-            let heads = heads.into_iter().flatten();
+            let heads = heads.iter().flatten();
+            let sizes =
+                heads.clone().map(|it| it.own.bytes.end.saturating_sub(it.start.expired_bytes));
+            let runs = heads.clone().flat_map(|it| it.runs()).filter(|it| !it.bytes.is_empty());
+            let (bytes, greatest_time) =
+                (sizes.fold(0, u64::saturating_add), runs.map(|it| it.greatest_time).max());
             let latest = heads.max_by_key(|it| (it.topic.partitions, it.own.last_appended_at));
-            topics.extend(latest.map(|it| (it.folder, it.topic.clone())));
+            topics.extend(latest.map(|it| FolderSummary {
+                folder: it.folder,
+                topic: it.topic.clone(),
+                bytes,
+                greatest_time,
+            }));
         }
     }
     Ok(topics)

@@ -104,12 +104,15 @@ impl Head {
         ManifestName { folder, partition, end, start, head_bytes, checksum }
     }
 
+    pub(crate) fn runs(&self) -> impl Iterator<Item = &Summary> {
+        self.earlier.iter().map(|it| &it.summary).chain([&self.own])
+    }
+
     fn is_in_order(&self) -> bool {
         let Range { start, end } = self.own.range;
-        let runs = || self.earlier.iter().map(|it| &it.summary).chain([&self.own]);
         let ends = || [start].into_iter().chain(self.blocks.iter().map(|it| it.end));
-        runs().is_sorted_by(|a, b| !a.range.is_empty() && a.range.end == b.range.start)
-            && runs().all(|it| it.bytes.start <= it.bytes.end)
+        self.runs().is_sorted_by(|a, b| !a.range.is_empty() && a.range.end == b.range.start)
+            && self.runs().all(|it| it.bytes.start <= it.bytes.end)
             && ends().is_sorted_by(|a, b| a < b)
             && ends().next_back() == Some(end)
             && self.blocks.iter().all(|it| it.bytes > 0)

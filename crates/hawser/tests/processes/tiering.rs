@@ -4,32 +4,42 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use hawser_harness::wait_until;
+use hawser_harness::{Cluster, wait_until};
 
 use crate::one_broker;
 use crate::shell::{ask, command, feed, numbers, say};
 
 fn objects(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let paths = paths.filter(|it| !it.ends_with("brokers"));
     paths.flat_map(|it| if it.is_dir() { objects(&it) } else { vec![it] }).collect()
+}
+
+fn start(store: &Path) -> Result<Cluster> {
+    one_broker().set("tiering.url", format!("file://{}", store.display())).start()
+}
+
+/// Each has one record: its number, from 1.
+fn with_two_objects(store: &Path) -> Result<Cluster> {
+    let cluster = start(store)?;
+    say(
+        &cluster,
+        "topic create scans --partitions 1 --set remote.storage.enable=true --set segment.ms=100",
+    )?;
+    for round in 1..=2 {
+        feed(&mut command(&cluster, "produce scans"), numbers(round..round + 1))?;
+        wait_until("an upload", || {
+            ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == round)
+        })?;
+    }
+    Ok(cluster)
 }
 
 #[test]
 fn verify_names_a_damaged_or_missing_object_and_a_deleted_topic_leaves_none() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let store = scratch.path().join("history");
-    let cluster = one_broker().set("tiering.url", format!("file://{}", store.display())).start()?;
-    say(
-        &cluster,
-        "topic create scans --partitions 1 --set remote.storage.enable=true --set segment.ms=100",
-    )?;
-    for round in 1..=2 {
-        feed(&mut command(&cluster, "produce scans"), numbers(0..1))?;
-        wait_until("an upload", || {
-            ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == round)
-        })?;
-    }
-
+    let cluster = with_two_objects(&store)?;
     let oldest = objects(&store).into_iter().min().expect("there are two");
     let intact = fs::read(&oldest)?;
     let (cut, flipped) = (&intact[..intact.len() - 1], !intact[intact.len() - 1]);
@@ -47,5 +57,64 @@ fn verify_names_a_damaged_or_missing_object_and_a_deleted_topic_leaves_none() ->
 
     say(&cluster, "topic delete scans")?;
     wait_until("the objects to go", || objects(&store).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_restore_waits_at_a_lost_object_through_a_crash_until_the_loss_is_accepted() -> Result<()> {
+    let (store, said) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
+    with_two_objects(store.path())?.finish()?;
+    fs::remove_file(objects(store.path()).into_iter().min().expect("there are two"))?;
+
+    let mut cluster = start(store.path())?;
+    let mut restore = command(&cluster, "restore scans").stderr(said.reopen()?).spawn()?;
+    let advice = wait_until("advice", || {
+        fs::read_to_string(&said).is_ok_and(|it| it.contains("--accept-loss"))
+    });
+    restore.kill().and_then(|()| restore.wait())?;
+    advice?;
+    assert!(feed(&mut command(&cluster, "produce scans"), "early\n").is_err());
+    cluster.kill(1)?;
+    cluster.restart(1)?;
+
+    assert!(say(&cluster, "restore scans --as other --set local.retention.ms=soon").is_err());
+    let output = command(&cluster, "restore scans --accept-loss").output()?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(output.status.success() && said.contains("offsets 0 to 1 of partition 0"), "{said}");
+    assert_eq!(say(&cluster, "consume scans --until end --format %o=%v")?.trim(), "1=2");
+    assert!(!say(&cluster, "topic list")?.contains("other"));
+    cluster.finish()
+}
+
+#[test]
+fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let [shared, private, away] = ["shared", "private", "away"].map(|it| scratch.path().join(it));
+    let url = |folder: &Path| format!("file://{}", folder.display());
+    let mut cluster = Cluster::builder().controllers(1).set("tiering.url", url(&shared)).start()?;
+    let refusals = |cluster: &Cluster| -> usize {
+        cluster.brokers().map(|it| it.log_text().matches("no sign of these brokers").count()).sum()
+    };
+    wait_until("each broker's sign", || objects(&shared.join("brokers")).len() == 3)?;
+    fs::rename(&shared, &away).and_then(|()| fs::create_dir(&shared))?;
+    fs::create_dir(&private)?;
+    cluster.terminate(1)?;
+    cluster.spawn_with(1, |it| _ = it.arg(format!("--set=tiering.url={}", url(&private))))?;
+    cluster.wait_until_ready(1)?;
+
+    say(
+        &cluster,
+        "topic create scans -p 6 --set remote.storage.enable=true --set local.retention.ms=1",
+    )?;
+    for partition in 0..6 {
+        feed(&mut command(&cluster, &format!("produce scans --partition {partition}")), "1\n")?;
+    }
+    wait_until("every broker to refuse", || refusals(&cluster) >= 3)?;
+    assert!(objects(&shared).is_empty() && objects(&private).is_empty());
+
+    fs::rename(&away, &shared)?;
+    cluster.terminate(1)?;
+    cluster.restart(1)?;
+    wait_until("the uploads", || ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == 6))?;
     cluster.finish()
 }

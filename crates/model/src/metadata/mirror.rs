@@ -42,6 +42,9 @@ pub struct Source {
     pub bootstrap: Vec<String>,
     pub login: Option<SourceLogin>,
     pub tls: Option<SourceTls>,
+    /// Whether a restore goes on without the records of damaged objects.
+    #[serde(default)]
+    pub skips_damage: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,7 +142,7 @@ pub enum HaltCause {
 impl Mirror {
     /// At least its size in bytes when it is encoded.
     pub fn bytes(&self) -> usize {
-        let Source { bootstrap, login, tls } = &self.source;
+        let Source { bootstrap, login, tls, .. } = &self.source;
         let Selection { topics, excluded_topics, groups, .. } = &self.selection;
         let texts = [&self.name, &self.source_cluster, topics, excluded_topics, groups].into_iter();
         let texts =
@@ -213,7 +216,10 @@ hawser_format::schema! {
         4 state: MirrorState, 5 permits: Permits,
     }
     enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
-    struct Source { 0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls> }
+    struct Source {
+        0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls>,
+        3 skips_damage: bool [optional],
+    }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }
     newtype Concealed(Vec<u8>)

@@ -9,7 +9,7 @@ use axum::{Extension, Json, Router};
 use hawser_access::Rights;
 use hawser_model::metadata::SourceTopicId;
 use hawser_model::{Offset, PartitionId, TopicId};
-use hawser_tiering::{Command, ObjectSummary, Reply, TopicDescription};
+use hawser_tiering::{Command, FolderSummary, ObjectSummary, Reply, TopicDescription};
 
 use super::{Http, Node, Refusal, forbid, refuse};
 use crate::api::{self, CheckedObject, StoredTopic};
@@ -39,10 +39,23 @@ async fn topics(
     let Reply::Topics(topics) = node.tiering.ask(Command::Topics).await.map_err(refuse)? else {
         unreachable!("each command has its own reply")
     };
-    let topics = topics.into_iter().map(|(id, TopicDescription { name, partitions, configs })| {
-        let folder = hawser_tiering::topic_folder(id).trim_end_matches('/').to_owned();
-        StoredTopic { folder, id: id.into(), name, partitions, configs }
-    });
+    let own = node.status_collector.own_metadata().await.and_then(|it| it.metadata_log_id());
+    let topics =
+        topics.into_iter().map(|FolderSummary { folder: id, topic, bytes, greatest_time }| {
+            let (TopicDescription { name, partitions, configs }, is_own) =
+                (topic, Some(id.cluster) == own);
+            let folder = hawser_tiering::topic_folder(id).trim_end_matches('/').to_owned();
+            StoredTopic {
+                folder,
+                id: id.into(),
+                is_own,
+                name,
+                partitions,
+                configs,
+                bytes,
+                greatest_time,
+            }
+        });
     Ok(Json(topics.collect()))
 }
 

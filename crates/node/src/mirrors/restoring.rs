@@ -10,19 +10,19 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::executor::block_on;
 use futures::future::join_all;
 use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
 use hawser_mirror::topics;
-use hawser_model::metadata::{TopicFolder, Uploaded};
+use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
 use hawser_model::{Map, Offset};
 use hawser_protocol::batch::Copied;
-use hawser_tiering::{Command, Reply};
+use hawser_protocol::peer::backfill::Chunk;
+use hawser_tiering::{Command, Failure, Reply};
 
 use super::worker::Worker;
 use crate::threads;
-use crate::tiering::Tiering;
 
 const PARTITIONS_AT_ONCE: usize = 8;
 const READ_BYTES: u32 = 2 << 20;
@@ -69,7 +69,7 @@ fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
     let found = ask(worker, Call::Locate(lost.iter().map(|it| it.led).collect()));
     lost.into_iter().zip(found).for_each(|(part, log)| part.copied = log);
 
-    let outcomes = block_on(join_all(parts.iter_mut().map(|it| it.read(&worker.home.tiering))));
+    let outcomes = block_on(join_all(parts.iter_mut().map(|it| it.read(worker))));
     let (mut runs, mut advancing, mut trouble) = (Vec::new(), Vec::new(), Ok(()));
     for (part, outcome) in parts.into_iter().zip(outcomes) {
         match outcome {
@@ -96,14 +96,37 @@ fn ask(worker: &Worker, call: Call) -> Vec<Option<Range<Offset>>> {
     logs.into_iter().map(|it| it.and_then(offsets)).collect()
 }
 
+/// If the operator has accepted a loss, the rest of a damaged object is read as having no batch.
+async fn read_chunk(worker: &Worker, manifest: ManifestName, at: Offset) -> Result<Chunk> {
+    let tiering = &worker.home.tiering;
+    match tiering
+        .ask(Command::Read { manifest, range: at..manifest.end, max_bytes: READ_BYTES })
+        .await
+    {
+        Ok(Reply::Read { chunk, .. }) => return Ok(chunk),
+        Err(Failure::Corrupt(_)) => {}
+        outcome => bail!(outcome.expect_err("each command has its own reply")),
+    }
+    let verdict = tiering.ask(Command::Verify { manifest, at }).await?;
+    let Reply::Verified { object, damage: Some(damage) } = verdict else {
+        bail!("the object store gave a wrong answer");
+    };
+    let may_lose = worker.mirror.source.skips_damage;
+    ensure!(may_lose, "{damage}; to go on without it, restore again with --accept-loss");
+    let loss =
+        format!("giving up offsets {at} to {} of partition {}", object.end, manifest.partition);
+    worker.note(&loss, Err(anyhow!(damage)));
+    Ok(Chunk { range: at..object.end, batches: Vec::new() })
+}
+
 impl Part {
     fn is_done(&self) -> bool {
         let Some((stored, copied)) = self.stored.zip(self.copied.as_ref()) else { return false };
         stored.is_none_or(|it| copied.start >= it.start && copied.end >= it.end)
     }
 
-    async fn read(&mut self, tiering: &Tiering) -> Result<Run> {
-        let Self { led, folder, .. } = *self;
+    async fn read(&mut self, worker: &Worker) -> Result<Run> {
+        let (&Self { led, folder, .. }, tiering) = (&*self, &worker.home.tiering);
         let Some(Range { end: from, .. }) = self.copied else {
             bail!("a partition is under min.insync.replicas, on a full disk, or has lost records");
         };
@@ -114,19 +137,16 @@ impl Part {
         let start = stored.map_or(Offset::ZERO, |it| it.start);
         let (mut records, mut end) = (Vec::new(), start.max(from));
         if let Some(Uploaded { manifest, .. }) = stored.filter(|it| end < it.end) {
-            let read = Command::Read { manifest, range: end..manifest.end, max_bytes: READ_BYTES };
-            let Reply::Read { chunk, .. } = tiering.ask(read).await? else {
-                unreachable!("it was a read")
-            };
+            let chunk = read_chunk(worker, manifest, end).await?;
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
             end = chunk.range.end;
         }
+        let passes_deletion = start > from || records.is_empty();
         let copied = Copied::read(records.into(), (from, None), &folder.cluster.to_string())
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
         let batches =
             copied.map_err(|why| anyhow!("the batch at {from} cannot be copied: {why:?}"))?;
-        let passes_deletion = start > from;
         Ok(Run {
             led,
             from,

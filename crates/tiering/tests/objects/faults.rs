@@ -109,6 +109,7 @@ fn a_purge_spares_other_clusters_topics_generations_and_strangers_keys() {
     assert_eq!(rig.store.objects, spared);
     assert_eq!(rig.replay(), Err(Failure::NoManifest));
     let Ok(Reply::Topics(topics)) = rig.run(Command::Topics) else { panic!() };
+    let topics = Vec::from_iter(topics.into_iter().map(|it| (it.folder, it.topic)));
     assert_eq!(topics, others.map(|folder| (folder, rig.draft(0).topic)));
 }
 

@@ -240,10 +240,11 @@ fn a_new_cluster_restores_a_topic_at_its_offsets_and_never_harms_the_backup() ->
         transact(&new, 24..25)?;
         wait_until_only_the_store_has_it(&new)?;
         assert_eq!(records(&new, "scans")?.len(), expected.len() + 10);
-        assert!(hawser(&new, "restore scans --as twin").is_err(), "two folders have that name");
+        hawser(&new, "restore scans --as again")?;
+        assert_eq!(records(&new, "again")?, expected, "its own folder of that name is passed over");
 
         hawser(&new, "topic delete scans")?;
-        retry(|| hawser(&new, "restore scans --as twin"))?;
+        hawser(&new, "restore scans --as twin")?;
         assert_eq!(records(&new, "twin")?, expected);
         new.finish()
     })

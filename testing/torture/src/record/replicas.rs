@@ -62,7 +62,8 @@ pub fn add_tiered(replicas: &mut [Event], store: &Path) -> Result<usize> {
     let Reply::Topics(folders) = ask(Tier::Topics)? else { bail!("no list of topics") };
     for replica in replicas {
         let Event::Replica { topic, index, log, .. } = replica else { continue };
-        let Some(&(folder, _)) = folders.iter().find(|it| it.0.topic.get() == *topic) else {
+        let Some(folder) = folders.iter().map(|it| it.folder).find(|it| it.topic.get() == *topic)
+        else {
             continue;
         };
         let found = ask(Tier::Discover { folder, partition: *index as u32 })?;

@@ -11,10 +11,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hawser_model::Offset;
-use hawser_model::metadata::{Mirror, MirrorState, Origin, SourceTopicId};
+use hawser_model::metadata::{Mirror, MirrorState, Origin, Source, SourceTopicId};
 use hawser_model::text::escape_line;
 use hawser_node::api::{self, StoredTopic};
-use hawser_protocol::peer::admin::{ConfigChange, Edit, MirrorChange, Request, SourceTopic};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{
+    ConfigChange, Edit, Layout, MirrorChange, NewTopic, Reply, Request, SourceTopic,
+};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -36,12 +39,15 @@ pub struct Arguments {
     /// Give it another name here
     #[arg(long = "as", value_name = "NAME", requires = "topic")]
     name: Option<String>,
-    /// Change one of its configs, such as retention.ms=-1 for records that would expire at once
+    /// Change one of the configs that it had at its last upload, such as retention.ms=-1
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair, requires = "topic")]
     set: Vec<(String, String)>,
+    /// Go on without the records of damaged objects, and abort the transactions that are open there
+    #[arg(long, requires = "topic")]
+    accept_loss: bool,
 }
 
-pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
+pub fn run(Arguments { target, topic, name, set, accept_loss }: Arguments) -> Result<()> {
     let mut all: Vec<StoredTopic> =
         target.get(&target.any_http_port()?, api::STORED_TOPICS, PATIENCE)?;
     let Some(wanted) = topic else {
@@ -49,6 +55,10 @@ pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
         return Ok(());
     };
     all.retain(|it| it.name == wanted || it.folder == wanted);
+    // An interrupted restore has uploaded a part of the topic under the same name.
+    if all.iter().any(|it| !it.is_own) {
+        all.retain(|it| !it.is_own);
+    }
     ensure!(
         all.len() < 2,
         "several topics have that name; give one's folder instead:\n{}",
@@ -58,11 +68,17 @@ pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
         bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
     };
     topic.name = name.unwrap_or(topic.name);
+    // That may have been a default of its cluster.
+    topic.configs.insert("remote.storage.enable".into(), "true".into());
     topic.configs.extend(set);
     let stored = stored_offsets(&target, &topic)?;
 
+    check_configs(&target, &topic)?;
     let mirror = format!("restore-{:.200}", topic.name);
-    begin(&target, &mirror, &topic)?;
+    delete_if_left(&target, &mirror)?;
+    begin(&target, &mirror, &topic, accept_loss)?;
+    let configs = show::list(topic.configs.iter().map(|(key, value)| format!("{key}={value}")));
+    eprintln!("Restoring with {}, and otherwise this cluster's defaults.", escape_line(&configs));
     wait(&target, &mirror, &topic.name, &stored)?;
     change(&target, &mirror, MirrorChange::Promote(Default::default()))?;
     // Each broker hears of the promotion before it reports, and only then takes writes.
@@ -81,9 +97,19 @@ pub fn run(Arguments { target, topic, name, set }: Arguments) -> Result<()> {
 }
 
 fn list(topics: &[StoredTopic]) -> String {
-    let rows =
-        topics.iter().map(|it| [it.name.clone(), it.partitions.to_string(), it.folder.clone()]);
-    show::table(["TOPIC", "PARTITIONS", "FOLDER"], rows)
+    let rows = topics.iter().map(|it| {
+        let cluster = if it.is_own { "this" } else { "another" }.to_owned();
+        let newest = it.greatest_time.map(show::date).unwrap_or_default();
+        [
+            it.name.clone(),
+            it.partitions.to_string(),
+            show::bytes(it.bytes),
+            newest,
+            cluster,
+            it.folder.clone(),
+        ]
+    });
+    show::table(["TOPIC", "PARTITIONS", "SIZE", "NEWEST RECORD", "CLUSTER", "FOLDER"], rows)
 }
 
 fn stored_offsets(target: &Target, topic: &StoredTopic) -> Result<Vec<Range<Offset>>> {
@@ -92,17 +118,31 @@ fn stored_offsets(target: &Target, topic: &StoredTopic) -> Result<Vec<Range<Offs
     (0..topic.partitions).map(|index| target.get(&port, &path(index), PATIENCE)).collect()
 }
 
-fn begin(target: &Target, mirror: &str, stored: &StoredTopic) -> Result<()> {
-    let StoredTopic { folder, id, name, partitions, configs } = stored.clone();
-    // An earlier run may have left its mirror.
+fn check_configs(target: &Target, topic: &StoredTopic) -> Result<()> {
+    let layout = Layout::Counts { partitions: Some(1), replicas: None };
+    let topics =
+        vec![NewTopic { name: topic.name.clone(), layout, settings: topic.configs.clone() }];
+    let reply = target.ask(&Request::CreateTopics { topics, validate_only: true })?;
+    let Reply::Created(outcomes) = reply else { bail!("unexpected answer: {reply:?}") };
+    // The topic may be that of an earlier run.
+    let mut refusals = outcomes.into_iter().filter_map(Result::err);
+    refusals
+        .find(|it| it.code != ErrorCode::TopicAlreadyExists.code())
+        .map_or(Ok(()), |it| bail!(it.message))
+}
+
+/// An earlier run may have left its mirror.
+fn delete_if_left(target: &Target, mirror: &str) -> Result<()> {
     let reports = status::reports(target, mirror).unwrap_or_default();
     let is_left = reports.iter().filter_map(|it| it.about.as_ref()).any(|it| it.from.is_empty());
-    if is_left {
-        change(target, mirror, MirrorChange::Delete)?;
-    }
+    if is_left { change(target, mirror, MirrorChange::Delete) } else { Ok(()) }
+}
+
+fn begin(target: &Target, mirror: &str, stored: &StoredTopic, skips_damage: bool) -> Result<()> {
+    let StoredTopic { folder, id, name, partitions, configs, .. } = stored.clone();
     let new = Mirror {
         name: mirror.to_owned(),
-        source: Default::default(),
+        source: Source { skips_damage, ..Source::default() },
         source_cluster: folder,
         selection: Default::default(),
         state: MirrorState::Running,
@@ -134,21 +174,25 @@ fn begin(target: &Target, mirror: &str, stored: &StoredTopic) -> Result<()> {
 
 fn wait(target: &Target, mirror: &str, topic: &str, stored: &[Range<Offset>]) -> Result<()> {
     let (bar, mut told) = (ProgressBar::new(stored.len() as u64), BTreeSet::new());
-    let mut brokers = Brokers::of(target)?;
-    for (index, stored) in (0..).zip(stored) {
-        let is_whole = |it: Range<Offset>| it.start >= stored.start && it.end >= stored.end;
-        while !brokers.bounds(topic, index).is_ok_and(is_whole) {
-            std::thread::sleep(Duration::from_secs(1));
-            let reports = status::reports(target, mirror)?;
-            status::ensure_running(mirror, &reports)?;
-            for trouble in reports.iter().flat_map(|it| &it.troubles) {
-                if told.insert(trouble.clone()) {
-                    bar.suspend(|| eprintln!("Waiting: {}", escape_line(trouble)));
-                }
-            }
-            brokers = Brokers::of(target)?;
+    let mut left = (0..).zip(stored).peekable();
+    while left.peek().is_some() {
+        std::thread::sleep(Duration::from_secs(1));
+        let mut brokers = Brokers::of(target)?;
+        let mut is_whole = |&(index, stored): &(i32, &Range<Offset>)| {
+            brokers
+                .bounds(topic, index)
+                .is_ok_and(|it| it.start >= stored.start && it.end >= stored.end)
+        };
+        while left.next_if(&mut is_whole).is_some() {
+            bar.inc(1);
         }
-        bar.inc(1);
+        let reports = status::reports(target, mirror)?;
+        status::ensure_running(mirror, &reports)?;
+        for trouble in reports.iter().flat_map(|it| &it.troubles) {
+            if told.insert(trouble.clone()) {
+                bar.suspend(|| eprintln!("{}", escape_line(trouble)));
+            }
+        }
     }
     bar.finish_and_clear();
     Ok(())
