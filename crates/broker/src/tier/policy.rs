@@ -110,12 +110,12 @@ impl Backlog {
             ),
             None => {
                 let ages = local.age.into_iter().chain([local.segment_age]);
-                (ages.fold(LONGEST_WAIT, Duration::min), full_bytes)
+                (spread(led, ages.fold(LONGEST_WAIT, Duration::min)), full_bytes)
             }
         };
         let least_age = self.least_age.min(total.age.unwrap_or(LONGEST_WAIT)).max(SHORTEST_WAIT);
         let (due_age, next_bytes) = match bytes < small_bytes {
-            true => (due_age.max(least_age), small_bytes),
+            true => (due_age.max(spread(led, least_age)), small_bytes),
             false => (due_age, due_bytes),
         };
         if !range.is_empty() && (age >= due_age || bytes >= due_bytes) {
@@ -158,6 +158,13 @@ fn new_bytes(log: &Log) -> u64 {
 fn pending(led: Led, hosted: &Hosted) -> Range<Offset> {
     let log = &hosted.replica.log;
     led.uploaded().map_or(log.start(), |it| it.end.max(log.start()))..log.committed()
+}
+
+/// Between half of the wait and all of it, by partition. Otherwise those that began together would all
+/// upload in the same moment, ever after.
+fn spread(led: Led, wait: Duration) -> Duration {
+    let hash = led.id.index.wrapping_mul(159).wrapping_add(led.id.topic.get().wrapping_mul(7));
+    wait * (512 - hash % 256) / 512
 }
 
 fn count(range: &Range<Offset>) -> u64 {
