@@ -1,8 +1,13 @@
 //! What is uploaded outlives the disks, and the controllers' memory of it.
 
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::peer::transaction::Protocol;
+
 use super::*;
+use crate::last_replica::read_committed;
 use crate::restored_controllers::{back_up_controllers, restore_controllers};
 use crate::salvage::drop_metadata_copies;
+use crate::transactions::{Truck, truck_in};
 use crate::unclean::elect_unclean;
 
 #[test]
@@ -130,4 +135,32 @@ fn a_deletion_that_the_controllers_have_forgotten_is_decided_again() {
         offload(&mut sim, scans, uploaded + 10);
         assert_eq!(sim.consume(scans), written[5..]);
     }
+}
+
+/// See `journal/bugs/torn-transaction-keeps-its-uploaded-part.md`.
+#[test]
+#[should_panic = "a part of a torn transaction is shown"]
+fn a_transaction_that_an_unclean_election_tears_is_hidden_in_both_tiers() {
+    let setup = with_store(never_sorting(crate::groups::setup()));
+    let (mut sim, mut torn) = truck_in(setup, Protocol::V2, &TIERED);
+    let scans = torn.scans;
+    let mut other = Truck::new(&mut sim, "other", Protocol::V2, scans);
+    torn.write(&mut sim, &"x".repeat(3000)).unwrap();
+    sim.run_for(seconds(2));
+    other.write(&mut sim, "ends the upload").unwrap();
+    torn.write(&mut sim, "the victim").unwrap();
+    torn.end(&mut sim, Commit).unwrap();
+    offload(&mut sim, scans, 1);
+    afflict(&mut sim, Mishap::Refused, is_put);
+    other.end(&mut sim, Abort).unwrap();
+    for node in [A, B, C] {
+        sim.corrupt_within(sim.disk_holding(scans, node), ".journal", b"the victim");
+    }
+    sim.run_for(seconds(30));
+
+    sim.checks.expect_loss_before(scans, Offset::new(3));
+    elect_unclean(&mut sim, scans);
+    sim.run_for(seconds(5));
+    let shown = read_committed(&mut sim, &torn, 1 << 20);
+    assert!(shown.is_empty(), "a part of a torn transaction is shown: {shown:?}");
 }
