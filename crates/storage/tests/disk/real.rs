@@ -23,10 +23,13 @@ struct Running<'a> {
 
 /// Runs the work queues for as long as the story lasts.
 fn run(fs: impl FileSystem + 'static, story: impl FnOnce(&Running)) {
+    run_with(Options::tiny(), fs, story);
+}
+
+fn run_with(options: Options, fs: impl FileSystem + 'static, story: impl FnOnce(&Running)) {
     let began = std::time::Instant::now();
     let now = || Now { instant: Instant::new(0) + began.elapsed(), ..Now::default() };
-    let (disk, _) =
-        Disk::open(Arc::new(fs), &owner(), DiskId::new(1), Options::tiny(), now()).unwrap();
+    let (disk, _) = Disk::open(Arc::new(fs), &owner(), DiskId::new(1), options, now()).unwrap();
     let (tell, heard) = channel();
     std::thread::scope(|scope| {
         for work_queue in WorkQueue::ALL {
@@ -53,6 +56,28 @@ impl Running<'_> {
     fn wait_for(&self, is_wanted: impl Fn(&Completion) -> bool) -> Completion {
         let next = || Some(self.heard.recv_timeout(Duration::from_secs(60)).unwrap());
         std::iter::from_fn(next).find(is_wanted).unwrap()
+    }
+
+    fn assert_holds(&self, end: u64) {
+        for priority in [Priority::Client, Priority::Bulk] {
+            let (mut range, mut all) = (offsets(0..end), Vec::new());
+            while !range.is_empty() {
+                self.disk.submit(Command::Read {
+                    id: ReadId(1),
+                    replica_id: REPLICA,
+                    range: range.clone(),
+                    max_bytes: u32::MAX,
+                    priority,
+                });
+                let answer = self.wait_for(|it| matches!(it, Completion::Read { .. }));
+                let Completion::Read { result: Ok(chunk), .. } = answer else {
+                    panic!("{answer:?}")
+                };
+                range.start = chunk.range.end;
+                all.extend(chunk.batches);
+            }
+            assert!(all == batches(0..end));
+        }
     }
 
     fn wait_until_durable(&self, last: u64) {
@@ -85,28 +110,27 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
         assert!(matches!(second, Err(OpenError::Refused(_))));
     });
 
-    run(RealFileSystem::new(folder.path()), |running| {
-        for priority in [Priority::Client, Priority::Bulk] {
-            let (mut range, mut all) = (offsets(0..2000), Vec::new());
-            while !range.is_empty() {
-                running.disk.submit(Command::Read {
-                    id: ReadId(1),
-                    replica_id: REPLICA,
-                    range: range.clone(),
-                    max_bytes: u32::MAX,
-                    priority,
-                });
-                let answer = running.wait_for(|it| matches!(it, Completion::Read { .. }));
-                let Completion::Read { result: Ok(chunk), .. } = answer else {
-                    panic!("{answer:?}")
-                };
-                range.start = chunk.range.end;
-                all.extend(chunk.batches);
-            }
-            assert!(all == batches(0..2000));
+    run(RealFileSystem::new(folder.path()), |running| running.assert_holds(2000));
+    assert!(folder.path().join("notes.txt").exists());
+}
+
+#[test]
+fn a_followers_large_runs_read_back_whole_among_its_small_ones_that_are_cached() {
+    let folder = tempfile::tempdir().unwrap();
+    let (options, mut end) = (Options { journal_file_bytes: 4 << 20, ..Options::default() }, 0);
+    run_with(options.clone(), RealFileSystem::new(folder.path()), |running| {
+        running.write(1, Change::Create { replica_id: REPLICA, partition: partition(REPLICA) });
+        running.disk.submit(Command::SetCached { replica_id: REPLICA, is_cached: false });
+        for (ticket, count) in (2..).zip([1, 1500, 3, 1000, 2001].repeat(4)) {
+            let (batches, committed) = (batches(end..end + count), Offset::new(end + count));
+            end += count;
+            running.write(ticket, Change::Append { replica_id: REPLICA, batches, committed });
+            running.wait_until_durable(ticket);
+            running.assert_holds(end);
         }
     });
-    assert!(folder.path().join("notes.txt").exists());
+
+    run_with(options, RealFileSystem::new(folder.path()), |running| running.assert_holds(end));
 }
 
 #[test]
