@@ -41,6 +41,10 @@ use crate::reserve::Grant;
 
 /// Keeps a group commit short and its buffer small. A single request may be larger.
 const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
+/// One that follows a quick one may be as much larger as fits this time, so that a fast device spends
+/// less of its own on flushes.
+const LONG_GROUP_COMMIT: Duration = Duration::from_millis(64);
+const MOST_GROUP_COMMIT_BYTES: u64 = 16 << 20;
 /// Writes wait rather than let a checkpoint be later than this, since recovery replays those files.
 const MOST_FILES_AWAITING_CHECKPOINT: usize = 3;
 
@@ -71,6 +75,8 @@ pub struct Commits {
     pub uncached: Uncached,
     pub order: Order,
     buffer: BytesMut,
+    /// The next group commit takes no more requests once it has this size.
+    ample_bytes: u64,
     /// The cluster's feature level. No request is written until the disk has reached it.
     level: FeatureLevel,
 }
@@ -134,6 +140,7 @@ impl Commits {
             uncached: Uncached::new(&catalog.options),
             order: Order::default(),
             buffer: BytesMut::new(),
+            ample_bytes: USUAL_GROUP_COMMIT_BYTES,
             level: catalog.contents.level,
         }
     }
@@ -303,7 +310,7 @@ impl Commits {
             return Some(Kind::Raise(self.level));
         }
         let mut group = self.waiting.pop_front()?;
-        while group.size.journal < USUAL_GROUP_COMMIT_BYTES
+        while group.size.journal < self.ample_bytes
             && let Some(next) =
                 self.waiting.pop_front_if(|next| self.open.fits(head, group.size + next.size))
         {
@@ -358,6 +365,9 @@ impl Commits {
                     group.records.iter().filter(|it| matches!(it.entry, Entry::Appended(..)));
                 pacer.note_commit(began_at, took, job.layout.end - job.head.byte, batches.count());
                 self.brake.note_commit(began_at, job.layout.end - job.head.byte, &catalog.options);
+                let bytes = (job.layout.end - job.head.byte) as f64;
+                self.ample_bytes = ((bytes * LONG_GROUP_COMMIT.div_duration_f64(took)) as u64)
+                    .clamp(USUAL_GROUP_COMMIT_BYTES, MOST_GROUP_COMMIT_BYTES);
                 self.has_changes |= !group.records.is_empty();
                 self.applied = group.serial;
                 group.apply(catalog, &job.layout, out);
