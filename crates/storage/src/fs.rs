@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use aligned::{AlignedBuffer, BLOCK, BLOCK_BYTES, aligned_for};
+pub use aligned::{AlignedBuffer, BLOCK, BLOCK_BYTES};
 pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Damage, Image, MemoryFileSystem};

@@ -221,14 +221,8 @@ impl OpenFile {
         let zeros =
             zeros_after(outline_marked, &mut written.outline, size.outline, ZEROS_AHEAD.outline);
         let unread = uncached.blocks(records, &layout.frames);
-        let mut direct = None;
-        if !unread.is_empty() {
-            // The name of a deleted file may lead to another.
-            let by_name = folder.open(names[0], Access::Direct)?;
-            direct = if journal.is_deleted()? { None } else { by_name };
-        }
-        let both = [&*journal, direct.as_deref().unwrap_or(&*journal)];
-        write_apart(both, at.byte, &mut pieces, &unread).and_then(|()| journal.sync())?;
+        write_apart(&*journal, at.byte, &mut pieces, &unread).and_then(|()| journal.sync())?;
+        unread.into_iter().for_each(|blocks| journal.release(blocks));
         if journal.is_deleted()? {
             journal = restore(folder, &*journal, end, self.size.journal)?;
         }

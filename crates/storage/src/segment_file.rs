@@ -11,13 +11,13 @@
 use std::io;
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use hawser_model::{ReplicaId, Timestamp};
 use hawser_protocol::batch::{Batch, BatchHeader};
 
 use crate::folder::Folder;
 use crate::frame::{self, MOST_HEADER_BYTES, Salt};
-use crate::fs::{Access, BLOCK, File, aligned_for};
+use crate::fs::{Access, BLOCK, BLOCK_BYTES, File};
 use crate::name::Name;
 use crate::record::Entry;
 use crate::reserve::Grant;
@@ -81,7 +81,10 @@ pub fn write_past_cache(
 pub fn encode(salt: Salt, segment: &Segment, batches: &[Batch]) -> (Bytes, Sorted) {
     let (position, mut sorted) = (segment.sorted.bytes, segment.sorted);
     let most_bytes: usize = batches.iter().map(|batch| MOST_HEADER_BYTES + batch.body.len()).sum();
-    let mut frames = aligned_for(position, most_bytes);
+    let mut frames = BytesMut::with_capacity(BLOCK_BYTES + most_bytes);
+    let skip = (position as usize).wrapping_sub(frames.as_ptr().addr()) % BLOCK_BYTES;
+    frames.put_bytes(0, skip);
+    frames.advance(skip);
     for Batch { header, body } in batches {
         let time = header.contents.max_timestamp;
         sorted.greatest_time = sorted.greatest_time.max(time);

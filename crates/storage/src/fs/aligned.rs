@@ -1,19 +1,10 @@
 //! Memory that direct I/O accepts.
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::Bytes;
 
 /// What direct I/O is aligned to, and the most that a device tears in one piece.
 pub const BLOCK_BYTES: usize = 4096;
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
-
-/// Room for so many bytes, which will lie in memory as they do in a file's blocks from this position.
-pub fn aligned_for(position: u64, most_bytes: usize) -> BytesMut {
-    let mut bytes = BytesMut::with_capacity(BLOCK_BYTES + most_bytes);
-    let skip = (position as usize).wrapping_sub(bytes.as_ptr().addr()) % BLOCK_BYTES;
-    bytes.put_bytes(0, skip);
-    bytes.advance(skip);
-    bytes
-}
 
 /// A reusable buffer that begins on a block boundary.
 #[derive(Default)]

@@ -5,7 +5,7 @@
 //!
 //! # Invariant
 //!
-//! This changes only what is in memory. The same fsync makes all of a group commit durable.
+//! This changes only what is in memory. A batch is released once it is durable, and can still be read.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use hawser_model::ReplicaId;
 
-use crate::fs::{BLOCK, File, aligned_for};
+use crate::fs::{BLOCK, File};
 use crate::options::Options;
 use crate::record::Record;
 
@@ -52,31 +52,23 @@ impl Uncached {
     }
 }
 
-/// Writes the pieces to `file`, but for the ranges, which go to `direct`. Those come first, since a
-/// direct write would evict what is cached next to it.
+/// Writes the pieces, with a write of its own for each of the ranges. The kernel caches one write in
+/// units of up to 2 MiB, and releases only whole ones.
 pub(super) fn write_apart(
-    [file, direct]: [&dyn File; 2],
+    file: &dyn File,
     mut position: u64,
     mut pieces: &mut [&[u8]],
     ranges: &[Range<u64>],
 ) -> io::Result<()> {
-    let mut cut_at = |cut: u64| {
+    for cut in ranges.iter().flat_map(|it| [it.start, it.end]) {
         let (mut part, mut rest_bytes) = (Vec::new(), (cut - position) as usize);
         while pieces[0].len() < rest_bytes {
             rest_bytes -= pieces[0].len();
             part.push(*pieces.split_off_first_mut().expect("it has just been looked at"));
         }
         part.extend(pieces[0].split_off(..rest_bytes));
-        (std::mem::replace(&mut position, cut), part)
-    };
-    let mut cached = Vec::new();
-    for range in ranges {
-        cached.push(cut_at(range.start));
-        let mut bytes = aligned_for(range.start, (range.end - range.start) as usize);
-        cut_at(range.end).1.into_iter().for_each(|piece| bytes.extend_from_slice(piece));
-        direct.write_at(range.start, &bytes)?;
+        file.write_pieces_at(std::mem::replace(&mut position, cut), &part)?;
     }
-    cached.iter().try_for_each(|(position, part)| file.write_pieces_at(*position, part))?;
     file.write_pieces_at(position, pieces)
 }
 
@@ -113,7 +105,7 @@ mod tests {
             let file = memory.create("file", Access::Buffered).unwrap();
             let mut pieces = ["abc", "", "d", "efghij"].map(str::as_bytes);
 
-            write_apart([&*file; 2], 2, &mut pieces, std::slice::from_ref(&(from..to))).unwrap();
+            write_apart(&*file, 2, &mut pieces, std::slice::from_ref(&(from..to))).unwrap();
 
             assert_eq!(memory.read("file").unwrap(), b"\0\0abcdefghij");
         }
