@@ -32,3 +32,23 @@ One replica, with each key written twice in 56-byte records, on a busy machine. 
 The broker's peak memory was between 163 and 193 MiB in every run.
 
 In a profile of `8a87d84a`, 40% of the thread waited for the map's cache misses. `d6fa5a57` hashes a batch's keys first and inserts them afterwards, so that the misses overlap. That was not timed by itself.
+
+## A second profile
+
+Up to two seconds of `hawser-bench breadth compaction` were waits for a tick: one before the pass, and one before its result is reported. Kafka's own wait is tuned to 200 ms there. So these runs of
+the same loads have `storage.tick=100ms`. They took turns on five cores of a busy machine. CPU is that of three replicas.
+
+| | few keys: MB/s | s/GB | many keys: MB/s | s/GB |
+|---|---|---|---|---|
+| `b7e49058` | 329, 324, 428 | 3.3, 4.3, 4.0 | 134, 152, 197 | 13.7, 12.5, 11.8 |
+| the parser inlined, a leap over what is all superseded, and some direct reads | 508, 467, 492 | 2.4, 1.8, 2.4 | 166, 217, 187 | 10.8, 9.2, 8.2 |
+| direct reads of all uncached large runs, and direct writes | 501, 306, 370 | 1.6, 1.9, 1.4 | 216, 177, 154 | 7.3, 8.9, 8.5 |
+| keys in buckets that fit the cache (`7fe8651c`) | 457, 666, 427 | 1.4, 1.2, 1.2 | 199, 292, 287 | 6.4, 5.2, 4.5 |
+
+We guessed twice that lookups side by side would overlap their misses. The map stayed a fifth of the profile until it was gone. Direct I/O saves CPU but no time, since a pass does not work while it waits for the device. That is the next limit.
+
+| keys, each written twice; one replica and one run | 2 million | 8 | 20 | 50 |
+|---|---|---|---|---|
+| time, s | 1.0 | 3.5 | 9.1 | 29 |
+| CPU for a record, ns | 206 | 205 | 215 | 278 |
+| the broker's peak memory, MiB | 104 | 114 | 116 | 117 |
