@@ -54,7 +54,7 @@ took 1,902, 2,382 and 2,026 when it went on overwriting 3 GB through the page ca
 | everything direct, at 4 MiB | 210, 473, 375 | 7.1, 4.7, 5.9 |
 | fio, overwriting 3 GB | 1,228, 1,542, 1,449 | |
 
-Larger commits gained in all six pairs. They are taken only if they should last under 64 ms, so a slow disk does not look stalled. Direct writes (`LOSER`, reverted) trade rate for CPU,
+Larger commits gained in all six pairs. They are taken only if they should last under 64 ms, so a slow disk does not look stalled. Direct writes (`b9e54448`, reverted) trade rate for CPU,
 and it is the rate that is behind Kafka's. Neither comes near 2.8 s/GB: at 154 MB/s the brokers' own threads take more than the journals', mostly in the sockets.
 
 ## Reads
