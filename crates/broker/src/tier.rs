@@ -21,7 +21,7 @@ mod uploads;
 use std::ops::Range;
 
 use hawser_model::metadata::{Partition, Topic, TopicFolder, Uploaded};
-use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId};
+use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::peer::admin::UploadLag;
 use hawser_storage::ReadError;
 use hawser_tiering::{Command, Failure, Reply};
@@ -50,6 +50,8 @@ pub struct Tier {
     proposals: Proposals,
     purges: Purges,
     lag: LagSurvey,
+    /// The cluster time at the last tick.
+    time: Timestamp,
 }
 
 /// The replica manager's other parts that tiering uses.
@@ -195,6 +197,15 @@ impl Tier {
 
     pub fn tick(&mut self, env: &mut Env, replicas: &Replicas, disks: &Disks) {
         self.lag.tick(env.view, replicas, &self.uploads);
+        let time = env.view.clock.cluster_now().earliest;
+        if time < std::mem::replace(&mut self.time, time) {
+            for leader in
+                Vec::from_iter(self.expiries.states_from(ReplicaId::default()).map(|it| it.0))
+            {
+                self.expiries.state_mut(leader).into_iter().for_each(Expiry::forget_date);
+                self.expiries.wake(leader);
+            }
+        }
         self.reads.tick(env);
         self.purges.tick(env, &mut self.store, disks.stored_metadata());
     }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::Uploaded;
-use hawser_model::{ClusterNow, Offset, Timestamp};
+use hawser_model::{MOST_STAMP_LEAD, Offset, Timestamp};
 use hawser_protocol::peer::admin::DeletionReason;
 use hawser_tiering::{Command, ObjectSummary, Reply};
 
@@ -40,6 +40,9 @@ impl Chore for Expiry {
     const TASK: fn(Turn) -> TierTask = TierTask::Expire;
 
     fn begin(&mut self, work: &mut Work, led: Led, task: TierTask) -> Next {
+        let (now, log) =
+            (work.env.view.clock.cluster_now(), work.parts.replicas.log(led.replica_id));
+        self.written_by = self.written_by.or(log.map(|it| (it.end(), now.latest)));
         let Some(uploaded @ Uploaded { manifest, .. }) = led.uploaded() else {
             return Next::Rest(None);
         };
@@ -90,7 +93,7 @@ impl Expiry {
     /// Given the oldest objects of a manifest, returns the end of those that have expired. If none has,
     /// the error says when to look again.
     fn judge(
-        &mut self,
+        &self,
         work: &Work,
         led: Led,
         listed: &Uploaded,
@@ -103,7 +106,10 @@ impl Expiry {
         let (mut later_bytes, mut end) = (listed.bytes + unlisted_bytes, None);
         for object in objects {
             later_bytes = later_bytes.saturating_sub(object.bytes);
-            let stamp = self.date(now, listed, object);
+            let known = self.written_by.filter(|&(end, _)| object.end <= end);
+            let stamp = known.map_or(object.last_appended_at, |(_, time)| {
+                object.last_appended_at.min(time + MOST_STAMP_LEAD)
+            });
             let until = |age| now.until_expiry(age, stamp, Some(object.greatest_time));
             let wait = retention.age.map_or(Duration::MAX, until);
             if !wait.is_zero() && retention.bytes.is_none_or(|limit| later_bytes < limit) {
@@ -114,11 +120,8 @@ impl Expiry {
         end.ok_or(LONGEST_REST)
     }
 
-    fn date(&mut self, now: ClusterNow, listed: &Uploaded, object: &ObjectSummary) -> Timestamp {
-        self.written_by.take_if(|(end, time)| *end < object.end || *time > now.latest);
-        if object.last_appended_at > now.latest + hawser_model::MOST_STAMP_LEAD {
-            self.written_by.get_or_insert((listed.end, now.latest));
-        }
-        self.written_by.map_or(object.last_appended_at, |it| it.1.min(object.last_appended_at))
+    /// The cluster time has been set back, so the next turn dates the log again.
+    pub fn forget_date(&mut self) {
+        self.written_by = None;
     }
 }

@@ -21,7 +21,7 @@ use crate::view::View;
 const MOST_OBJECT_BYTES: u64 = 32 << 20;
 const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
-/// Objects expire whole, so a backlog is cut into at least this many for each `retention.bytes`.
+/// Objects expire whole, so there should be this many for each `retention.bytes`.
 const OBJECTS_PER_RETENTION: u64 = 16;
 
 /// What a leader knows of the committed records that are not uploaded.
@@ -120,7 +120,8 @@ impl Backlog {
         };
         if !range.is_empty() && (age >= due_age || bytes >= due_bytes) {
             let most_bytes = total.bytes.map_or(u64::MAX, |it| it / OBJECTS_PER_RETENTION);
-            let most_bytes = most_bytes.clamp(full_bytes, MOST_OBJECT_BYTES);
+            // Each object takes a round trip to the controller, so small ones might never catch up.
+            let most_bytes = most_bytes.max(bytes / 2).clamp(full_bytes, MOST_OBJECT_BYTES);
             return Verdict::Upload { range, most_bytes };
         }
         let longest = if range == pending { LONGEST_WAIT } else { SHORTEST_WAIT };
