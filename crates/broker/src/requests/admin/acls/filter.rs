@@ -13,7 +13,7 @@ const ANY: i8 = 1;
 /// Kafka's MATCH pattern type, which selects every pattern that applies to the named resource.
 const MATCH: i8 = 2;
 
-/// In a filter, `None` and [`ANY`] match everything.
+/// In a filter, `None` and `ANY` match everything.
 pub struct Fields<'a> {
     pub kind: i8,
     pub matching: i8,
