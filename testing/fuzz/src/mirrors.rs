@@ -2,6 +2,8 @@
 
 use bytes::{Bytes, BytesMut};
 use hawser_mirror::calls::{CopiedLog, Led};
+use hawser_mirror::comparison::{Comparison, Excerpt, Side};
+use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Fetcher, Task};
 use hawser_mirror::survey::catalog_of;
 use hawser_model::metadata::SourceTopicId;
@@ -15,6 +17,7 @@ use hawser_protocol::kafka::messages::metadata_response::{
 use hawser_protocol::kafka::messages::{
     FetchRequest, FetchResponse, MetadataRequest, MetadataResponse,
 };
+use hawser_protocol::peer::backfill::Chunk;
 use kafka_protocol::protocol::Encodable;
 
 use crate::batches::{PRODUCER, input_for, sample, with_length_and_crc};
@@ -40,6 +43,26 @@ fn records(input: &[u8]) -> Bytes {
 fn copy(input: &[u8]) {
     if let Ok(copied) = Copied::read(records(input), (Offset::ZERO, None), "old") {
         assert_eq!(check(&copied.batches), copied.end);
+        compare(copied);
+    }
+}
+
+/// Compares the log with itself, and with what compaction could have left of it. Either must come to an end.
+fn compare(Copied { batches, end, .. }: Copied) {
+    for step in [1, 2] {
+        let mut comparison = Comparison::new(true);
+        let verdict = (0..3).find_map(|_| {
+            for (side, step) in [(Side::Source, step), (Side::Copy, 1)] {
+                let (range, batches) =
+                    (Offset::ZERO..end, batches.iter().step_by(step).cloned().collect());
+                comparison.take(
+                    side,
+                    Excerpt { log: range.clone(), chunk: Some(Chunk { range, batches }) },
+                );
+            }
+            Some(comparison.advance()).filter(|it| *it != Ok(false))
+        });
+        assert!(verdict.is_some_and(|it| it.is_ok() || step > 1), "{verdict:?}");
     }
 }
 
@@ -64,6 +87,7 @@ fn answer(input: &[u8]) {
         catalog_of(metadata);
     }
     let Ok((_, fetched)) = decode_response::<FetchRequest>(frame, FETCH_VERSION) else { return };
+    excerpts::of(fetched.clone(), "old").for_each(drop);
     let (mut fetcher, key, now) = (Fetcher::default(), (TOPIC, 0), Timestamp::default());
     let (source_epoch, is_compacted) = (LeaderEpoch::default(), false);
     let led = Led { partition: PartitionId::default(), epoch: source_epoch };

@@ -10,6 +10,7 @@ use std::thread::sleep;
 use anyhow::{Result, ensure};
 use hawser_mirror::progress;
 use hawser_model::Offset;
+use hawser_model::metadata::MirrorState;
 use hawser_node::api::{MirrorPlan, NewMirror};
 use hawser_protocol::peer::admin::{MirrorChange, Request};
 use serde::Serialize;
@@ -104,7 +105,7 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
 fn forget_if_spent(target: &Target, new: &NewMirror) -> Result<()> {
     let reports = status::reports(target, &new.name).unwrap_or_default();
     match reports.first().and_then(|it| it.about.as_ref()) {
-        Some(it) if it.from == new.source.bootstrap => {
+        Some(it) if it.state == MirrorState::Promoted || it.from == new.source.bootstrap => {
             change(target, &new.name, MirrorChange::Delete)
         }
         _ => Ok(()),
