@@ -40,6 +40,7 @@ A fetcher keeps nothing. After any error it reads the last batch of the local lo
 - **That a marker needs no guard.** A transaction that only names a read-only partition would have had its marker take an offset there.
 
 - **That an old stamp is enough to expire a record.** Nothing counted as older than the cluster, and a migration's cluster is new. That floor is now set only when a salvage begins the count again.
+- **That a topic stays uncompacted while it is compared.** Torture seed 4605 turned compaction on meanwhile, and a sound copy stopped. The source is now asked again before such a halt.
 - **That time can tell whether a hole held a tombstone.** A copy halted if it met a hole after more than `delete.retention.ms` behind, and each batch kept how much of that was left.
   That rule needed two fixes, still missed a setting that was lowered and raised again, and halted copies that lacked nothing. The comparison replaced it.
 
@@ -96,4 +97,4 @@ Eleven ways in which other mirrors have gone wrong, and the test of each. The to
 3. **Append times from a Hawser source,** whose history [gets a second term](bugs/retention-restarts-at-a-promotion.md) of retention.
 4. **The simulator** has no mirror.
 
-Known limits: a mirror yields to clients only by waiting for its own commits. A full disk stops a copy's log start too. An ACL that the source drops between a `delete` and a new `create` stays here.
+Known limits: a mirror yields to clients only by waiting for its own commits. A full disk stops a copy's log start too. An ACL that the source drops goes here too, even if it had also been made by hand.

@@ -124,7 +124,7 @@ pub fn tasks(
 }
 
 /// From the source's own configs, since the copy's are out of date after a pause.
-fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
+pub fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
     let policy = described.iter().find(|it| it.name.as_str() == "cleanup.policy");
     policy.and_then(|it| it.value.as_deref()).is_some_and(|it| it.contains("compact"))
 }

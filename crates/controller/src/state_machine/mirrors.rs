@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::metadata::{
-    AccessChange, Halt, Mirror, MirrorState, Origin, Permits, Quota, Record, Topic,
+    AccessChange, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record, Topic,
 };
 use hawser_model::{LeaderEpoch, Offset, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
@@ -110,8 +110,13 @@ fn promote(
 }
 
 fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
-    if pending.cluster().mirror(name).is_none() {
-        return unknown(name);
+    let Some(mirror) = pending.cluster().mirror(name) else { return unknown(name) };
+    // Nothing would follow the source's revocations any more. A new mirror grants again what is left.
+    if mirror.state != MirrorState::Promoted {
+        let rights =
+            mirror.permits.acls.iter().filter(|it| it.rule.permission == Permission::Allow);
+        let revoked = Vec::from_iter(rights.cloned().map(AccessChange::RemoveAcl));
+        revoked.into_iter().for_each(|it| pending.record(Record::Access(it.into())));
     }
     pending.record(Record::RemoveMirror(name.to_owned()));
     Ok(())

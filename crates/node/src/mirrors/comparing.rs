@@ -15,7 +15,7 @@ use hawser_mirror::comparison::{Comparison, Side};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Key, Task};
 use hawser_mirror::survey::isolation_at;
-use hawser_mirror::topics::Selector;
+use hawser_mirror::topics::{self, Selector};
 use hawser_model::metadata::Halt;
 use hawser_model::{Offset, Timestamp};
 use hawser_protocol::peer::admin::MirrorChange;
@@ -144,13 +144,23 @@ impl Comparing<'_> {
     fn conclude(&mut self) -> Result<()> {
         let mut halts = Vec::new();
         self.underway.retain(
-            |_, Underway { task: Task { led, .. }, began_at, copy_end, comparison }| {
+            |_,
+             Underway {
+                 task: Task { led, topic, is_compacted, .. },
+                 began_at,
+                 copy_end,
+                 comparison,
+             }| {
                 match comparison.advance() {
                     Ok(false) => return true,
                     Ok(true) => self.worker.trust.lock().find_equal(*led, *began_at),
                     Err(cause) => {
                         self.worker.trust.lock().doubt(led.partition, now());
-                        halts.push((led.partition, (led.epoch, Halt { at: *copy_end, cause })))
+                        let halt = (led.partition, (led.epoch, Halt { at: *copy_end, cause }));
+                        halts.extend(
+                            (*is_compacted || is_uncompacted(&mut self.source, topic))
+                                .then_some(halt),
+                        )
                     }
                 }
                 self.has_progressed = true;
@@ -162,4 +172,10 @@ impl Comparing<'_> {
         }
         Ok(())
     }
+}
+
+/// The source may have begun to compact the topic since its comparison began.
+fn is_uncompacted(source: &mut Remote, topic: &str) -> bool {
+    let described = source.topic_configs(&[topic]);
+    described.is_ok_and(|it| it[0].error_code == 0 && !topics::is_compacted(&it[0].configs))
 }

@@ -93,6 +93,11 @@ fn acls_and_quotas_follow_the_source_on_request_until_the_promotion() -> Result<
     say(&copy, "mirror status old --wait 60s")?;
     assert_eq!(permits(&copy)?, permits(&source)?);
 
+    say(&source, "acl add former read --topic scans")?;
+    say(&copy, "mirror status old --wait 60s").and_then(|_| say(&copy, "mirror delete old"))?;
+    say(&source, "acl remove former read --topic scans")?;
+    create(copy.hawser("admin", "mirror"), "--acls --quotas")?;
+
     say(&copy, "acl add local read --topic bills")?;
     for words in [
         "acl remove thief read --topic scans",
