@@ -225,6 +225,7 @@ fn detach(
     let Some(stamp) = &mut contents.producer else { return Ok((contents, body)) };
     stamp.id = stamp.id.copied_from(source);
     let body = match contents.kind {
+        Kind::Marker { .. } if contents.span > 1 => return Err(Invalid::Offsets),
         // Storage makes a corrupt marker again from its header, and expects these very bytes.
         Kind::Marker { outcome, serial } => {
             stamp.sequence = None;
