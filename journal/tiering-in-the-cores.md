@@ -34,6 +34,7 @@ for all before the skip, so even the loss of every replica keeps the uploaded hi
 | What a new leader commits is not uploaded yet | Seed 900000000000290: its high watermark began below the uploaded end, bytes counted twice, and records expired early | It counts only from the uploaded end on |
 | A disk's search by time covers its range or fails | Seed 1900000000000111: it passes over what is trimmed meanwhile | The search is repeated in the store |
 | If restored controllers and the store both know of no upload, the disk's start was a deletion | Reading: the store may be the wrong one, and the only copies would be swept later | The log start offset is saved with the producer state, and only that is proposed again |
+| A later manifest may be taken up whenever the committed one is missing | Every node was restored from an older image: the store's later start deleted new writes | Only a disk that is ahead of the metadata takes one up, and none beyond its log. Otherwise uploads wait until DeleteRecords gives up the missing records |
 | One large object may reset the least wait | A story: 45 objects in 400 s | Under 35 |
 
 The seeds showed those faults before this work's first commit.

@@ -160,13 +160,7 @@ impl Tier {
     }
 
     pub fn take_result(&mut self, env: &mut Env, id: u64, result: Result<Reply, Failure>) {
-        if let Some((result, manifest)) = self.store.finish(env, id, result) {
-            if matches!(result, Err(Failure::NoManifest | Failure::Corrupt(_)))
-                && let Some(leader) = manifest.and_then(|it| env.view.cluster.partition(it)?.leader)
-            {
-                self.uploads.state_mut(leader).into_iter().for_each(Upload::doubt_pointer);
-                self.uploads.wake(leader);
-            }
+        if let Some(result) = self.store.finish(env, id, result) {
             self.reads.finish(env, id, result.ok());
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{Instant, PartitionId};
+use hawser_model::Instant;
 use hawser_tiering::{Command, Failure, Reply};
 
 use crate::clock::Every;
@@ -26,7 +26,7 @@ pub struct Store {
 
 enum Caller {
     Waiter(Waiter),
-    Readers(Option<PartitionId>),
+    Readers,
 }
 
 impl Store {
@@ -37,15 +37,7 @@ impl Store {
 
     /// The result goes to whoever calls [`Self::finish`]. Returns the command's id.
     pub fn call_for_readers(&mut self, env: &mut Env, command: Command) -> u64 {
-        let partition = match &command {
-            Command::Read { manifest, .. }
-            | Command::FindTime { manifest, .. }
-            | Command::FindEpoch { manifest, .. } => {
-                Some(PartitionId { topic: manifest.folder.topic, index: manifest.partition })
-            }
-            _ => None,
-        };
-        self.give(env, command, Caller::Readers(partition))
+        self.give(env, command, Caller::Readers)
     }
 
     fn give(&mut self, env: &mut Env, command: Command, caller: Caller) -> u64 {
@@ -55,13 +47,13 @@ impl Store {
         self.last_id
     }
 
-    /// Returns a result that is for readers, and the partition that they read.
+    /// Returns a result that is for readers.
     pub fn finish(
         &mut self,
         env: &mut Env,
         id: u64,
         result: Result<Reply, Failure>,
-    ) -> Option<(Result<Reply, Failure>, Option<PartitionId>)> {
+    ) -> Option<Result<Reply, Failure>> {
         if let Err(failure) = &result {
             self.note_failure(env.view, failure.to_string());
         }
@@ -70,7 +62,7 @@ impl Store {
                 env.out.wake(waiter, Outcome::Tier(result.into()));
                 None
             }
-            Caller::Readers(partition) => Some((result, partition)),
+            Caller::Readers => Some(result),
         }
     }
 

@@ -31,13 +31,13 @@ pub struct Upload {
     draft: Option<Box<Draft>>,
     /// A manifest that is not committed yet, and the one that it was made from.
     written: Option<Box<(Uploaded, Option<ManifestName>)>>,
-    /// Whether to look for a later manifest than the metadata has, and whether that has been done.
-    doubts_pointer: bool,
-    has_looked: bool,
+    /// Whether the last write found the committed manifest missing.
+    lacks_base: bool,
 }
 
 /// An object that is being read from the disk, or written.
 struct Draft {
+    base: Option<ManifestName>,
     /// The log start offset when it was begun.
     start: Offset,
     /// What has been read.
@@ -72,22 +72,24 @@ impl Chore for Upload {
             work.parts.starts.propose(work.env.out, proposer, earliest, reason, Waiter::Nobody);
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
-        if is_ahead_of_metadata(led, log) || self.doubts_pointer {
+        if is_ahead_of_metadata(led, log) {
             let command = Command::Discover { folder: led.folder, partition: led.id.index };
             work.store.call(work.env, command, task);
             return Next::Wait;
         }
+        // A manifest that lists only deleted records may be gone. The next then begins a new chain.
+        let base = uploaded.filter(|it| !self.lacks_base || it.end > start).map(|it| it.manifest);
         match verdict {
             // A new leader has yet to learn that the records before the start were committed.
             _ if log.start() < start => Next::Retry,
             Verdict::Upload { range: Range { start: from, end: limit }, most_bytes } => {
                 let range = uploaded.map_or(start, |it| it.end.max(start))..from;
                 let (chunks, bytes, began) = (Vec::new(), 0, view.now());
-                let draft = Draft { start, range, chunks, bytes, most_bytes, limit, began };
+                let draft = Draft { base, start, range, chunks, bytes, most_bytes, limit, began };
                 self.draft.insert(draft.into()).go_on(work, led, task)
             }
             _ if uploaded.is_some_and(|it| it.start < start.min(it.end)) => {
-                write(work, led, task, start, None)
+                write(work, led, task, (base, start), None)
             }
             Verdict::Wait { time, bytes } => {
                 if let Some(tier) = log.tier_mut() {
@@ -112,6 +114,7 @@ impl Chore for Upload {
         let hosted = work.parts.replicas.edit(led.replica_id).expect("it leads");
         let written = match result {
             Ok(Reply::Written(written)) => {
+                self.lacks_base = false;
                 if let Some(Draft { range, bytes, limit, began, .. }) = draft.map(|it| *it) {
                     let began = (range.end >= limit).then_some(began);
                     self.backlog.note_object(work.env.view, hosted, (range, bytes), began);
@@ -119,7 +122,6 @@ impl Chore for Upload {
                 written
             }
             Ok(Reply::Discovered(found)) => {
-                (self.doubts_pointer, self.has_looked) = (false, true);
                 let log = &hosted.replica.log;
                 let Some(later) = found.filter(|it| is_later(led, log, it)) else {
                     if is_ahead_of_metadata(led, log) {
@@ -131,20 +133,13 @@ impl Chore for Upload {
                 later
             }
             Err(Failure::NoManifest) => {
-                self.doubts_pointer = true;
+                self.lacks_base = true;
                 return Next::Retry;
             }
             _ => return Next::Retry,
         };
         self.written = Some((written, led.uploaded().map(|it| it.manifest)).into());
         Next::Again
-    }
-}
-
-impl Upload {
-    /// An object is missing. Restored controllers may have forgotten that it was deleted.
-    pub fn doubt_pointer(&mut self) {
-        self.doubts_pointer |= !self.has_looked;
     }
 }
 
@@ -168,7 +163,7 @@ impl Draft {
             work,
             led,
             task,
-            self.start,
+            (self.base, self.start),
             Some(NewObject { range, chunks, aborted: aborted.collect() }),
         )
     }
@@ -178,7 +173,7 @@ fn write(
     work: &mut Work,
     led: Led,
     task: TierTask,
-    start: Offset,
+    (base, start): (Option<ManifestName>, Offset),
     object: Option<NewObject>,
 ) -> Next {
     let topic = TopicDescription {
@@ -186,7 +181,7 @@ fn write(
         partitions: led.topic.partitions.len() as u32,
         configs: led.topic.settings.overrides.clone(),
     };
-    let (partition, base) = (led.id.index, led.uploaded().map(|it| it.manifest));
+    let partition = led.id.index;
     let write = Write { folder: led.folder, partition, base, start, object, topic };
     work.store.call(work.env, Command::Write(write.into()), task);
     Next::Wait
@@ -202,9 +197,7 @@ fn is_ahead_of_metadata(led: Led, log: &Log) -> bool {
 /// metadata's. Two logs that share a batch share all before it.
 fn is_later(led: Led, log: &Log, found: &Uploaded) -> bool {
     let last = log.batch_ending_at(found.end).filter(|_| found.end <= log.committed());
-    let is_own = found.start == found.end
-        || found.end < log.start()
-        || last.is_some_and(|it| it.epoch == found.last_epoch);
+    let is_own = found.end <= log.start() || last.is_some_and(|it| it.epoch == found.last_epoch);
     is_own && led.uploaded().is_none_or(|it| (found.end, found.start) > (it.end, it.start))
 }
 

@@ -137,6 +137,36 @@ fn a_deletion_that_the_controllers_have_forgotten_is_decided_again() {
     }
 }
 
+#[test]
+fn a_store_that_is_ahead_of_every_node_deletes_no_new_record() {
+    // Two runs of one seed are alike until they part, as a cluster and its older image are.
+    let [(mut later, scans, mut truck), (mut sim, _, _)] = [(); 2].map(|()| {
+        let (mut sim, scans, mut truck) = tiered(&[]);
+        write_history(&mut sim, &mut truck, 10);
+        offload(&mut sim, scans, 10);
+        (sim, scans, truck)
+    });
+    write_history(&mut later, &mut truck, 20);
+    offload(&mut later, scans, 30);
+    delete_before(&mut later, scans, 30);
+    later.run_until(|sim| objects(sim) == 1);
+    sim.kill(A, Blackout);
+    sim.checks.tiers.bucket = later.checks.tiers.bucket.clone();
+    start_all(&mut sim);
+
+    let written = Vec::from_iter((0..30).map(|it| format!("new {it}")));
+    for value in &written {
+        sim.write(&Parcel::plain(scans, value));
+        sim.run_for(seconds(1));
+    }
+    assert_eq!((sim.start_offset(scans), local_start(&sim, scans)), (0, 10));
+    assert!(lag(&mut sim, scans).failure.is_some());
+
+    delete_before(&mut sim, scans, 10);
+    offload(&mut sim, scans, 40);
+    assert_eq!(sim.consume(scans), written);
+}
+
 /// See `journal/bugs/torn-transaction-keeps-its-uploaded-part.md`.
 #[test]
 #[should_panic = "a part of a torn transaction is shown"]
