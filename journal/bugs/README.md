@@ -480,6 +480,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
+- [After the controllers have lost decisions, tiered records may expire late, and one simulated cluster stayed offline](tiered-seeds-after-lost-metadata.md)
 - [Busy cores slow a move](busy-cores-slow-a-move.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
