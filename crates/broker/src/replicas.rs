@@ -321,7 +321,11 @@ impl Replicas {
 
     /// Whether any replica is touched, or has a post to take.
     pub fn any_touched(&self) -> bool {
-        self.shards.iter().any(|it| it.visits_due() > 0)
+        self.visits_due() > 0
+    }
+
+    pub fn visits_due(&self) -> usize {
+        self.shards.iter().map(Shard::visits_due).sum()
     }
 
     /// Delivers the posts, and calls `settle` on each touched replica, with its shard's results.
@@ -330,7 +334,7 @@ impl Replicas {
         results: &mut [T; SHARDS],
         settle: impl Fn(&mut Hosted, &mut T) + Sync,
     ) {
-        let (visits, settle) = (self.shards.iter().map(Shard::visits_due).sum(), &settle);
+        let (visits, settle) = (self.visits_due(), &settle);
         let mut results = results.iter_mut();
         let mut jobs = self.shards.each_mut().map(|shard| {
             let results = results.next().expect("each shard has results");

@@ -18,6 +18,8 @@ use hawser_storage::{Change, Command, Ticket};
 use crate::metadata_copy::MetadataCopy;
 use crate::metrics::WaitHistogram;
 
+const MOST_RESERVED_CHANGES: usize = 256;
+
 #[derive(Default)]
 pub struct Writes {
     last_ticket: Ticket,
@@ -125,7 +127,11 @@ impl Writes {
             return;
         }
         let ticket = self.next_ticket();
-        let Staged { changes, replicas, record_bytes } = std::mem::take(&mut self.staged);
+        // The next is likely to be about as large, and is put together from the parts of several shards.
+        let room = (2 * self.staged.changes.len()).min(MOST_RESERVED_CHANGES);
+        let (changes, replicas) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let Staged { changes, replicas, record_bytes } =
+            std::mem::replace(&mut self.staged, Staged { changes, replicas, record_bytes: 0 });
         self.last_ticket = ticket;
         self.unsynced_bytes += record_bytes;
         self.awaiting_fsync.push_back(Write { ticket, since: None, record_bytes, replicas });

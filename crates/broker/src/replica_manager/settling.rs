@@ -29,6 +29,9 @@ use crate::stream::{Fed, Feeds};
 use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, Waiter};
 
+/// After a step with more, the memory of its lists is freed.
+const MOST_USUAL_VISITS: usize = 16_000;
+
 /// All that settling may read, besides the replica.
 struct Settling<'a> {
     view: &'a View,
@@ -86,6 +89,7 @@ impl ReplicaManager {
             are_followers_read: self.replicas.are_followers_read(now.instant),
             has_ticked,
         };
+        let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
         self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
 
         for settled in &mut self.settled {
@@ -111,6 +115,9 @@ impl ReplicaManager {
             self.agenda.watched.append(&mut settled.watched);
             self.agenda.unnoted.append(&mut settled.unnoted);
             chores.append(&mut settled.chores);
+            if is_burst {
+                *settled = Settled::default();
+            }
         }
         chores
     }
