@@ -31,6 +31,7 @@ use hawser_broker::{ConnectionId, Event};
 use hawser_model::Map;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use self::answers::Outbox;
@@ -54,6 +55,9 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::socket::{self, FirstWindow, Socket};
 
+/// Each takes up to a millisecond, and a thousand clients may be given the same listing at once.
+const LISTING_WRITES_PER_ROUND: usize = 4;
+
 /// What all of a broker's connections share.
 pub struct Clients {
     limits: ClientLimits,
@@ -67,6 +71,8 @@ pub struct Clients {
     new_producers: NewProducerLimiter,
     unread: Unread,
     decoder: Decoder,
+    /// Turns to write a part of a large listing.
+    listing_turns: Semaphore,
     connections_accepted: AtomicU64,
     authenticator: Option<Arc<Authenticator>>,
     events: Mailbox<Event>,
@@ -98,6 +104,7 @@ impl Clients {
             shares: Shares::new(),
             limiter: Limiter::default(),
             decoder,
+            listing_turns: Semaphore::new(LISTING_WRITES_PER_ROUND),
             connections_accepted: AtomicU64::new(0),
             authenticator,
             events,

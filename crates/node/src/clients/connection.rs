@@ -25,6 +25,7 @@ use super::screen::{Screen, UserScreen};
 use super::session::Session;
 use crate::eviction_pool::PoolEntry;
 use crate::listener::{Listener, Visit};
+use crate::listings::is_listing;
 use crate::socket::Socket;
 use crate::tls::{self, Tls};
 use crate::usage::Tab;
@@ -307,14 +308,18 @@ impl Connection<'_> {
         tab: &Tab<'_>,
     ) -> io::Result<()> {
         loop {
-            let (mut bytes, hangs_up) = self.gather(self.pipeline.next_answer().await, meter, tab);
+            let first = self.pipeline.next_answer().await;
+            let is_large_listing = is_listing(first.0.key)
+                && matches!(&first.1, Response::Encoded(body) if body.len() > WRITE_BYTES);
+            let (mut bytes, hangs_up) = self.gather(first, meter, tab);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.remaining() as u64);
-            if bytes.is_shared() {
-                let sharing = timeout(LONGEST_SHARING, self.send(&mut output, &mut bytes));
+            // A listing is charged once for all its clients, so none may have a copy.
+            if bytes.is_shared() && !is_large_listing {
+                let sharing = timeout(LONGEST_SHARING, self.send(&mut output, &mut bytes, false));
                 Box::pin(sharing).await.unwrap_or(Ok(()))?;
                 bytes.stop_sharing();
             }
-            self.send(&mut output, &mut bytes).await?;
+            self.send(&mut output, &mut bytes, is_large_listing).await?;
             output.flush().await?;
             if hangs_up {
                 return Ok(());
@@ -326,8 +331,12 @@ impl Connection<'_> {
         &self,
         output: &mut (impl AsyncWrite + Unpin),
         bytes: &mut Outgoing,
+        takes_turns: bool,
     ) -> io::Result<()> {
         while bytes.has_remaining() {
+            if takes_turns {
+                Box::pin(self.await_listing_turn()).await;
+            }
             let written = match bytes.is_shared() {
                 true => output.write_vectored(&bytes.slices()).await?,
                 false => output.write(bytes.chunk()).await?,
@@ -340,6 +349,12 @@ impl Connection<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A turn lasts until the thread has served all else that is ready.
+    async fn await_listing_turn(&self) {
+        let _turn = self.clients.listing_turns.acquire().await;
+        tokio::task::yield_now().await;
     }
 
     /// Encodes this response and those that are ready after it. The flag says whether the

@@ -3,7 +3,7 @@
 use hawser_access::{Secret, User};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{
-    DeleteTopicsRequest, DescribeGroupsRequest, ListGroupsRequest,
+    DeleteTopicsRequest, DescribeGroupsRequest, ListGroupsRequest, MetadataRequest,
 };
 use hawser_protocol::kafka::produce::{self, Refusal};
 use tokio::io::DuplexStream;
@@ -121,6 +121,31 @@ async fn small_answers_that_wait_are_counted_and_stop_their_connection_from_bein
     }
     rig.expect_no_request().await;
     assert_eq!(rig.clients.unread.held_bytes(), 120_000);
+}
+
+#[tokio::test]
+async fn a_small_answer_does_not_wait_until_many_large_listings_are_written() {
+    const LISTERS: usize = 80;
+    let mut rig = Rig::new(|_| {}).await;
+    let (mut listers, mut ids) = (Vec::new(), Vec::new());
+    for _ in 0..LISTERS {
+        listers.push(rig.client_sending(&frame(&MetadataRequest::default(), 4, 1)).await);
+        ids.push(rig.request().await.0);
+    }
+    let mut other = rig.client_sending(&pings(1)).await;
+    let (last, _) = rig.request().await;
+    ids.into_iter().for_each(|id| rig.respond(id, Response::Encoded(vec![0; 100_000].into())));
+    rig.respond(last, Response::Encoded("answer".into()));
+
+    other.read_u32().await.unwrap();
+    let (mut context, mut begun) = (std::task::Context::from_waker(std::task::Waker::noop()), 0);
+    for lister in &mut listers {
+        begun += usize::from(std::pin::pin!(lister.read_u8()).poll(&mut context).is_ready());
+    }
+    assert!(begun < LISTERS, "every listing went first");
+    for mut lister in listers {
+        lister.read_exact(&mut vec![0; 100_000]).await.unwrap();
+    }
 }
 
 #[tokio::test]
