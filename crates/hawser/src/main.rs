@@ -5,7 +5,6 @@
 mod output;
 
 mod commands;
-mod memory;
 mod remote;
 mod show;
 
@@ -15,8 +14,11 @@ use clap::Parser;
 
 use crate::commands::Command;
 
+/// Much that one thread allocates another frees, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
-    memory::allow_huge_pages(false);
     let code = commands::run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
