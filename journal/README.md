@@ -120,6 +120,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [What the machines allow, and where an event's time goes](ceiling.md)
 - [One keyed hash for a batch's fingerprint](one-hash.md)
 - [A slimmer step, the sleeps, and why a dense broker needs shards](slim-step.md)
+- [Shards under one owner](shards.md)
 
 ## Seeing
 

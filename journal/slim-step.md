@@ -108,7 +108,7 @@ In place of a prototype we gave dense's share to nine brokers, as if each of thr
 So three shards reach about 300,000, on 22 of the 24 cores. That run pays for three times the disks and four times the links, which real shards need not.
 But the sockets alone take 35 to 45 µs for a request on this VM, so 100,000 requests need four of the eight cores, and three shards and the journals fill the rest.
 
-The design, which has not been built:
+The design, which lost to [shards under one owner](shards.md) and was not built:
 
 1. A shard is a `ReplicaManager` with the Produce and Fetch handlers, and owns whole disks. A move between disks is replication already. Their number follows the cores, and is one below four.
 2. Each shard has its own stream to each peer's shards, on the one link, so a feed is never split. To keep the messages few, placement should put a partition on the same shard of every broker.

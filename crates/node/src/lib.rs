@@ -9,6 +9,7 @@
 //! | `http` | the HTTP port, so that a flood of requests there holds up nothing else |
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
 //! | `network-N` | those connections and links instead, while the broker's thread is saturated |
+//! | `shards-N` | help the broker's thread to settle the replicas of a large step |
 //! | `bulk` | the backfill links |
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
