@@ -39,6 +39,9 @@ pub struct Backfill {
     /// Events a second of the fleet.
     #[arg(long, default_value_t = 100_000.0)]
     rate: f64,
+    /// Larger events load the disks as much on fewer cores.
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(64..))]
+    event_bytes: u16,
     /// The fleet's partitions, half of which have a replica on each broker.
     #[arg(long, default_value_t = 800)]
     partitions: u32,
@@ -67,7 +70,7 @@ struct Course {
     began: usize,
     /// What the moving replicas held at that time.
     gigabytes: f64,
-    /// What the devices that received them had to spare in the calm, if each is capped.
+    /// What the devices that received them could write beyond the live events, if each is capped.
     spare_bytes_per_second: Option<f64>,
     /// `None` if the run ended first.
     seconds: Option<f64>,
@@ -102,7 +105,8 @@ impl Backfill {
     }
 
     fn trial(&self, system: System, team: &Team) -> Result<Outcome> {
-        let load = Load { partitions: self.partitions, ..Load::fleet(6).with_stock_segments() };
+        let (partitions, event_bytes) = (self.partitions, self.event_bytes.into());
+        let load = Load { partitions, event_bytes, ..Load::fleet(6).with_stock_segments() };
         let (dir, mut options) = (self.rig.scratch()?, self.rig.clone());
         if matches!(system, System::Hawser | System::HawserSecure) {
             if system == System::Hawser && self.cause != Cause::Return {
@@ -132,6 +136,7 @@ impl Backfill {
             result
         })?;
 
+        eprintln!("{system}: {}; retries: {:?}", tally.slowest, tally.retries);
         let (before, after) = tally.seconds.split_at(course.began.min(tally.seconds.len() - 1));
         let calm = &before[..self.calm as usize];
         let lasted = course.seconds.filter(|_| self.cause != Cause::BadDay);
@@ -187,15 +192,7 @@ impl Backfill {
     ) -> Result<Course> {
         let (start, team, admin) = (Instant::now(), &fleet.team, &fleet.admin);
         let end = start + Duration::from_secs(self.calm + self.seconds);
-        let baseline = Duration::from_secs(self.calm.min(BASELINE_SECONDS as u64));
-        sleep(Duration::from_secs(self.calm) - baseline);
-        let first_samples = census::samples(rig)?;
-        sleep(baseline);
-        let last_samples = census::samples(rig)?;
-        let spare = self
-            .rig
-            .device
-            .map(|it| census::spare(it.bytes_per_second(), &first_samples, &last_samples));
+        sleep(Duration::from_secs(self.calm));
         let (layout, placed) = (persist(|| admin.layout(&fleet.topic))?, census::replicas(fleet)?);
         team.once(|| {
             if rig.system != System::Outside {
@@ -222,13 +219,21 @@ impl Backfill {
                 let seconds = ended.map(|at| (at - began).as_secs_f64());
                 anyhow::Ok((seconds, unrest.join().expect("the watcher panicked")?))
             })?;
-            for &(partition, broker, _) in census::replicas(fleet)?.difference(&placed) {
-                gigabytes +=
-                    sizes.iter().map(|it| it[partition as usize]).sum::<u64>() as f64 / 1e9;
+            let size = |it: u32| sizes.iter().map(|sizes| sizes[it as usize]).sum::<u64>() as f64;
+            let afterwards = census::replicas(fleet)?;
+            for &(partition, broker, _) in afterwards.difference(&placed) {
+                gigabytes += size(partition) / 1e9;
                 targets.insert(broker);
             }
-            let spare_bytes_per_second =
-                spare.as_ref().map(|spare| targets.iter().filter_map(|it| spare.get(it)).sum());
+            let on_targets = afterwards.iter().filter(|it| targets.contains(&it.1));
+            let share = on_targets.map(|it| size(it.0)).sum::<f64>()
+                / (0..self.partitions).map(size).sum::<f64>();
+            let busy_targets =
+                BUSY_TARGETS.iter().filter(|&it| busy.is_some() && targets.contains(it));
+            let live = share * self.rate * f64::from(self.event_bytes)
+                + busy_targets.count() as f64 * self.megabytes_per_second * 1e6;
+            let caps = self.rig.device.map(|it| targets.len() as u64 * it.bytes_per_second());
+            let spare_bytes_per_second = caps.map(|caps| caps as f64 - live);
             let began = calm.as_secs() as usize;
             Ok(Course {
                 began,

@@ -64,15 +64,12 @@ pub fn warm_up(rig: &Rig, generator: &mut Generator, pace: Pace) -> Result<()> {
 
 /// Writes quickly until the topic holds at least this much.
 pub fn fill(generator: &mut Generator, gigabytes: f64) -> Result<()> {
-    const SPELL: Plan = Plan {
-        pace: Pace::PerSecond(300_000.0),
-        lead_in: Duration::ZERO,
-        seconds: 1,
-        grace: Duration::ZERO,
-        stampede: false,
-    };
+    let pace =
+        Pace::PerSecond(300_000.0 * 1024.0 / generator.shared().load.event_bytes.max(1024) as f64);
+    let spell =
+        Plan { pace, lead_in: Duration::ZERO, seconds: 1, grace: Duration::ZERO, stampede: false };
     while generator.shared().gigabytes_acknowledged() < gigabytes {
-        generator.run(SPELL, |_| Ok(()))?;
+        generator.run(spell, |_| Ok(()))?;
     }
     Ok(())
 }

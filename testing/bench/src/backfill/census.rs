@@ -1,6 +1,6 @@
-//! Finds out where a topic's replicas are, and how fast the devices under them are being written.
+//! Finds out where a topic's replicas are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,8 +8,6 @@ use kafka_protocol::messages::{BrokerId, DescribeLogDirsRequest};
 
 use crate::admin::persist;
 use crate::generator::Shared;
-use crate::host::Sample;
-use crate::rig::Rig;
 use crate::wire::Connection;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,17 +27,4 @@ pub fn replicas(fleet: &Shared) -> Result<BTreeSet<Placed>> {
         }
     }
     Ok(found)
-}
-
-pub fn samples(rig: &Rig) -> Result<Vec<Sample>> {
-    rig.hosts.iter().map(|host| host.sample()).collect()
-}
-
-/// The bytes a second that each broker's device had left for writes between two samples.
-pub fn spare(cap: u64, first: &[Sample], last: &[Sample]) -> BTreeMap<BrokerId, f64> {
-    let spare = |(first, last): (&Sample, &Sample)| {
-        let written = (last.written_bytes - first.written_bytes) as f64;
-        (cap as f64 - written / (last.uptime_seconds - first.uptime_seconds)).max(0.0)
-    };
-    (1..).map(BrokerId).zip(first.iter().zip(last).map(spare)).collect()
 }
