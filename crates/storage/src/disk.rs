@@ -11,6 +11,7 @@ use std::io;
 use std::mem::take;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
 
 use hawser_model::{DiskId, Instant, Now};
 use parking_lot::{Condvar, Mutex};
@@ -165,16 +166,20 @@ impl Disk {
 
         let fs = &self.files.folder.fs;
         let uncached_bytes = || if queue == WorkQueue::Journal { 0 } else { fs.uncached_bytes() };
-        let (read_before, began_at) = (uncached_bytes(), fs.stopwatch());
+        let processor_wait =
+            || if queue == WorkQueue::Journal { fs.processor_wait() } else { Duration::ZERO };
+        let (read_before, waited_before, began_at) =
+            (uncached_bytes(), processor_wait(), fs.stopwatch());
         let had_space = match job.run(&self.files) {
             Err(error) if is_full(&error) => false,
             result => result.map(|()| true)?,
         };
         let (took, read_bytes) = (fs.stopwatch() - began_at, uncached_bytes() - read_before);
+        let waited = processor_wait().saturating_sub(waited_before);
 
         let mut machine = self.machine(out)?;
         let available_bytes = self.files.folder.reserve.available_bytes();
-        let outcome = Outcome { began: now, took, read_bytes, had_space, available_bytes };
+        let outcome = Outcome { began: now, took, waited, read_bytes, had_space, available_bytes };
         machine.finish(job, outcome, out);
         let roused = machine.roused_by(queue);
         drop(machine);

@@ -48,6 +48,8 @@ pub enum Job {
 pub struct Outcome {
     pub began: Now,
     pub took: Duration,
+    /// How much of that a group commit has waited for a processor.
+    pub waited: Duration,
     /// What it read from the device, and not from the page cache.
     pub read_bytes: u64,
     /// False if it ran out of free space.
@@ -229,7 +231,10 @@ impl Machine {
     }
 
     pub fn finish(&mut self, job: Job, outcome: Outcome, out: &mut Vec<Completion>) {
-        let Outcome { began, took, read_bytes, had_space, available_bytes } = outcome;
+        let Outcome { began, took, waited, read_bytes, had_space, available_bytes } = outcome;
+        if matches!(job, Job::Journal(_)) {
+            self.pacer.note_processor_wait(waited);
+        }
         self.allocator.note_job(available_bytes, had_space);
         match job {
             Job::Journal(job) if had_space => self.commits.finish(

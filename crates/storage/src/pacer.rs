@@ -24,8 +24,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use self::budget::Class;
 use self::budget::Meter;
-use self::governor::INTERVAL;
-pub use self::governor::{Direction, Governor, Tolerance};
+pub use self::governor::Direction;
+use self::governor::{Governor, INTERVAL};
 use self::spacing::Spacing;
 use crate::command::Priority;
 
@@ -36,8 +36,6 @@ const FIRST_BYTES_PER_S: [f64; 2] = [16e6, f64::INFINITY];
 const QUICK_BYTES_PER_S: f64 = 500e6;
 /// If group commits of this size follow each other without a pause, live writes want the whole device.
 const BACKLOG_BYTES: u64 = 3 << 20;
-const TOLERANCE: Tolerance =
-    Tolerance { harmless: Duration::from_millis(3), most_noise: Duration::from_millis(40) };
 const QUICKEST_MEMORY: Duration = Duration::from_secs(1);
 const LEAST_NEEDED_BYTES_PER_S: f64 = 16e6;
 /// What an operation of background work counts as, in bytes.
@@ -48,6 +46,7 @@ const OPERATIONS_PER_FSYNC: u64 = 3;
 const PIECE_TIME: Duration = Duration::from_millis(10);
 /// A replica's reads are expected to need the device for this long after one of them did.
 const COLD_FOR: Duration = Duration::from_secs(5);
+const COPYING_FOR: Duration = Duration::from_secs(1);
 
 /// What a background job has asked of the device.
 #[derive(Clone, Copy, Default)]
@@ -75,7 +74,10 @@ pub struct Device(Arc<Mutex<Schedule>>);
 struct Schedule {
     governor: Governor,
     spacing: Spacing,
+    /// How many have had a group commit in this interval.
     disks: u32,
+    /// Until then a replica counts as being copied to or from the device.
+    copying_until: Instant,
 }
 
 /// One disk's use of its device.
@@ -86,6 +88,8 @@ pub struct Pacer {
     next_commit_at: Instant,
     /// How long large commits have followed each other without a pause.
     behind_for: Duration,
+    /// The part of the next commit's time for which busy cores are to blame, and not the device.
+    excused: Duration,
     /// The replicas whose last read needed the device, and when.
     cold: Map<ReplicaId, Instant>,
 }
@@ -96,7 +100,7 @@ pub struct Share(Meter);
 
 /// The least of the times that something has taken lately.
 #[derive(Default)]
-pub struct Quickest {
+struct Quickest {
     /// Of the current period, and of the one before.
     times: [Option<Duration>; 2],
     since: Instant,
@@ -137,9 +141,9 @@ impl Share {
 }
 
 impl Quickest {
-    /// Records a time, and returns the least of the last one to two periods of `memory`.
-    pub fn with(&mut self, time: Duration, memory: Duration, now: Instant) -> Duration {
-        if now - self.since >= memory {
+    /// Records a time, and returns the least of the last one to two periods of [`QUICKEST_MEMORY`].
+    fn with(&mut self, time: Duration, now: Instant) -> Duration {
+        if now - self.since >= QUICKEST_MEMORY {
             (self.times, self.since) = ([None, self.times[0]], now);
         }
         let current = *self.times[0].insert(self.times[0].map_or(time, |it| it.min(time)));
@@ -149,16 +153,20 @@ impl Quickest {
 
 impl Default for Device {
     fn default() -> Self {
-        let (governor, spacing) = (Governor::new(FIRST_BYTES_PER_S, TOLERANCE), Spacing::default());
-        Self(Arc::new(Mutex::new(Schedule { governor, spacing, disks: 0 })))
+        let (governor, spacing) = (Governor::new(FIRST_BYTES_PER_S), Spacing::default());
+        Self(Arc::new(Mutex::new(Schedule {
+            governor,
+            spacing,
+            disks: 0,
+            copying_until: Instant::default(),
+        })))
     }
 }
 
 impl Pacer {
     pub fn on(device: Device) -> Self {
-        device.0.lock().disks += 1;
-        let (quickest, last_commit, next_commit_at, behind_for, cold) = Default::default();
-        Self { device, quickest, last_commit, next_commit_at, behind_for, cold }
+        let (quickest, last_commit, next_commit_at, behind_for, excused, cold) = Default::default();
+        Self { device, quickest, last_commit, next_commit_at, behind_for, excused, cold }
     }
 
     /// The pacer of a device that has nothing to spare, and keeps to that.
@@ -173,6 +181,12 @@ impl Pacer {
         self.next_commit_at
     }
 
+    /// Comes before [`Self::note_commit`]. The kernel's threads that an fsync needs have probably waited as
+    /// long again.
+    pub fn note_processor_wait(&mut self, waited: Duration) {
+        self.excused = 2 * waited;
+    }
+
     /// Records a group commit. One that had no clients' batches, or took no time, kept nobody waiting.
     pub fn note_commit(&mut self, began_at: Instant, took: Duration, bytes: u64, batches: usize) {
         if batches == 0 || took.is_zero() {
@@ -182,17 +196,19 @@ impl Pacer {
         let last = std::mem::replace(&mut self.last_commit, began_at..now);
         let for_bytes = Duration::from_secs_f64(bytes as f64 / QUICK_BYTES_PER_S);
         let stall =
-            took.saturating_sub(2 * self.quickest.with(took, QUICKEST_MEMORY, now) + for_bytes);
-        let is_behind = bytes >= BACKLOG_BYTES && began_at - last.end < took / 10;
+            took.saturating_sub(2 * self.quickest.with(took, now) + for_bytes + self.excused);
+        let is_behind =
+            bytes >= BACKLOG_BYTES && began_at - last.end < took / 10 && self.excused < took / 2;
         self.behind_for = if is_behind { self.behind_for + took } else { Duration::ZERO };
         let mut schedule = self.device.0.lock();
+        schedule.disks += u32::from(last.end <= schedule.governor.interval_began_at());
         schedule.governor.note_live_write(bytes, now);
         schedule.governor.note_delay(if self.behind_for > 2 * INTERVAL {
             Duration::MAX
         } else {
             stall
         });
-        schedule.spacing.note_commit(took.saturating_sub(for_bytes), batches);
+        schedule.spacing.note_commit(took.saturating_sub(for_bytes + self.excused / 2), batches);
         schedule.tick(now);
         let spacing = schedule.spacing.after(bytes, began_at - last.start);
         self.next_commit_at = began_at + spacing;
@@ -201,7 +217,16 @@ impl Pacer {
     /// When maintenance of this urgency may begin, or should ask again.
     pub fn turn_of(&self, urgency: Urgency, share: &Share, now: Instant) -> Instant {
         let may_probe = urgency != Urgency::Optional { is_behind: false };
-        let turn = self.at(now).governor.turn_of(Direction::In, urgency.class(), may_probe, now);
+        let mut schedule = self.at(now);
+        match urgency {
+            Urgency::Copying(_) => schedule.copying_until = now + COPYING_FOR,
+            // A copy comes in bursts, and would find its thread and the device's reads taken after each pause.
+            Urgency::Optional { .. } if now < schedule.copying_until => {
+                return schedule.governor.least_turn_of(Class::Optional).clamp(now, now + INTERVAL);
+            }
+            _ => {}
+        }
+        let turn = schedule.governor.turn_of(Direction::In, urgency.class(), may_probe, now);
         if urgency == Urgency::Needed { turn.min(share.0.paid_until) } else { turn }
     }
 
@@ -237,7 +262,12 @@ impl Pacer {
         bytes: u64,
         began_at: Instant,
     ) {
-        self.at(began_at).governor.charge(Direction::Out, priority.into(), bytes, began_at);
+        let mut schedule = self.at(began_at);
+        schedule.governor.charge(Direction::Out, priority.into(), bytes, began_at);
+        if priority != Priority::Client && bytes > 0 {
+            schedule.copying_until = began_at + COPYING_FOR;
+        }
+        drop(schedule);
         if bytes == 0 {
             self.cold.remove(&replica_id);
         } else if self.cold.insert(replica_id, began_at).is_none()
@@ -267,16 +297,14 @@ impl Pacer {
     }
 }
 
-impl Drop for Pacer {
-    fn drop(&mut self) {
-        self.device.0.lock().disks -= 1;
-    }
-}
-
 impl Schedule {
     fn tick(&mut self, now: Instant) {
         if let Some(past) = self.governor.tick(now) {
-            self.spacing.end_interval(&past, self.disks, self.governor.is_contended());
+            self.spacing.end_interval(
+                &past,
+                std::mem::take(&mut self.disks).max(1),
+                self.governor.is_contended(),
+            );
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::command::Priority;
 
 /// The longest that one job holds up the next.
 const MOST_DEBT: Duration = Duration::from_secs(2);
+const LONGEST_DRAIN: Duration = Duration::from_millis(200);
 /// The rate at which a budget has nothing to spare, and its classes live on their least rates.
 const NOTHING_BYTES_PER_S: f64 = 1e6;
 /// What a job is taken to cost until it has ended. That is more than most do, so that the disks of a
@@ -110,10 +111,22 @@ impl Budget {
         }
     }
 
+    /// Holds all work back until the device can have worked off a queue of this length.
+    pub fn drain(&mut self, queue: Duration, now: Instant) {
+        let bytes = self.total_bytes_per_s * queue.min(LONGEST_DRAIN).as_secs_f64();
+        let until =
+            now + Duration::from_secs_f64(bytes / self.spare_bytes_per_s).min(LONGEST_DRAIN);
+        self.meters.iter_mut().for_each(|it| it.paid_until = it.paid_until.max(until));
+    }
+
     pub fn turn_of(&mut self, class: Class, may_probe: bool, now: Instant) -> Instant {
         let turn = self.meters[class as usize].paid_until.max(self.taken_until);
         self.usage.is_hungry |= may_probe && turn > now;
-        turn.min(self.least_meters[class as usize].paid_until.max(self.taken_until))
+        turn.min(self.least_turn_of(class))
+    }
+
+    pub fn least_turn_of(&self, class: Class) -> Instant {
+        self.least_meters[class as usize].paid_until.max(self.taken_until)
     }
 
     pub fn begin(&mut self, now: Instant) {

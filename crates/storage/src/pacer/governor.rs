@@ -1,13 +1,15 @@
-//! Gives background work what live writes leave of a device or a network link, by their delay alone.
+//! Gives background work what live writes leave of a device, by their delay alone.
 //!
 //! A rented device is quick until its budget is used up, and then stalls until that is refilled. So
 //! one job at a time is already too much, and the rate must stay just below the limit. The governor
 //! sets no ceiling: it always tries for more, gently where it last met a delay and quickly elsewhere.
+//! Each time that it meets the limit in the same place, it takes longer over the next try.
 //!
 //! Every machine also has delays that background work does not cause. Only an experiment tells the
 //! two apart, so delays that recur are answered in steps: a small cut, then half, then all. Delays
 //! that outlast all three are *noise*, as are slight ones that return before the rate has risen again.
-//! The cuts are then undone, and such delays are ignored for a while.
+//! The cuts are then undone, and such delays are ignored for a while. So are delays that come while
+//! there is no background work, or the device is given far less than it has lately carried.
 //!
 //! # Invariant
 //!
@@ -27,6 +29,10 @@ const LIVE_FOR: Duration = Duration::from_secs(1);
 /// A machine is jittery if so many of the last thirty intervals had a long delay that led to no cut.
 const JITTERY_INTERVALS: u32 = 2;
 const LONG_DELAY: Duration = Duration::from_millis(6);
+/// A delay that nobody minds.
+const HARMLESS: Duration = Duration::from_millis(3);
+/// Longer delays are never put down to noise.
+const LONGEST_NOISE: Duration = Duration::from_millis(40);
 /// Delays up to this are put down to noise on weaker evidence.
 const SLIGHT: Duration = Duration::from_millis(15);
 /// Two of these in a row are answered however jittery the machine is.
@@ -42,26 +48,34 @@ const FIRST_CUT: f64 = 0.91;
 /// Delays that come back within this many intervals are answered with the next step.
 const INTERVALS_TO_ESCALATE: u32 = 7;
 /// How much a budget grows in one interval: least where a first cut leaves it, and more with the
-/// square of its distance from there. It is back at the limit in two seconds, and at twice that in four.
+/// square of its distance from there. It is back at the limit in two seconds, and at twice that in five.
 const LEAST_GROWTH: f64 = 0.003;
-const MOST_GROWTH: f64 = 0.3;
+const MOST_GROWTH: f64 = 0.5;
+/// Until it is so many times what the cut left, the limit is likely to show yet.
+const WARY_UNTIL: f64 = 1.4;
+const WARY_GROWTH: f64 = 0.015;
+/// A small volume saves up, and shows its limit only a few intervals late. So it is neared in even steps.
+const LARGEST_STEP_BYTES_PER_S: f64 = 10e6;
+const SMALL_VOLUME_BYTES_PER_S: f64 = 60e6;
 /// A budget that has been ample for so many intervals forgets its last cut.
 const INTERVALS_TO_FORGET: u32 = 50;
+/// A limit that is met again within this share of the last is confirmed.
+const SAME_PLACE: f64 = 0.06;
+/// Each confirmation makes the way from here to the limit so many times slower, and the memory longer.
+const NEAR_THE_LIMIT: std::ops::Range<f64> = 1.04..1.15;
+const PATIENCE_PER_CONFIRMATION: u32 = 4;
+const MOST_PATIENCE: u32 = 64;
+/// A device that is given less than this share of the most that it has carried is not at its limit.
+const FAR_BELOW: f64 = 0.75;
+/// The share of that most which is remembered from one interval to the next: half, after a minute.
+const MOST_CARRIED_KEPT: f64 = 0.9988;
 
-/// Each has a budget of its own, since many devices and all links limit the two apart.
+/// Each has a budget of its own, since many devices limit the two apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
-    /// Writes to a device, or what a broker receives.
+    /// Writes, and what maintenance reads.
     In,
     Out,
-}
-
-#[derive(Clone, Copy)]
-pub struct Tolerance {
-    /// A delay that nobody minds.
-    pub harmless: Duration,
-    /// Longer delays are never put down to noise.
-    pub most_noise: Duration,
 }
 
 pub struct Governor {
@@ -76,7 +90,6 @@ pub struct Governor {
     /// Whether the last interval that had a measurement had a delay that matters.
     is_delaying: bool,
     noise: Duration,
-    tolerance: Tolerance,
     /// The cuts in a row so far, and the intervals since the last.
     cuts: u32,
     since_cut: u32,
@@ -90,8 +103,11 @@ struct Lane {
     used_bytes_per_s: f64,
     /// With the live writes, over about a second. The limit is at least that, whatever a pause suggests.
     carried_bytes_per_s: f64,
+    most_carried_bytes_per_s: f64,
     /// A total that is thought to be just below the limit, until that is forgotten.
     safe_bytes_per_s: Option<f64>,
+    /// One, unless that limit has been confirmed.
+    patience: u32,
     /// The intervals since work last wanted more.
     ample_intervals: u32,
 }
@@ -108,13 +124,15 @@ pub struct Interval {
 
 impl Governor {
     /// Work in each [`Direction`] begins at the given rate, which may be infinite.
-    pub fn new(first_bytes_per_s: [f64; 2], tolerance: Tolerance) -> Self {
+    pub fn new(first_bytes_per_s: [f64; 2]) -> Self {
         let lanes = first_bytes_per_s.map(|first_bytes_per_s| Lane {
             budget: Budget::new(first_bytes_per_s),
             first_bytes_per_s,
             uncut_bytes_per_s: None,
             used_bytes_per_s: 0.0,
             carried_bytes_per_s: 0.0,
+            most_carried_bytes_per_s: 0.0,
+            patience: 1,
             safe_bytes_per_s: None,
             ample_intervals: INTERVALS_TO_FORGET,
         });
@@ -127,7 +145,6 @@ impl Governor {
             long_delays: 0,
             is_delaying: false,
             noise: Duration::ZERO,
-            tolerance,
             cuts: 0,
             since_cut: INTERVALS_TO_ESCALATE,
         }
@@ -138,7 +155,11 @@ impl Governor {
     pub fn saturated(now: Instant) -> Self {
         let live_until = now + Duration::from_secs(3600);
         let interval = Interval { start: live_until, ..Interval::default() };
-        Self { live_until, interval, ..Self::new([1.0; 2], super::TOLERANCE) }
+        Self { live_until, interval, ..Self::new([1.0; 2]) }
+    }
+
+    pub fn interval_began_at(&self) -> Instant {
+        self.interval.start
     }
 
     pub fn note_live_write(&mut self, bytes: u64, now: Instant) {
@@ -146,12 +167,12 @@ impl Governor {
         self.live_until = now + LIVE_FOR;
     }
 
-    /// Records by how much a live write took, or would have taken, longer than usual.
+    /// Records by how much a live write took longer than usual.
     pub fn note_delay(&mut self, delay: Duration) {
         self.interval.delay = self.interval.delay.max(Some(delay));
     }
 
-    pub fn has_live_writes(&self, now: Instant) -> bool {
+    fn has_live_writes(&self, now: Instant) -> bool {
         now < self.live_until
     }
 
@@ -162,8 +183,10 @@ impl Governor {
 
     /// Whether background work is searching for a limit that it has lately met.
     pub fn is_contended(&self) -> bool {
-        self.since_cut < INTERVALS_TO_FORGET
-            && self.lanes[Direction::In as usize].ample_intervals == 0
+        self.lanes.iter().filter(|it| it.ample_intervals == 0).any(|lane| {
+            let is_near = |safe| lane.budget.total_bytes_per_s() < safe * NEAR_THE_LIMIT.end;
+            self.since_cut < INTERVALS_TO_FORGET || lane.safe_bytes_per_s.is_some_and(is_near)
+        })
     }
 
     /// When work of this class may begin, or should ask again. Only work that `may_probe` makes the
@@ -179,6 +202,11 @@ impl Governor {
             return now;
         }
         self.lanes[way as usize].budget.turn_of(class, may_probe, now).clamp(now, now + INTERVAL)
+    }
+
+    /// When maintenance of this class may begin if it gets only its least rate.
+    pub fn least_turn_of(&self, class: Class) -> Instant {
+        self.lanes[Direction::In as usize].budget.least_turn_of(class)
     }
 
     /// Records that a job has taken its turn. Others wait a little for it to be charged.
@@ -212,17 +240,23 @@ impl Governor {
             std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
         let rate = |bytes: u64| bytes as f64 / length.as_secs_f64();
         let passed = length.div_duration_f64(INTERVAL) as u32;
-        self.live_bytes_per_s = rate(past.live_bytes).midpoint(self.live_bytes_per_s);
+        // Live writes that are held up have not become fewer.
+        let is_held_up = past.delay > Some(HARMLESS + self.noise);
+        let least_live = if is_held_up { self.live_bytes_per_s } else { 0.0 };
+        self.live_bytes_per_s =
+            rate(past.live_bytes).midpoint(self.live_bytes_per_s).max(least_live * FIRST_CUT);
         self.noise = self.noise.mul_f64(NOISE_KEPT.powf(passed.into()));
         let usages = self.lanes.each_mut().map(|lane| {
             let usage = lane.budget.end_interval();
             lane.used_bytes_per_s = rate(usage.bytes).midpoint(lane.used_bytes_per_s);
             let carried = rate(past.live_bytes + usage.bytes);
             lane.carried_bytes_per_s += (carried - lane.carried_bytes_per_s) / 10.0;
+            let most = lane.most_carried_bytes_per_s * MOST_CARRIED_KEPT.powf(passed.into());
+            lane.most_carried_bytes_per_s = most.max(lane.carried_bytes_per_s);
             usage
         });
 
-        let tolerated = self.tolerance.harmless + self.noise;
+        let tolerated = HARMLESS + self.noise;
         // The interval after a cut still has delays from before it.
         let delay = past.delay.filter(|_| self.since_cut > 0);
         self.since_cut = self.since_cut.saturating_add(passed);
@@ -235,6 +269,7 @@ impl Governor {
             let recurring = delay.min(if is_grave { last } else { earlier });
             self.delays = [delay, last, second];
             self.long_delays = self.long_delays << 1 | u32::from(delay > LONG_DELAY);
+            self.learn_noise(delay.min(last));
             // A queue takes a while to drain.
             let is_easing = self.is_strained() && delay < last - last / 5;
             if recurring > tolerated && !is_easing {
@@ -249,7 +284,15 @@ impl Governor {
         Some(past)
     }
 
-    /// A delay does not say which direction caused it, so both are cut. If they do share one limit,
+    fn learn_noise(&mut self, delay: Duration) {
+        let is_innocent = self.lanes.iter().all(|it| it.is_innocent(self.live_bytes_per_s));
+        if is_innocent && !self.is_strained() {
+            self.noise = self.noise.max(delay.min(MOST_NOISE).mul_f64(1.5));
+        }
+    }
+
+    /// A delay does not say which direction caused it, so both are cut, unless the writes have met their known
+    /// limit, or they alone have been rising. If they do share one limit,
     /// the deeper cuts of the less urgent soon leave all of it to the other.
     fn back_off(&mut self, delay: Duration, usages: [Usage; 2], now: Instant) {
         let live = self.live_bytes_per_s;
@@ -257,24 +300,37 @@ impl Governor {
             (self.cuts, self.long_delays) = (0, self.long_delays & !0b111);
             // A limit that a cut has left behind is not met again until the rate has risen.
             let mut risen = self.lanes.iter().filter_map(|lane| lane.has_risen(live)).peekable();
-            if delay <= SLIGHT.min(self.tolerance.most_noise)
-                && risen.peek().is_some()
-                && !risen.any(|it| it)
-            {
+            if delay <= SLIGHT && risen.peek().is_some() && !risen.any(|it| it) {
                 return self.put_down_to_noise(delay, now);
             }
             self.lanes.iter_mut().for_each(|lane| lane.uncut_bytes_per_s = None);
         }
-        let mut has_cut = false;
+        let (mut has_cut, rising) = (false, self.lanes.each_ref().map(|it| it.is_rising(live)));
         for (lane, (own, other)) in self.lanes.iter_mut().zip([(0, 1), (1, 0)]) {
             let is_less_urgent = usages[other].class.is_some_and(|it| Some(it) < usages[own].class);
-            has_cut |= lane.cut(self.cuts, is_less_urgent, live, now);
+            has_cut |= lane.cut(self.cuts, is_less_urgent, delay, live, now);
+            if has_cut
+                && self.cuts == 0
+                && (lane.patience > 1 || rising == [true, false])
+                && usages[other].class <= usages[own].class
+            {
+                break;
+            }
+        }
+        // Only by running into the limit does the more urgent take a shared one from the other.
+        for (own, other) in [(0, 1), (1, 0)] {
+            let least = usages[other].class.map_or(0.0, Class::least_bytes_per_s);
+            let fair = least + self.lanes[own].used_bytes_per_s / 8.0;
+            if usages[own].class < usages[other].class && self.lanes[other].used_bytes_per_s > fair
+            {
+                self.lanes[own].patience = 1;
+            }
         }
         (self.cuts, self.since_cut, self.delays) = (self.cuts + 1, 0, Default::default());
         // Live writes that need nearly all that was carried are slow to work off their queue.
         let mut uncut = self.lanes.iter().filter_map(|lane| lane.uncut_bytes_per_s).peekable();
         let is_crowded = uncut.peek().is_some() && uncut.all(|total| live > CROWDED * total);
-        if !has_cut && !is_crowded && delay <= self.tolerance.most_noise {
+        if !has_cut && !is_crowded && delay <= LONGEST_NOISE {
             self.put_down_to_noise(delay, now);
         }
     }
@@ -286,9 +342,27 @@ impl Governor {
 }
 
 impl Lane {
+    fn is_rising(&self, live: f64) -> bool {
+        (live + self.used_bytes_per_s) * FIRST_CUT > self.carried_bytes_per_s
+    }
+
+    /// Whether its work is too little to be the cause of a delay.
+    fn is_innocent(&self, live: f64) -> bool {
+        self.used_bytes_per_s <= 2.0 * Class::Bulk.least_bytes_per_s()
+            || self.carried_bytes_per_s.max(live + self.used_bytes_per_s)
+                < FAR_BELOW * self.most_carried_bytes_per_s
+    }
+
     /// The cut is from what was used, which on a device at its limit is all that it has to spare.
     /// Returns false if there was next to nothing to cut.
-    fn cut(&mut self, earlier_cuts: u32, is_less_urgent: bool, live: f64, now: Instant) -> bool {
+    fn cut(
+        &mut self,
+        earlier_cuts: u32,
+        is_less_urgent: bool,
+        delay: Duration,
+        live: f64,
+        now: Instant,
+    ) -> bool {
         let used = self.used_bytes_per_s.min(self.budget.spare_bytes_per_s());
         if used <= Class::Bulk.least_bytes_per_s() {
             return false;
@@ -302,8 +376,16 @@ impl Lane {
             _ => live,
         };
         self.budget.set(total, live, now);
-        if earlier_cuts == 0 || self.safe_bytes_per_s.is_none() {
-            self.safe_bytes_per_s = Some(total.max(used / 2.0));
+        self.budget.drain(delay, now);
+        match self.safe_bytes_per_s {
+            Some(safe) if earlier_cuts == 1 => self.safe_bytes_per_s = Some(safe * FIRST_CUT),
+            Some(_) if earlier_cuts > 1 => {}
+            safe => {
+                let is_confirmed = safe.is_some_and(|it| (total / it - 1.0).abs() < SAME_PLACE);
+                let patience = MOST_PATIENCE.min(self.patience * PATIENCE_PER_CONFIRMATION);
+                self.patience = if is_confirmed { patience } else { 1 };
+                self.safe_bytes_per_s = Some(total.max(used / 2.0));
+            }
         }
         self.ample_intervals = 0;
         true
@@ -320,7 +402,7 @@ impl Lane {
     fn undo_cuts(&mut self, live: f64, now: Instant) {
         if let Some(total) = self.uncut_bytes_per_s.take() {
             self.budget.set(total, live, now);
-            self.safe_bytes_per_s = Some(total * FIRST_CUT);
+            (self.safe_bytes_per_s, self.patience) = (Some(total * FIRST_CUT), 1);
         }
     }
 
@@ -331,15 +413,29 @@ impl Lane {
         let is_hungry = usage.is_hungry && self.budget.spare_bytes_per_s() <= proven;
         self.ample_intervals =
             if is_hungry { 0 } else { self.ample_intervals.saturating_add(passed) };
-        if self.ample_intervals >= INTERVALS_TO_FORGET {
+        if self.ample_intervals >= INTERVALS_TO_FORGET * self.patience {
+            self.patience = 1;
             (total, self.safe_bytes_per_s) = (total.max(live + self.first_bytes_per_s), None);
         } else if is_hungry && may_grow {
             total = total.max(live * FIRST_CUT);
+            // Nobody waits for optional work, so once it gets a fair rate more is not worth a delay.
+            let is_content = usage.class == Some(Class::Optional)
+                && self.used_bytes_per_s > self.first_bytes_per_s;
+            let patience = if is_content { MOST_PATIENCE } else { self.patience };
             let growth = self.safe_bytes_per_s.map_or(MOST_GROWTH, |safe| {
-                (LEAST_GROWTH + (total / safe - 1.0).powi(2) / 2.0).min(MOST_GROWTH)
+                let growth = (LEAST_GROWTH + (total / safe - 1.0).powi(2) / 2.0).min(MOST_GROWTH);
+                let growth =
+                    if total < WARY_UNTIL * safe { growth.min(WARY_GROWTH) } else { growth };
+                if NEAR_THE_LIMIT.contains(&(total / safe)) {
+                    growth / f64::from(patience)
+                } else {
+                    growth
+                }
             });
             // Where live writes take most of it, a share of the total would be a leap.
-            let most = self.budget.spare_bytes_per_s().max(Class::Repair.least_bytes_per_s()) / 2.0;
+            let spare = self.budget.spare_bytes_per_s().max(Class::Repair.least_bytes_per_s());
+            let most = (spare / 2.0)
+                .min(LARGEST_STEP_BYTES_PER_S.max(spare / 2.0 - SMALL_VOLUME_BYTES_PER_S));
             total += (growth * total.max(Class::Repair.least_bytes_per_s())).min(most);
         }
         self.budget.set(total, live, now);

@@ -62,10 +62,13 @@ impl Transfer {
 struct Scene {
     device: Bucket,
     has_read_budget: bool,
+    /// How many refills the bucket can save up, which hides its limit for a while.
+    saved_refills: f64,
     /// The journal rests between commits while many clients write.
     steps_per_round: u32,
     live_mb_per_s: fn(u32) -> f64,
     work: Vec<Work>,
+    work_from_s: u32,
     /// Nothing gets done in such a millisecond, as when the machine's cores are busy.
     is_hiccup: fn(u32) -> bool,
     measured_s: std::ops::Range<u32>,
@@ -75,6 +78,8 @@ struct Scene {
 struct Outcome {
     /// From a write's arrival to the end of its fsync.
     p99_ms: u128,
+    /// A producer waits for three devices, and may have to wait for the commit before its own.
+    p998_ms: u128,
     mb_per_s: Vec<f64>,
 }
 
@@ -137,9 +142,11 @@ fn scene(device: Bucket, live_mb_per_s: fn(u32) -> f64, work: &[Work]) -> Scene 
     Scene {
         device,
         has_read_budget: false,
+        saved_refills: 0.0,
         steps_per_round: 8,
         live_mb_per_s,
         work,
+        work_from_s: 0,
         is_hiccup: |_| false,
         measured_s,
     }
@@ -161,7 +168,12 @@ impl Scene {
             if step == 0 || step % STEPS_PER_REFILL == 130 {
                 let Bucket { operations, bytes } = self.device;
                 let full = Bucket { operations: operations / 10.0, bytes: bytes / 10.0 };
-                buckets = vec![full; 1 + usize::from(self.has_read_budget)];
+                buckets.resize(1 + usize::from(self.has_read_budget), full);
+                let refill = |left: f64, full: f64| full + left.min(full * self.saved_refills);
+                for Bucket { operations, bytes } in &mut buckets {
+                    (*operations, *bytes) =
+                        (refill(*operations, full.operations), refill(*bytes, full.bytes));
+                }
             }
             if step == self.measured_s.start * STEPS_PER_S {
                 waits.clear();
@@ -198,18 +210,23 @@ impl Scene {
             }
             // Threads that wake for the same turn race for it.
             let (losers, winners) = workers.split_at_mut(step as usize % (self.work.len() + 1));
-            winners.iter_mut().chain(losers).for_each(|it| it.begin(now));
+            let has_begun = step >= self.work_from_s * STEPS_PER_S;
+            winners.iter_mut().chain(losers).filter(|_| has_begun).for_each(|it| it.begin(now));
         }
         waits.sort_unstable();
         let rate = |it: &Worker| (it.bytes as f64 / MB / self.measured_s.len() as f64).round();
-        let p99_ms = waits.get(waits.len() * 99 / 100).map_or(0, Duration::as_millis);
-        Outcome { p99_ms, mb_per_s: workers.iter().map(rate).collect() }
+        let [p99_ms, p998_ms] =
+            [990, 998].map(|it| waits.get(waits.len() * it / 1000).map_or(0, Duration::as_millis));
+        Outcome { p99_ms, p998_ms, mb_per_s: workers.iter().map(rate).collect() }
     }
+}
+
+fn draw(n: u32) -> u32 {
+    (n.wrapping_mul(2_654_435_761) >> 7).wrapping_mul(2_246_822_519) >> 16
 }
 
 /// Pauses of 4 to 25 ms, four times a second on average.
 fn is_noisy(ms: u32) -> bool {
-    let draw = |n: u32| (n.wrapping_mul(2_654_435_761) >> 7).wrapping_mul(2_246_822_519) >> 16;
     draw(ms / 50) % 100 < 20 && ms % 50 < 4 + draw(ms / 50 + 99_999) % 22
 }
 
@@ -243,6 +260,53 @@ fn without_live_writes_background_work_gets_all_of_a_device_whatever_went_before
 #[test]
 fn sorting_takes_most_of_what_is_spare_and_writes_hardly_feel_it() {
     check(scene(CLOUD, |_| 30.0, &[SORTING]), |p99, rates| p99 <= 6 && rates[0] > 0.8 * 101.0);
+}
+
+/// See `journal/bugs/sorting-delays-writes-on-capped-volumes.md`.
+#[test]
+fn sorting_that_cannot_catch_up_does_not_keep_running_into_the_limit() {
+    let outcome = Scene { saved_refills: 1.0, ..scene(CLOUD, |_| 75.0, &[SORTING]) }.run();
+    assert!(outcome.p998_ms <= 6 && outcome.mb_per_s[0] > 0.75 * 56.0, "{outcome:?}");
+}
+
+#[test]
+fn a_long_move_runs_into_the_limit_less_and_less_often() {
+    let outcome = Scene { saved_refills: 1.0, ..scene(CLOUD, |_| 60.0, &[MOVE]) }.run();
+    assert!(outcome.p998_ms <= 6 && outcome.mb_per_s[0] > 0.85 * 71.0, "{outcome:?}");
+}
+
+#[test]
+fn a_repair_that_reads_twice_what_it_writes_is_at_full_speed_within_seconds() {
+    let repair = scene(CLOUD, |_| 60.0, &[REPAIR, Work::Read(Priority::Repair)]);
+    let repair = Scene {
+        has_read_budget: true,
+        saved_refills: 1.0,
+        work_from_s: 2,
+        measured_s: 3..12,
+        ..repair
+    };
+    check(repair, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0 && rates[1] > 0.8 * 131.0);
+}
+
+/// See `journal/bugs/busy-cores-slow-a-move.md`.
+#[test]
+fn a_machine_that_delays_writes_all_the_time_leaves_a_move_most_of_what_is_spare() {
+    let is_hiccup = |ms| ms % 100 < 4 + draw(ms / 100) % 20;
+    let busy = Scene { is_hiccup, saved_refills: 1.0, ..scene(CLOUD, |_| 60.0, &[MOVE]) };
+    check(Scene { measured_s: 0..10, ..busy.clone() }, |_, rates| rates[0] > 0.5 * 71.0);
+    check(busy, |p99, rates| p99 <= 35 && rates[0] > 0.7 * 71.0);
+}
+
+#[test]
+fn commits_that_wait_for_a_processor_do_not_slow_background_work() {
+    let (mut now, mut pacer, ms) =
+        (Instant::default(), Pacer::on(Device::default()), Duration::from_millis);
+    for waited in [ms(0), ms(60), ms(45)].repeat(50) {
+        pacer.note_processor_wait(waited);
+        pacer.note_commit(now, waited + ms(1), 100_000, 100);
+        now = now + waited + ms(1);
+        assert!(!pacer.is_strained(now) && pacer.next_commit_at() <= now);
+    }
 }
 
 #[test]
