@@ -14,10 +14,11 @@ use super::racks::in_rack_of;
 use crate::rules::{self, Health};
 
 /// The concurrency limits are counted in slots, one for each so many bytes of a replica. Beginning and
-/// ending a move takes a while whatever its size, so only many small ones together keep a disk busy.
-const BYTES_PER_SLOT: u64 = 8 << 20;
+/// ending a move takes a while whatever its size, so only many small ones together keep a disk busy. They
+/// also share their sources' passes over the journal.
+const BYTES_PER_SLOT: u64 = 4 << 20;
 /// No replica takes more slots than this.
-const SLOTS_PER_MOVE: u32 = 64;
+const SLOTS_PER_MOVE: u32 = 256;
 /// Beside the peers of a partition's other replicas, this many of the emptiest brokers are tried.
 const LIGHT_BROKERS_CONSIDERED: usize = 16;
 /// A move leaves a twentieth of a disk free, or this much if that is less.

@@ -5,7 +5,8 @@
 //!
 //! A Fetch passes a read over only once another has found something, and its first only for a batch that
 //! can be served. It ends when it has its bytes, or has taken a turn's time. A read for backfill is never
-//! passed over: it stays on from sweep to sweep, so that its target gets large chunks.
+//! passed over: it stays on from sweep to sweep, so that its target gets large chunks, until
+//! it must make way for the other replicas that are being copied from the same stretch of the journal.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,7 +23,8 @@ use crate::files::Files;
 use crate::turn;
 
 /// A read for backfill that has found something is answered after this long, however little that is.
-const LONGEST_SWEPT: Duration = Duration::from_secs(2);
+/// Its place then goes to another replica, whose batches the same pass has brought into the page cache.
+const LONGEST_SWEPT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Group {
@@ -141,7 +143,8 @@ impl Group {
             }
             read.is_solitary |= fate == Fate::Solitary;
             read.swept_for += took;
-            let stays_on = !read.is_for_client() && read.swept_for < LONGEST_SWEPT;
+            let stays_on =
+                !read.is_for_client() && read.swept_for < LONGEST_SWEPT && !read.makes_way;
             let is_done = fate == Fate::Walked && !is_cut_short || !stays_on;
             match fate {
                 _ if is_done && read.has_progressed() => out.push(read.answer(catalog, cursors)),

@@ -14,6 +14,7 @@ use hawser_protocol::peer::backfill::Chunk;
 use crate::catalog::{Catalog, Log};
 use crate::command::{Completion, Headers, Priority, ReadError, ReadId};
 use crate::fs::Access;
+use crate::name::JournalId;
 use crate::walk::{Cursor, Walk};
 
 const MOST_CURSORS: usize = 16_384;
@@ -35,6 +36,12 @@ pub struct Read {
     pub(super) is_solitary: bool,
     /// The time that the sweeps have taken which it was part of.
     pub(super) swept_for: Duration,
+    /// The journal file in which the first of them found it.
+    pub(super) swept_from: Option<JournalId>,
+    /// Whether nothing was being read ahead for its replica then.
+    pub(super) is_joining: bool,
+    /// Whether it should end, so as not to run ahead of others that share its pass.
+    pub(super) makes_way: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +68,9 @@ impl Read {
             is_sequel: false,
             is_solitary: false,
             swept_for: Duration::ZERO,
+            swept_from: None,
+            is_joining: false,
+            makes_way: false,
         }
     }
 
@@ -117,6 +127,13 @@ impl Read {
         if self.has_progressed() && !self.may_share(catalog) {
             return None;
         }
+        // Backfill leaves what follows a segment's file to a sweep.
+        let mut extents = self.log(catalog)?.history.extents(self.reached..end);
+        let file_end =
+            extents.next().filter(|(_, it)| it.unsorted.is_some()).map(|(_, it)| it.sorted.end);
+        let is_backfill = matches!(self.wanted, Wanted::Batches { .. }) && !self.is_for_client();
+        let end =
+            file_end.filter(|&it| is_backfill && it > self.reached).map_or(end, |it| it.min(end));
         let max_bytes = self.max_bytes().min(most_bytes);
         let mut walk =
             Walk::plan(self.log(catalog)?, self.replica_id, self.reached..end, max_bytes)?;

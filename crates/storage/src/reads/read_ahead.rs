@@ -143,6 +143,10 @@ impl ReadAhead {
         Ok(())
     }
 
+    pub fn knows(&self, replica_id: ReplicaId) -> bool {
+        self.trails.contains_key(&replica_id)
+    }
+
     /// Whether a replica is being read well behind this step, but not too far to catch up.
     pub fn has_straggler(&self, files: &Files, step: Step) -> bool {
         let now = files.folder.fs.stopwatch();

@@ -85,11 +85,17 @@ pub fn run(
     read_ahead: &mut ReadAhead,
 ) -> io::Result<()> {
     let turn = Turn::begin(&files.folder);
+    let uncached_bytes = files.folder.fs.uncached_bytes();
     let mut routes = find_routes(files, turn, readings)?;
     let Some((hindmost, _)) = routes.iter().min_by_key(|(_, route)| route.position()) else {
         return readings[0].walk(files);
     };
     let (hindmost, mut reached) = (*hindmost, JournalId(0));
+    for (number, route) in &routes {
+        let read = &mut readings[*number].read;
+        read.swept_from = read.swept_from.or(route.position().map(|it| it.file));
+        read.is_joining |= !read_ahead.knows(read.replica_id);
+    }
     let mut bytes_left = reach.bytes;
     let mut steps_left = if reach.is_short { 1 + STEPS_OF_LEAD } else { u64::MAX };
     let (mut buffer, mut open, mut first_full) = (Vec::new(), None, None);
@@ -125,7 +131,8 @@ pub fn run(
                 break;
             }
             // A straggler's reader may get only a megabyte each time, so it needs many turns.
-            steps_left = if read_ahead.has_straggler(files, step) { 0 } else { steps_left - 1 };
+            let has_straggler = !reach.is_short && read_ahead.has_straggler(files, step);
+            steps_left = if has_straggler { 0 } else { steps_left - 1 };
         }
         if routes.iter().any(|(_, route)| route.is_full) {
             first_full.get_or_insert(step);
@@ -135,9 +142,12 @@ pub fn run(
         }
     }
 
-    let mut is_followed = false;
+    let (mut is_followed, is_cold) = (false, files.folder.fs.uncached_bytes() > uncached_bytes);
     for reading in readings.iter_mut().filter(|it| !it.walk.gathered.is_empty()) {
         reading.walk(files)?;
+        // A replica's first read is short, so that all have joined the pass before it has gone far.
+        reading.read.makes_way |= is_cold && reading.read.is_joining
+            || reading.read.swept_from.is_some_and(|it| it.0 + NEAR_FILES / 2 <= reached.0);
         is_followed |= reading.read.is_sequel && reading.walk.range.start > reading.read.reached();
     }
     if readings.iter().all(|it| it.fate != Fate::Walked) {
