@@ -12,20 +12,19 @@
 
 mod fetching;
 mod intake;
-mod pacer;
-mod rates;
 mod serving;
 mod throttle;
+mod transit;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::{Instant, NodeId, Offset, ReplicaId};
+use hawser_model::metadata::Partition;
+use hawser_model::{Instant, NodeId, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::backfill::{Chunk, RangeReply, RangeRequest};
 use hawser_protocol::peer::control::{BackfillReport, StaleSource};
-use hawser_protocol::peer::{Channel, Message};
 use hawser_replication::LocalReplica;
 use hawser_storage::Priority;
 
@@ -35,9 +34,9 @@ use crate::event::DiskSlot;
 use crate::replicas::Replicas;
 use crate::view::View;
 use fetching::{Job, Turn};
-use pacer::Direction;
-use rates::Rates;
 use serving::Server;
+use throttle::Meters;
+use transit::Transit;
 use window::Window;
 
 /// A disk's queue is left as it is once so many of its jobs have found their sources busy.
@@ -52,29 +51,20 @@ pub struct Backfills {
     active: BTreeSet<ReplicaId>,
     /// Each disk's jobs that may be able to request a chunk. The first queue has those of
     /// under-replicated partitions, and goes first.
-    queues: BTreeMap<DiskSlot, [Queue; 2]>,
+    ///
+    /// A job keeps its place while its chunks come back full. A short one shows that the job has caught
+    /// up with its source's pass over the journal, so the others have their turns at that stretch.
+    queues: BTreeMap<DiskSlot, [VecDeque<ReplicaId>; 2]>,
     /// The disks take turns at going first, since they share the sources and the network.
     last_served: Option<DiskSlot>,
     may_proceed: bool,
 }
 
-/// The jobs that have had a chunk take every second turn, and those that have not take the others.
-/// Otherwise a large replica would wait behind hundreds of small ones, and then be copied alone.
+/// What limits backfill besides the windows.
 #[derive(Default)]
-struct Queue {
-    lines: [VecDeque<ReplicaId>; 2],
-    turn: usize,
-}
-
-impl Queue {
-    fn is_empty(&self) -> bool {
-        self.lines.iter().all(VecDeque::is_empty)
-    }
-
-    fn pop(&mut self) -> Option<ReplicaId> {
-        self.turn = 1 - self.turn;
-        self.lines[self.turn].pop_front().or_else(|| self.lines[1 - self.turn].pop_front())
-    }
+struct Rates {
+    meters: Meters,
+    transit: Transit,
 }
 
 impl Backfills {
@@ -99,19 +89,6 @@ impl Backfills {
     /// Whether no other replica could serve the last range that this one asked for.
     pub fn lacks_source(&self, replica_id: ReplicaId) -> bool {
         self.jobs.get(&replica_id).is_some_and(|job| job.lacks_source)
-    }
-
-    pub fn note_live_write(&mut self, now: Instant) {
-        self.rates.pacer.note_live_write(now);
-    }
-
-    /// Learns from another broker's message which links carry backfill, and how long their queues are.
-    pub fn watch_link(&mut self, from: NodeId, message: &Message, now: Instant) {
-        if matches!(message, Message::Pong) {
-            self.rates.pacer.take_pong(from, now);
-        } else if message.channel() == Channel::Bulk {
-            self.rates.pacer.note_copy_with(from, now);
-        }
     }
 
     pub fn report(
@@ -140,14 +117,20 @@ impl Backfills {
         key: usize,
         chunk: Option<Chunk>,
     ) {
-        self.server.finish_read(env.out, replicas, &mut self.rates, key, chunk);
+        self.server.finish_read(env, replicas, key, chunk);
         self.may_proceed = true;
     }
 
-    pub fn take_reply(&mut self, replicas: &mut Replicas, disks: &mut Disks, reply: RangeReply) {
+    pub fn take_reply(
+        &mut self,
+        replicas: &mut Replicas,
+        disks: &mut Disks,
+        reply: RangeReply,
+        now: Instant,
+    ) {
         let replica_id = reply.request.target;
         let Some(job) = self.jobs.get_mut(&replica_id) else { return };
-        job.take_reply(replicas, disks, &mut self.rates, reply);
+        job.take_reply(replicas, disks, &mut self.rates.transit, reply, now);
         self.enqueue(replica_id);
     }
 
@@ -165,11 +148,6 @@ impl Backfills {
         self.enqueue(replica_id);
     }
 
-    pub fn end_pause(&mut self) {
-        self.rates.end_pause();
-        self.may_proceed = true;
-    }
-
     pub fn take_delay(&mut self, request: &RangeRequest, now: Instant) {
         if let Some(job) = self.jobs.get_mut(&request.target) {
             job.take_delay(request, now);
@@ -179,16 +157,11 @@ impl Backfills {
     pub fn tick(&mut self, env: &mut Env) {
         let view = env.view;
         self.server.tick(env);
-        for node in self.rates.pacer.tick(view.now()) {
-            env.out.send(node, Message::Ping);
-        }
         self.may_proceed = true;
-        let (window, is_paced) =
-            (self.window(view), self.rates.is_pausing() || self.rates.pacer.has_queue());
-        let woken = self
-            .jobs
-            .iter_mut()
-            .filter_map(|(&id, job)| job.tick(view, &window, is_paced).then_some(id));
+        let window = self.window(view);
+        let woken = self.jobs.iter_mut().filter_map(|(&id, job)| {
+            job.tick(view, &window, &mut self.rates.transit).then_some(id)
+        });
         Vec::from_iter(woken).into_iter().for_each(|id| self.enqueue(id));
     }
 
@@ -197,7 +170,7 @@ impl Backfills {
         if !std::mem::take(&mut self.may_proceed) {
             return;
         }
-        let any_failed = self.server.serve(env, replicas, disks, &mut self.rates);
+        let any_failed = self.server.serve(env, replicas, disks, &mut self.rates.meters);
         let (mut window, mut slots) =
             (self.window(env.view), Vec::from_iter(self.queues.keys().copied()));
         let first = slots.partition_point(|&it| Some(it) <= self.last_served);
@@ -221,8 +194,7 @@ impl Backfills {
             && window.has_room_on(slot)
             && let Some(queue) =
                 self.queues.get_mut(&slot).into_iter().flatten().find(|it| !it.is_empty())
-            && self.rates.is_turn_for(env, Direction::Fetching)
-            && let Some(replica_id) = queue.pop()
+            && let Some(replica_id) = queue.pop_front()
         {
             let Some(job) = self.jobs.get_mut(&replica_id).filter(|it| it.slot == slot) else {
                 continue;
@@ -237,7 +209,10 @@ impl Backfills {
                     self.active.insert(replica_id);
                     self.enqueue(replica_id);
                 }
-                Turn::SourceIsBusy => put_off.push(replica_id),
+                Turn::SourceIsBusy => {
+                    job.keeps_its_place = false;
+                    put_off.push(replica_id)
+                }
                 Turn::Waiting => {}
                 Turn::Finished => self.forget(replica_id),
             }
@@ -246,7 +221,7 @@ impl Backfills {
     }
 
     fn window(&mut self, view: &View) -> Window {
-        let mut window = Window::new(view, self.rates.pacer.has_queue());
+        let mut window = Window::new(view);
         self.active.retain(|id| {
             let job = self.jobs.get(id).filter(|job| job.has_chunk_under_way());
             job.inspect(|job| job.count_in(&mut window, 1)).is_some()
@@ -261,7 +236,25 @@ impl Backfills {
         {
             let queues = self.queues.entry(job.slot).or_default();
             let queue = &mut queues[usize::from(job.priority != Priority::Repair)];
-            queue.lines[usize::from(job.has_begun())].push_back(replica_id);
+            match job.keeps_its_place {
+                true => queue.push_front(replica_id),
+                false => queue.push_back(replica_id),
+            }
         }
     }
+}
+
+/// The priority at which the partition's chunks are read, sent and stored.
+fn priority_of(view: &View, partition: PartitionId) -> Priority {
+    match view.cluster.partition(partition).is_some_and(is_under_replicated) {
+        true => Priority::Repair,
+        false => Priority::Bulk,
+    }
+}
+
+/// Whether the ISR is smaller than the replication factor. Replicas that a move is adding do not
+/// count toward that factor.
+fn is_under_replicated(partition: &Partition) -> bool {
+    let usual = partition.moving.as_ref().map_or(partition.replicas.len(), |it| it.original.len());
+    partition.in_sync().count() < usual
 }

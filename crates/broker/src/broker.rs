@@ -198,10 +198,7 @@ impl Broker {
             Event::MirrorCall { id, call } => {
                 self.mirrors.serve(env, (&mut self.replicas, &mut self.coordinators), id, call)
             }
-            Event::Message { from, message } => {
-                self.replicas.watch_link(from, &message, env.view.now());
-                self.receive(from, message)
-            }
+            Event::Message { from, message } => self.receive(from, message),
             Event::PeerDown(node) => env.controller.lose(node),
             Event::ControllerDisk(path) => env.controller.controller_disk = Some(path),
             Event::Disk { slot, event } => {
@@ -233,7 +230,7 @@ impl Broker {
             Message::BacklogReport(report) => replicas.take_backlog_report(env.view, from, report),
             Message::RangeRequest(request) => replicas.take_range_request(env.view, from, request),
             Message::RangeDelayed(request) => replicas.take_range_delay(env.view, &request),
-            Message::RangeReply(reply) => replicas.take_range_reply(reply),
+            Message::RangeReply(reply) => replicas.take_range_reply(env.view, reply),
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }

@@ -278,9 +278,9 @@ impl ReplicaManager {
         self.backfills.take_delay(request, view.now());
     }
 
-    pub fn take_range_reply(&mut self, reply: RangeReply) {
+    pub fn take_range_reply(&mut self, view: &View, reply: RangeReply) {
         mending::take_reply(&mut self.replicas, &reply);
-        self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply);
+        self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply, view.now());
     }
 
     pub fn resume(&mut self, env: &mut Env, task: ReplicaTask, outcome: Outcome) {
@@ -314,7 +314,6 @@ impl ReplicaManager {
             (SetAside(replica_id), outcome) => {
                 self.passed_over.resume(env, &mut self.disks, replica_id, outcome)
             }
-            (ResumeBackfill, _) => self.backfills.end_pause(),
             (ServeChunk { key }, outcome) => {
                 let chunk = if let Outcome::Read(chunk) = outcome { Some(chunk) } else { None };
                 self.backfills.finish_read(env, &self.replicas, key, chunk);
@@ -403,11 +402,6 @@ impl ReplicaManager {
 
     pub fn fall_back_on_controller(&mut self, env: &mut Env) {
         self.confirmations.fall_back_on_controller(env);
-    }
-
-    /// See [`Backfills::watch_link`].
-    pub fn watch_link(&mut self, from: NodeId, message: &Message, now: Instant) {
-        self.backfills.watch_link(from, message, now);
     }
 
     pub fn settle_backfills(&mut self, env: &mut Env) {

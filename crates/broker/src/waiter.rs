@@ -87,7 +87,6 @@ pub enum ReplicaTask {
     },
     /// Goes on copying a dropped replica's records aside.
     SetAside(ReplicaId),
-    ResumeBackfill,
     /// Sends a chunk that was read for another replica's backfill.
     ServeChunk {
         key: usize,

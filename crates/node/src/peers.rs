@@ -10,6 +10,7 @@ mod greeting;
 mod identity;
 mod inbound;
 mod outbound;
+mod pacing;
 mod proof;
 mod protection;
 mod unsent;

@@ -10,6 +10,7 @@
 pub mod admin;
 mod ask_id;
 pub mod backfill;
+pub mod bulk_rate;
 pub mod control;
 mod frame;
 pub mod pull;

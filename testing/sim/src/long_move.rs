@@ -5,6 +5,7 @@
 //! This shows how pacing and backfill behave over hours. It says nothing about storage.
 
 mod model_disk;
+mod model_link;
 mod rig;
 
 use std::fmt;

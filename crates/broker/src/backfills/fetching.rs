@@ -17,10 +17,9 @@ use hawser_replication::{Backfill, LocalReplica, Log, Sources};
 use hawser_storage::{Command, Priority};
 
 use super::intake::{Intake, Verdict, is_untouched_by_compaction};
-use super::pacer::Direction;
-use super::rates::Rates;
-use super::throttle;
+use super::transit::Transit;
 use super::window::Window;
+use super::{Rates, priority_of, throttle};
 use crate::disks::Disks;
 use crate::env::Env;
 use crate::event::DiskSlot;
@@ -30,8 +29,6 @@ use crate::view::View;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A full disk that has refused a chunk is not offered another for this long.
 const RETRY_WHILE_FULL_AFTER: Duration = Duration::from_secs(5);
-/// A source that is still reading a chunk says so well within this time.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each window costs a segment, so none is cut into halves of fewer chunks than this.
 const LEAST_CHUNKS_PER_HALF: u64 = 2;
 
@@ -40,6 +37,8 @@ pub struct Job {
     replica_id: ReplicaId,
     pub slot: DiskSlot,
     pub is_queued: bool,
+    /// Whether its last chunk was full.
+    pub keeps_its_place: bool,
     /// As of its last turn.
     pub priority: Priority,
     pub lacks_source: bool,
@@ -68,7 +67,7 @@ enum Stage {
     Asked {
         source: Replica,
         request: RangeRequest,
-        /// What the reply is expected to hold, which the pacer has been charged.
+        /// What the reply is expected to hold.
         expected_bytes: usize,
         at: Instant,
         /// When the source last said that it is still reading, or else `at`.
@@ -103,6 +102,7 @@ impl Job {
             replica_id,
             slot,
             is_queued: false,
+            keeps_its_place: false,
             priority: Priority::Repair,
             lacks_source: false,
             intake: Intake::default(),
@@ -129,10 +129,6 @@ impl Job {
         window.count(self.slot, self.intake.sizes(), self.requests(), sign);
     }
 
-    pub fn has_begun(&self) -> bool {
-        self.plan.done_bytes() > 0
-    }
-
     pub fn has_chunk_under_way(&self) -> bool {
         self.intake.is_storing() || self.requests().next().is_some()
     }
@@ -151,18 +147,19 @@ impl Job {
     }
 
     /// Returns true if a lane has become idle, so that the job must be queued.
-    pub fn tick(&mut self, view: &View, window: &Window, is_paced: bool) -> bool {
-        if let Some(limit) = self.limit(window, is_paced) {
+    pub fn tick(&mut self, view: &View, window: &Window, transit: &mut Transit) -> bool {
+        if let Some(limit) = self.limit(window, transit) {
             *self.limits.entry(limit).or_default() += 1;
         }
         let mut has_woken = false;
         for lane in &mut self.lanes {
             match &lane.stage {
                 Stage::Paused { until, .. } if *until <= view.now() => {}
-                Stage::Asked { source, heard_at, .. }
-                    if view.now() - *heard_at > REPLY_TIMEOUT
+                Stage::Asked { source, at, heard_at, .. }
+                    if view.now() - *heard_at > transit.timeout(source.node)
                         || !Sources::can_serve(&view.cluster, source) =>
                 {
+                    transit.note_timeout(source.node, *at, view.now());
                     lane.sources.failed_by(source.id);
                     self.intake.replacer = None;
                 }
@@ -173,19 +170,19 @@ impl Job {
         has_woken
     }
 
-    fn limit(&self, window: &Window, is_paced: bool) -> Option<BackfillLimit> {
+    fn limit(&self, window: &Window, transit: &Transit) -> Option<BackfillLimit> {
         let is_throttled = |it: &Lane| matches!(it.stage, Stage::Paused { is_throttled: true, .. });
         match self.requests().next() {
             _ if self.lanes.iter().any(is_throttled) => Some(BackfillLimit::Throttle),
-            _ if is_paced && self.is_queued => Some(BackfillLimit::Network),
             _ if window.waits_for_disk(self.slot) => Some(BackfillLimit::Disk),
+            Some((source, _)) if transit.is_the_limit(source.node) => Some(BackfillLimit::Network),
             Some((source, _)) => Some(BackfillLimit::Source(source.node)),
             None => self.is_queued.then_some(BackfillLimit::OtherReplicas),
         }
     }
 
     /// Requests one more chunk. `window` counts those of all other jobs.
-    pub fn take_turn(
+    pub(super) fn take_turn(
         &mut self,
         env: &mut Env,
         replicas: &mut Replicas,
@@ -196,7 +193,7 @@ impl Job {
         let (view, now) = (env.view, env.view.now());
         let replica = &replicas.get(self.replica_id).expect("a job ends with its replica").replica;
         let (id, log) = (replica.partition, &replica.log);
-        self.priority = rates.priority_of(view, id);
+        self.priority = priority_of(view, id);
         if log.gaps().is_empty() {
             return if self.intake.is_storing() { Turn::Waiting } else { Turn::Finished };
         }
@@ -222,10 +219,12 @@ impl Job {
 
         let own = Vec::from_iter(self.requests().map(|(source, _)| source.id));
         let load = |it: &Replica| {
-            // The leader's disk is the likeliest to be reading that stretch of its journal anyway.
-            let preference = (it.node != view.config.id, Some(it.id) != partition.leader);
+            // Replicas with the same preferred leader lie side by side in a journal, and consumers read
+            // the leaders too. So only a source that is overloaded is passed over.
+            let rank = partition.replicas.iter().position(|other| other.id == it.id);
             let lanes = own.iter().filter(|&&id| id == it.id).count();
-            (!window.may_ask(it.node), lanes, window.load_on(it), preference)
+            let is_busy = !window.may_ask(it.node, &rates.transit);
+            (is_busy, lanes, window.is_overloaded(it), it.node != view.config.id, rank)
         };
         let sources = &mut self.lanes[lane].sources;
         let source =
@@ -245,7 +244,7 @@ impl Job {
         };
         if !may_store {
             return self.lanes[lane].pause(now + RETRY_AFTER);
-        } else if !window.may_ask(source.node) {
+        } else if !window.may_ask(source.node, &rates.transit) {
             return Turn::SourceIsBusy;
         }
         self.ask_within_caps(env, rates, replica, lane, source, range)
@@ -351,11 +350,11 @@ impl Job {
         let topic = view.cluster.topic(id.topic).expect("a hosted replica has a topic");
         let estimate = self.plan.bytes_in(&range, &topic.partitions[id.index as usize].skips);
         let ample = estimate.saturating_mul(2).max(topic.settings.max_batch_bytes.into());
-        let most = ample.min(view.config.settings.backfill_chunk_bytes.into()) as u32;
-        let max_bytes = throttle::chunk_bytes(&caps, rates.pacer.chunk_bytes(most));
+        let most =
+            rates.transit.scale(source.node, view.config.settings.backfill_chunk_bytes.into());
+        let max_bytes = throttle::chunk_bytes(&caps, ample.min(most) as u32);
         let expected_bytes = estimate.min(max_bytes.into()).max(self.plan.batch_bytes()) as usize;
         rates.meters.spend(&caps, own, max_bytes, now);
-        rates.pacer.charge(Direction::Fetching, expected_bytes, now);
         let epoch = replica.log.batch_ending_at(range.start + 1).map(|it| it.epoch);
         let request = RangeRequest { source: source.id, target, range, max_bytes, epoch };
         env.out.send(source.node, Message::RangeRequest(request.clone()));
@@ -377,17 +376,17 @@ impl Job {
         &mut self,
         replicas: &mut Replicas,
         disks: &mut Disks,
-        rates: &mut Rates,
+        transit: &mut Transit,
         reply: RangeReply,
+        now: Instant,
     ) {
         for (number, lane) in self.lanes.iter_mut().enumerate() {
-            if let Stage::Asked { request, expected_bytes, at, .. } = &lane.stage
+            if let Stage::Asked { source, request, at, .. } = &lane.stage
                 && *request == reply.request
             {
+                transit.note_reply(source.node, *at, reply.took, now);
                 let bytes = reply.chunk.as_ref().map_or(0, Chunk::size);
-                if bytes > *expected_bytes {
-                    rates.pacer.charge(Direction::Fetching, bytes - expected_bytes, *at);
-                }
+                self.keeps_its_place = bytes > request.max_bytes as usize * 2 / 3;
                 lane.stage = Stage::Answered;
                 self.intake.hold(number, reply);
                 return self.admit(self.log(replicas), disks);

@@ -82,7 +82,7 @@ impl Intake {
     }
 
     pub fn judge(&mut self, log: &mut Log, reply: RangeReply, priority: Priority) -> Verdict {
-        let RangeReply { request, chunk, provenance } = reply;
+        let RangeReply { request, chunk, provenance, .. } = reply;
         let replica_id = request.target;
         self.stale.retain(|it| it.replica_id != request.source);
         self.replacer = None;

@@ -12,17 +12,16 @@ use hawser_model::{CompactionMarks, Instant, NodeId, Offset};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::backfill::{Chunk, Provenance, RangeReply, RangeRequest};
 use hawser_replication::LocalReplica;
+use hawser_storage::Priority;
 use slab::Slab;
 
-use super::pacer::Direction;
-use super::rates::Rates;
-use super::throttle;
+use super::priority_of;
+use super::throttle::{self, Meters};
 use super::window::disk_bytes;
 use crate::clock::Every;
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::DiskSlot;
-use crate::outbox::Outbox;
 use crate::replicas::Replicas;
 use crate::view::View;
 use crate::waiter::ReplicaTask;
@@ -44,6 +43,7 @@ struct Asked {
     by: NodeId,
     request: RangeRequest,
     arrived_at: Instant,
+    is_repair: bool,
 }
 
 /// A request whose chunk is being read.
@@ -52,9 +52,6 @@ struct Reading {
     /// The log's, from before the read.
     marks: CompactionMarks,
     slot: DiskSlot,
-    /// The size that the chunk was expected to have.
-    charged_bytes: usize,
-    since: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,7 +62,7 @@ enum Hold {
 
 impl Server {
     pub fn enqueue(&mut self, by: NodeId, request: RangeRequest, arrived_at: Instant) {
-        self.queue.push_back(Asked { by, request, arrived_at });
+        self.queue.push_back(Asked { by, request, arrived_at, is_repair: false });
     }
 
     /// Tells those whose chunks are slow to read that they should go on waiting. Otherwise they would
@@ -88,26 +85,27 @@ impl Server {
         env: &mut Env,
         replicas: &Replicas,
         disks: &mut Disks,
-        rates: &mut Rates,
+        meters: &mut Meters,
     ) -> bool {
         let (view, now, mut any_failed) = (env.view, env.view.now(), false);
         let mut place = 0;
-        while place < self.queue.len() && rates.is_turn_for(env, Direction::Serving) {
-            let hold = self.hold_on(&self.queue[place], view, replicas, disks, rates);
+        while place < self.queue.len() {
+            let hold = self.hold_on(&self.queue[place], view, replicas, disks, meters);
             let is_overdue = now - self.queue[place].arrived_at > LONGEST_QUEUE;
             if hold == Some(Hold::Disk) || hold == Some(Hold::Throttle) && !is_overdue {
                 place += 1;
                 continue;
             }
-            let asked = self.queue.remove(place).expect("it was just looked at");
+            let mut asked = self.queue.remove(place).expect("it was just looked at");
             let source = replicas.get(asked.request.source).filter(|_| hold.is_none());
             let Some(hosted) =
                 source.filter(|it| !may_differ(view, &it.replica, asked.request.range.end))
             else {
-                asked.reply(env.out, None);
+                asked.reply(env, None);
                 continue;
             };
-            let priority = rates.priority_of(view, hosted.replica.partition);
+            let priority = priority_of(view, hosted.replica.partition);
+            asked.is_repair = priority == Priority::Repair;
             let RangeRequest { epoch, ref range, .. } = asked.request;
             if let Some(batch) =
                 epoch.and_then(|it| hosted.replica.uncommitted_batch(it, range.start))
@@ -115,31 +113,22 @@ impl Server {
                 let range = batch.header.base..batch.header.end();
                 // No compaction has seen it.
                 asked.reply(
-                    env.out,
+                    env,
                     Some((Chunk { range, batches: vec![batch] }, Provenance::default())),
                 );
                 continue;
             }
             let log = &hosted.replica.log;
             let range = log.up_to_gap(asked.request.range.clone());
-            // The requester chooses the chunk's size, since it knows what its disk needs. This
-            // broker chooses the pace.
             let query = Query::Batches { max_bytes: asked.request.max_bytes, priority };
             *self.reading_bytes.entry(hosted.slot).or_default() +=
                 u64::from(asked.request.max_bytes);
-            // Charging only once it has been read would let a whole window onto the link at once.
-            let share = (range.end.max(range.start) - range.start) as f64
-                / (log.end() - log.start()).max(1) as f64;
-            let charged_bytes =
-                (hosted.bytes as f64 * share).min(asked.request.max_bytes.into()) as usize;
-            rates.pacer.charge(Direction::Serving, charged_bytes, now);
             let (marks, slot) = (log.marks(), hosted.slot);
-            let key =
-                self.reading.insert(Reading { asked, marks, slot, charged_bytes, since: now });
+            let key = self.reading.insert(Reading { asked, marks, slot });
             if disks.readable(view, Some(hosted), range.clone()).is_ok() {
                 disks.read(env, Some(hosted), range, query, ReplicaTask::ServeChunk { key }.into());
             } else {
-                self.finish_read(env.out, replicas, rates, key, None);
+                self.finish_read(env, replicas, key, None);
                 any_failed = true;
             }
         }
@@ -148,18 +137,15 @@ impl Server {
 
     pub fn finish_read(
         &mut self,
-        out: &mut Outbox,
+        env: &mut Env,
         replicas: &Replicas,
-        rates: &mut Rates,
         key: usize,
         chunk: Option<Chunk>,
     ) {
-        let Reading { asked, marks, slot, charged_bytes, since } = self.reading.remove(key);
+        let Reading { asked, marks, slot } = self.reading.remove(key);
         *self.reading_bytes.entry(slot).or_default() -= u64::from(asked.request.max_bytes);
-        let bytes = chunk.as_ref().map_or(0, Chunk::size);
-        rates.pacer.charge(Direction::Serving, bytes.saturating_sub(charged_bytes), since);
         let provenance = replicas.log(asked.request.source).map(|log| log.provenance(marks));
-        asked.reply(out, chunk.zip(provenance));
+        asked.reply(env, chunk.zip(provenance));
     }
 
     /// What keeps a request from being served now. If nothing does, its throttles are charged.
@@ -169,7 +155,7 @@ impl Server {
         view: &View,
         replicas: &Replicas,
         disks: &Disks,
-        rates: &mut Rates,
+        meters: &mut Meters,
     ) -> Option<Hold> {
         let (own, now, hosted) = (view.config.id, view.now(), replicas.get(request.source)?);
         disks.readable(view, Some(hosted), request.range.clone()).ok()?;
@@ -181,10 +167,10 @@ impl Server {
         }
         let partition = hosted.replica.partition;
         let caps = throttle::caps(&view.cluster, partition, own, (*by, request.target));
-        if rates.meters.blocked_until(&caps, own) > Some(now) {
+        if meters.blocked_until(&caps, own) > Some(now) {
             return Some(Hold::Throttle);
         }
-        rates.meters.spend(&caps, own, request.max_bytes, now);
+        meters.spend(&caps, own, request.max_bytes, now);
         None
     }
 }
@@ -198,9 +184,11 @@ fn may_differ(view: &View, replica: &LocalReplica, end: Offset) -> bool {
 }
 
 impl Asked {
-    fn reply(self, out: &mut Outbox, read: Option<(Chunk, Provenance)>) {
+    fn reply(self, env: &mut Env, read: Option<(Chunk, Provenance)>) {
         let (request, (chunk, provenance)) = (self.request, read.unzip());
         let provenance = provenance.unwrap_or_default();
-        out.send(self.by, Message::RangeReply(RangeReply { request, chunk, provenance }));
+        let (took, is_repair) = (env.view.now() - self.arrived_at, self.is_repair);
+        let reply = RangeReply { request, chunk, provenance, took, is_repair };
+        env.out.send(self.by, Message::RangeReply(reply));
     }
 }

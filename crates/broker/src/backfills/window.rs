@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use hawser_model::metadata::Replica;
 use hawser_model::{DiskId, NodeId};
 
+use super::transit::Transit;
 use crate::event::DiskSlot;
 use crate::view::View;
 
@@ -22,8 +23,6 @@ const MOST_LANES: usize = 4;
 
 pub struct Window {
     chunk_bytes: i64,
-    /// Each disk then asks for one chunk at a time, which the link itself slows down.
-    is_link_full: bool,
     targets: BTreeMap<DiskSlot, Target>,
     /// The bytes that have been asked of each broker, and of each of its disks.
     brokers: BTreeMap<NodeId, i64>,
@@ -43,10 +42,10 @@ pub fn disk_bytes(view: &View) -> u64 {
 }
 
 impl Window {
-    pub fn new(view: &View, is_link_full: bool) -> Self {
+    pub fn new(view: &View) -> Self {
         let chunk_bytes = view.config.settings.backfill_chunk_bytes.into();
         let (targets, brokers, sources) = Default::default();
-        Self { chunk_bytes, is_link_full, targets, brokers, sources }
+        Self { chunk_bytes, targets, brokers, sources }
     }
 
     /// Adds one job's chunks, or with a `sign` of -1 takes them away: the sizes of those that have
@@ -78,16 +77,17 @@ impl Window {
     pub fn has_room_on(&self, slot: DiskSlot) -> bool {
         let Target { asked_bytes, arrived_bytes, .. } = self.target(slot);
         asked_bytes + arrived_bytes < CHUNKS_PER_DISK as i64 * self.chunk_bytes
-            && !(self.is_link_full && asked_bytes > 0)
     }
 
-    pub fn may_ask(&self, broker: NodeId) -> bool {
-        self.brokers.get(&broker).is_none_or(|&it| it < CHUNKS_PER_BROKER as i64 * self.chunk_bytes)
+    pub fn may_ask(&self, broker: NodeId, transit: &Transit) -> bool {
+        let most_bytes = transit.scale(broker, CHUNKS_PER_BROKER * self.chunk_bytes as u64);
+        self.brokers.get(&broker).is_none_or(|&it| it < most_bytes as i64)
     }
 
-    /// How many chunks' worth have been asked of the replica's disk.
-    pub fn load_on(&self, source: &Replica) -> i64 {
-        self.sources.get(&(source.node, source.disk)).map_or(0, |it| it / self.chunk_bytes.max(1))
+    /// Whether most of what the replica's disk reads at a time has been asked of it by this broker alone.
+    pub fn is_overloaded(&self, source: &Replica) -> bool {
+        let most_bytes = CHUNKS_PER_DISK as i64 * self.chunk_bytes * 2 / 3;
+        self.sources.get(&(source.node, source.disk)).is_some_and(|&it| it >= most_bytes)
     }
 
     /// How many lanes a job may use beside the others of its disk. A source reads one window of each

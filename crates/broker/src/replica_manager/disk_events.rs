@@ -43,15 +43,9 @@ impl ReplicaManager {
         let (path, now) = (disk.path(), env.view.now());
         match completion {
             Completion::Durable { ticket, .. } => {
-                let mut is_live = false;
                 disk.take_durable(ticket, now, |replica_id| {
-                    is_live = true;
                     self.replicas.post(replica_id, Post::Fsynced(ticket));
                 });
-                // A write that only deletes keeps no client waiting.
-                if is_live {
-                    self.backfills.note_live_write(now);
-                }
             }
             Completion::Filled { replica_id, range, stored } => {
                 let (replicas, disks) = (&mut self.replicas, &mut self.disks);

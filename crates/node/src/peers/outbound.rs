@@ -25,6 +25,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{agree_on_level, read_hello};
+use super::pacing::{self, Pacing};
 use super::unsent::Unsent;
 use super::{Peers, Stream};
 use crate::mailbox::Mailbox;
@@ -55,6 +56,13 @@ pub struct Link {
     failures: usize,
     /// Whether a connection to the peer has succeeded since the peer was last reported down.
     was_up: bool,
+}
+
+struct Connection {
+    stream: Box<dyn Stream>,
+    level: FeatureLevel,
+    /// Only backfill is paced.
+    pacing: Option<Pacing>,
 }
 
 impl Link {
@@ -90,7 +98,7 @@ impl Link {
             }
             let address = self.address.borrow_and_update().clone();
             match self.connect(&address).await {
-                Ok((stream, level)) => self.run_connection(stream, level).await,
+                Ok(connection) => self.run_connection(connection).await,
                 Err(error) => self.note_unreachable(address, &error),
             }
             self.batch.clear();
@@ -102,9 +110,10 @@ impl Link {
         }
     }
 
-    async fn connect(&self, address: &Address) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
+    async fn connect(&self, address: &Address) -> io::Result<Connection> {
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        self.peers.dial(self.to, address, Duration::from_millis(limit_ms)).await
+        let is_paced = self.channel == Channel::Bulk;
+        self.peers.call(self.to, address, Duration::from_millis(limit_ms), is_paced).await
     }
 
     fn note_unreachable(&mut self, address: Address, error: &io::Error) {
@@ -120,13 +129,13 @@ impl Link {
         }
     }
 
-    async fn run_connection(&mut self, stream: Box<dyn Stream>, level: FeatureLevel) {
+    async fn run_connection(&mut self, connection: Connection) {
         self.was_up = true;
         if self.peers.note_reach(self.to, true) {
             tracing::info!("node {} can be reached again", self.to);
         }
         let connected_at = Instant::now();
-        let Err(error) = self.carry(stream, level).await;
+        let Err(error) = self.carry(connection).await;
         self.peers.metrics.peer_links_broken.inc();
         tracing::debug!(node = %self.to, channel = ?self.channel, %error, "a link broke");
         if connected_at.elapsed() >= SETTLED {
@@ -136,8 +145,7 @@ impl Link {
 
     async fn carry(
         &mut self,
-        stream: Box<dyn Stream>,
-        level: FeatureLevel,
+        Connection { stream, level, mut pacing }: Connection,
     ) -> io::Result<Infallible> {
         let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel), level);
@@ -147,6 +155,7 @@ impl Link {
             }
             self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
             for message in self.batch.drain(..) {
+                pacing.iter_mut().for_each(|it| it.note(&message));
                 let mut shared = None;
                 if matches!(message, Message::ToBroker(FromController::Snapshot(_))) {
                     // The answer that precedes it tells the broker what it is waiting for.
@@ -164,6 +173,7 @@ impl Link {
             }
             tokio::select! {
                 biased;
+                Err(error) = Pacing::run(pacing.as_mut()) => return Err(error),
                 Err(error) = unsent.write(&mut output) => return Err(error),
                 () = self.outbox.receive(&mut self.batch) => {}
                 // The peer sends nothing on this connection except a refusal of our node id, so
@@ -189,13 +199,25 @@ impl Peers {
         address: &Address,
         limit: Duration,
     ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
+        self.call(to, address, limit, false).await.map(|it| (it.stream, it.level))
+    }
+
+    async fn call(
+        &self,
+        to: NodeId,
+        address: &Address,
+        limit: Duration,
+        is_paced: bool,
+    ) -> io::Result<Connection> {
         let mut first_error = None;
         for protection in self.protections() {
-            let socket = self.reach(address, limit).await?;
+            let stream = self.reach(address, limit, is_paced).await?;
+            let pacing = is_paced.then(|| Pacing::of(&stream)).transpose()?;
+            let socket = Socket::new(stream);
             let opening = async {
                 let mut stream = self.protect_call(socket, (to, &address.host), protection).await?;
                 let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
-                Ok((stream, level))
+                Ok(Connection { stream, level, pacing })
             };
             match opening.await {
                 Err(error) => first_error = first_error.or(Some(error)),
@@ -205,8 +227,20 @@ impl Peers {
         Err(first_error.expect("what is configured is always tried"))
     }
 
-    async fn reach(&self, Address { host, port }: &Address, limit: Duration) -> io::Result<Socket> {
-        let connecting = async { TcpStream::connect(&self.look_up(host, *port).await?[..]).await };
+    async fn reach(
+        &self,
+        Address { host, port }: &Address,
+        limit: Duration,
+        is_paced: bool,
+    ) -> io::Result<TcpStream> {
+        let connecting = async {
+            let found = self.look_up(host, *port).await?;
+            if is_paced {
+                pacing::connect(&found).await
+            } else {
+                TcpStream::connect(&found[..]).await
+            }
+        };
         let stream = timeout(limit, connecting).await??;
         if stream.local_addr()? == stream.peer_addr()? {
             // We have connected to ourselves: the kernel picked the dead peer's port as our local
@@ -216,7 +250,7 @@ impl Peers {
         }
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;
-        Ok(Socket::new(stream))
+        Ok(stream)
     }
 
     async fn look_up(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {

@@ -5,6 +5,7 @@
 //! if the request names its epoch, since an epoch and an offset identify one batch.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ReplicaId};
 
@@ -26,6 +27,10 @@ pub struct RangeReply {
     /// `None` if the source cannot serve the start of the range just now.
     pub chunk: Option<Chunk>,
     pub provenance: Provenance,
+    /// How long the source had the request. The rest of the wait was for the network.
+    pub took: Duration,
+    /// Whether the partition is under-replicated, which gives the chunk more of a full link.
+    pub is_repair: bool,
 }
 
 /// What compaction may have done to a chunk.
@@ -56,7 +61,10 @@ hawser_format::schema! {
         0 source: ReplicaId, 1 target: ReplicaId, 2 range: Range<Offset>, 3 max_bytes: u32,
         4 epoch: Option<LeaderEpoch> [optional],
     }
-    struct RangeReply { 0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance }
+    struct RangeReply {
+        0 request: RangeRequest, 1 chunk: Option<Chunk>, 2 provenance: Provenance,
+        3 took: Duration, 4 is_repair: bool,
+    }
     struct Provenance { 0 marks: CompactionMarks, 1 is_complete: bool }
     struct Chunk { 0 range: Range<Offset>, 1 batches: Vec<Batch> }
 }

@@ -85,6 +85,8 @@ pub fn range_reply(batches: Vec<Batch>) -> Message {
     let request =
         RangeRequest { source, target, range: range.clone(), max_bytes: 1 << 20, epoch: None };
     Message::RangeReply(RangeReply {
+        took: std::time::Duration::from_millis(7),
+        is_repair: true,
         request,
         chunk: Some(Chunk { range, batches }),
         provenance: Default::default(),

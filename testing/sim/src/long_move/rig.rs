@@ -21,6 +21,7 @@ use hawser_storage::fs::MemoryFileSystem;
 use hawser_storage::{Command, Completion, Recovered, RecoveredReplica};
 
 use super::model_disk::{Pattern, Queue};
+use super::model_link::PacedConnection;
 use super::{BATCH_BYTES, LongMove};
 use crate::agenda::{Agenda, Time, micros, millis, seconds};
 use crate::dice::Dice;
@@ -59,6 +60,8 @@ struct Machine {
     /// The reads and fills that wait for the disk, and their sizes.
     chunks: VecDeque<(Completion, u64)>,
     inbound: Queue,
+    /// By their senders.
+    connections: Map<NodeId, PacedConnection>,
 }
 
 impl Rig {
@@ -70,6 +73,7 @@ impl Rig {
             broker: Broker::new(setup.broker_config(id, Nonce::default()), Now::default()),
             disk: Queue::new(plan.disk_bytes_per_s),
             chunks: VecDeque::new(),
+            connections: Map::default(),
             inbound: Queue::new(if id == D {
                 plan.target_link_bytes_per_s
             } else {
@@ -260,6 +264,13 @@ impl Rig {
 
     fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let now = self.now();
+        if matches!(message, Message::RangeReply(_)) {
+            let bytes = size(&message);
+            if self.machine(to).connections.entry(from).or_default().push(message, bytes, now) {
+                self.send_packet(from, to);
+            }
+            return;
+        }
         let through = match message.channel() {
             Channel::Control => now,
             Channel::Live | Channel::Bulk => self.machine(to).inbound.pass(now, size(&message)),
@@ -270,6 +281,17 @@ impl Rig {
             }
             _ => rig.step_broker(to, Some(Event::Message { from, message })),
         });
+    }
+
+    fn send_packet(&mut self, from: NodeId, to: NodeId) {
+        let now = self.now();
+        let Machine { connections, inbound, .. } = self.machine(to);
+        let Some(packet) = connections.entry(from).or_default().send(inbound, now) else { return };
+        self.at(packet.next_at, move |rig| rig.send_packet(from, to));
+        if let Some(message) = packet.ends {
+            let event = Event::Message { from, message };
+            self.at(packet.through + WIRE_LATENCY, move |rig| rig.step_broker(to, Some(event)));
+        }
     }
 
     fn use_disk(&mut self, node: NodeId, command: Command) {
