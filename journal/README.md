@@ -62,7 +62,8 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Moving 2 TB in the simulator](long-move.md)
 - [Moves, drains, rebuilds and the bad day on separate machines](moves-nobody-feels.md)
 - [Copying from every holder, within a window for each disk](copying.md)
-- [One schedule for each device and link](device-schedule.md)
+- [One schedule for each device](device-schedule.md)
+- [Backfill is paced by the kernel's round trips](link-pacing.md)
 - [Placement, repair and balance](placement.md)
 
 ## Groups, transactions and compaction

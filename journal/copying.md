@@ -50,6 +50,37 @@ Six brokers and the generator shared four cores of an overloaded machine, with d
 | a rebuild of 0.2 GB, unsorted, slow disks | | unfinished after 25 |
 | a returned broker leads its 133 partitions after, in seconds | 13.8 | 5.1 |
 
-**The target of 80% of the spare bandwidth is missed.** Rebuilds reached a tenth. Their sources were at their cap of 3,000 reads a second, since the replicas that waited together were too small a part of each journal
-for a sweep. Asking for less of each replica, and so for more of them at once, is the next thing to try. The first three seconds go to the pacers' ramps.
-On busy cores the pacers take delays for a full link or device, and a move can be [far slower than before](bugs/busy-cores-slow-a-move.md). Kafka, fast devices and quiet machines were not measured.
+Rebuilds reached a tenth to a fifth of the spare bandwidth, since each dozen replicas took a pass over the journal of their own.
+
+## One pass for all
+
+The page cache already held what a pass had read for every replica that it knew of. So the cure is for all to join at once, and to stay together:
+
+- A replica's first cold read ends after one sweep. Later ones end after 250 ms, or eight journal files.
+- A job whose chunk was short goes to the back of its disk's queue. One whose chunk was full keeps its place.
+- A replica is read from its preferred leader, whose replicas lie side by side, unless that is overloaded.
+- The controller gives a disk 512 small moves at once, or 2 GiB, and sorting stands back meanwhile.
+
+We did not build chunks in proportion to each gap: they would cost sorted history as many fsyncs, for nothing.
+
+    hawser-bench backfill rebuild --systems hawser --device cloud --calm 20 --rate 25000 --event-bytes 4096
+
+| one run each, on four cores of a busy machine | seconds | MB/s, of 348 to spare | p99 before, during |
+|---|---|---|---|
+| b7e49058 | 24.4 | 54 | 40, 134 |
+| without [the broker's pacer](link-pacing.md) | 18.3 | 73 | 40, 133 |
+| also one pass, and [the patient governor](device-schedule.md#patience), with half as many events of 8 KiB | 8.0 | 169 | 76, 162 |
+
+**That is 49%, so the target of 80% is still missed,** and so is that for p99. The sources were at 3,000 reads a second for the first seconds, and the targets then ended at different times.
+The last two changes were not measured apart, and larger events favour that row. `breadth move` gave 1,007 and 1,339 MB/s, against 645 and 672.
+
+On a bad day, with live writes of 65 to 80 MB/s on each volume, 1.5 GB was copied in 19 s while a reader replayed 51 MB/s. Four targets were done after about 8 s; the fifth also took the move.
+On slow volumes 0.5 GB was unfinished after 20 s. Each chunk there cost a read and several writes, and small ones were not paced. Both have been changed since, and not measured.
+
+All other runs were void, for old and new code alike: the machines were so short of cores that even the calm had a p99 of 0.3 s or more. In those, live writes often fell further behind with the new code, since backfill no longer gives way for a lack of cores.
+
+## What is left
+
+- Replicas larger than a segment are copied newest segment first, so those of different sizes share no pass.
+- A hand-over drops the batches that its new leader has not yet received. They are answered as in doubt, with no new leader named, so the client backs off for 100 ms and asks the old one again.
+  That is one cause of the stalls of over 100 ms after a broker's return. The cure is for the old leader to stop appending first.

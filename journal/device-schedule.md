@@ -1,6 +1,6 @@
-# One schedule for each device and link
+# One schedule for each device
 
-Date: 2027-01-08. Status: current. It replaces the pacers of [log-structured.md](log-structured.md) and [moves.md](moves.md).
+Date: 2027-01-08. Status: current. It replaces the pacers of [log-structured.md](log-structured.md) and [moves.md](moves.md). Links have since been given [a rule of their own](link-pacing.md).
 
 **The problem.** The disk's pacer took stalls for a device's limits, and forgot them over minutes. Two slow seconds cut a lone producer from 940 writes a second
 to 30, a device that wrote 450 MB/s kept a ceiling of 66, cached reads were charged, and clients' cold reads were not. The broker's pacer treated all its disks as one.
@@ -51,8 +51,20 @@ they get 20 to 40 MB/s of 100, which misses the target of 80%.
 - That spacing should be forgotten within two seconds. A crowd then met the limit on operations again and again. It now takes ten, and a lone writer ends it at once.
 - That reads should be spared the first cut, or that cuts should follow each other sooner. Both were worse in the model.
 
+## Patience
+
+A real volume saves up for a moment, and so shows its limit late. With that in the model, the governor overshot every few seconds, as [it did on real ones](bugs/sorting-delays-writes-on-capped-volumes.md).
+Now a limit that is met in the same place is tried four times more slowly, up to 64 times, and at once so for sorting. A cut drains the queue first, and spares the reads if writes alone were rising.
+
+| in the model: p99 and p99.8 in ms; MB/s | before | now |
+|---|---|---|
+| sorting beside 75 MB/s | 12, 26; 50 | 2, 2; 54 |
+| a long move beside 60 | 14, 25; 69 | 2, 2; 69 |
+| sorting on a slow volume | 26 to 40, 36 to 49; 30 to 34 | 18 to 23, 22 to 28; 21 to 23 |
+
+Patience without the drain gave that move 15 and 35 ms: the queue's tail passed for a second overshoot. A commit is also excused twice its thread's wait for a processor.
+**None of this has been timed on a quiet volume.**
+
 ## What it costs
 
-While there are live writes, a copy begins at 8 MB/s on its link and grows by 30% every 100 ms, so a short one loses about a second. During a repair, clients' cold reads may fall
-to a quarter of a device even if it limits reads and writes apart. Partitions of one device count as separate devices.
-Where single batches are larger than a narrow link's chunks, delays of 60 ms are tolerated: with 20 the simulator's move used two thirds of the spare link. Pings then took up to 140 ms.
+The first approach to a limit still overshoots once. During a repair, clients' cold reads may fall to a quarter of a device even if it limits reads and writes apart. Partitions of one device count as separate devices.

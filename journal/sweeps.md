@@ -85,4 +85,4 @@ With an early version of 9977027f, which asks for more at once, it was 6.5. A co
 ## What is left
 
 One quiet partition that is read alone still gets 3 to 4% of a cloud volume: its bytes are a thousandth of the journal. So does a consumer whose partitions are each over 16 files apart.
-Backfill asks for about twelve replicas at a time, from any holder, newest segment first. It would share more with all of a disk's replicas at once, oldest first, from their preferred leaders.
+A rebuild now [shares one pass](copying.md#one-pass-for-all) too.

@@ -231,6 +231,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [Busy cores slow a move](busy-cores-slow-a-move.md)
+- [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [A join that was refused again and again kept other replicas out of the ISR](refused-join-holds-up-the-others.md)
 - [A transaction stays open in the copy of a repartition topic if the source has purged fewer offsets than there are open transactions](hole-is-too-small-for-a-copys-transactions.md)
 - [A copy that has never had a record does not report those that expired before they were copied](empty-copy-passes-expired-records.md)
@@ -481,7 +483,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
 - [After the controllers have lost decisions, tiered records may expire late, and one simulated cluster stayed offline](tiered-seeds-after-lost-metadata.md)
-- [Busy cores slow a move](busy-cores-slow-a-move.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
@@ -489,6 +490,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A crash just after a corrupt batch is found forgets it until it is read again](gap-is-forgotten-before-its-checkpoint.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
-- [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [After a promotion, records that were copied from a Hawser are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)

@@ -1,6 +1,6 @@
 # Sorting delays writes on capped volumes more than it used to
 
-Open. A regression in latency, from [the device's schedule](../device-schedule.md). Nothing is lost.
+Fixed in the model; the runs below have not been repeated. A regression in latency, from [the device's schedule](../device-schedule.md). Nothing is lost.
 
     hawser-bench speed fleet --systems hawser --device cloud --rate 130000 --warm-up 10 --seconds 25
 
@@ -12,8 +12,8 @@ Open. A regression in latency, from [the device's schedule](../device-schedule.m
 
 On a slow volume at Tidewater's rate, in one run each on a busy machine, p99 was 80 ms before and 101 after, with 80 and 63 MB unsorted.
 
-**Cause.** Not traced. The governor keeps probing for the volume's limit on the sorter's behalf, and each probe probably ends in a stall. The old pacer remembered a ceiling for minutes.
+**Cause.** The governor probed for the volume's limit every few seconds. A volume saves up, so each probe overshot. The model lacked that, and shows the delays once it has it.
 
-**Fix.** None yet. Where live writes take over half of a device, sorting cannot catch up, and unsorted history is now [quick to read](../sweeps.md). So it should not probe there at all. But a chance delay must not stop it on a fast disk.
+**Fix.** Sorting that gets a fair rate [probes 64 times more slowly](../device-schedule.md#patience).
 
-**Tests.** None. The pacer's model does not show it: its p99 is 2 to 3 ms.
+**Tests.** `sorting_that_cannot_catch_up_does_not_keep_running_into_the_limit`.
