@@ -181,7 +181,7 @@ impl Maintenance {
         self.held_until = None;
         loop {
             self.drop_spares(cx);
-            let need = |task| Some((self.urgency(task, cx)?, self.pacing(task, cx)));
+            let need = |task| Some((self.urgency(task, cx)?, self.pacing(task, pacer, cx)));
             let (task, urgency) = match self.turns.choose(need, pacer, cx.now.instant) {
                 Ok(chosen) => chosen,
                 Err(held_until) => {
@@ -189,7 +189,8 @@ impl Maintenance {
                     return None;
                 }
             };
-            let uses_share = urgency == Urgency::Needed && self.pacing(task, cx) == Pacing::Paced;
+            let uses_share =
+                urgency == Urgency::Needed && self.pacing(task, pacer, cx) == Pacing::Paced;
             self.turns.note_turn(task);
             if let Some(work) = self.plan(task, cx) {
                 pacer.begin(cx.now.instant);
@@ -209,14 +210,14 @@ impl Maintenance {
         Job { work, grant: cx.allocator.grant(class), urgency, uses_share, cost: Cost::default() }
     }
 
-    fn pacing(&self, task: Task, cx: &Context) -> Pacing {
+    fn pacing(&self, task: Task, pacer: &Pacer, cx: &Context) -> Pacing {
         match task {
             Task::Checkpoint if cx.commits.waits_for_checkpoint(cx.catalog) => Pacing::Urgent,
             // Writes will soon wait for a checkpoint that has fallen behind.
             Task::Checkpoint if cx.commits.files_awaiting_checkpoint(cx.catalog) > 1 => {
                 Pacing::Unpaced
             }
-            Task::Fill if self.fills.is_small() => Pacing::Unpaced,
+            Task::Fill if self.fills.is_small() && !pacer.lacks_operations() => Pacing::Unpaced,
             // Writes are being slowed to leave bandwidth for freeing space.
             _ if self.sorter.is_pressed => Pacing::Unpaced,
             _ => Pacing::Paced,

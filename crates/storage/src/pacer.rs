@@ -282,6 +282,10 @@ impl Pacer {
         self.device.0.lock().governor.bytes_in(PIECE_TIME, direction, now).clamp(least, 8 * least)
     }
 
+    pub fn lacks_operations(&self) -> bool {
+        self.device.0.lock().spacing.is_wide()
+    }
+
     pub fn is_strained(&self, now: Instant) -> bool {
         self.at(now).governor.is_strained()
     }

@@ -162,9 +162,8 @@ impl Fills {
             && !self.group.iter().any(|it| fill.touches(it.replica_id, &it.range()))
     }
 
-    /// Whether the next group's bytes cost less than an fsync. The broker makes chunks that small
-    /// only where it has slowed backfill down itself, or has been told to. Holding them back too
-    /// would charge for little but operations, and could make a repair crawl.
+    /// Whether the next group's bytes cost less than an fsync. Unless the device lacks operations,
+    /// holding it back would gain nothing, and could make a repair crawl.
     pub fn is_small(&self) -> bool {
         let next = self.waiting.front().filter(|_| self.group.is_empty());
         self.group.iter().chain(next).all(|fill| fill.bytes < Cost::FSYNC_BYTES)

@@ -57,6 +57,10 @@ impl Spacing {
         seen.has_gathered |= batches > 1;
     }
 
+    pub fn is_wide(&self) -> bool {
+        self.least > LONG_STALL
+    }
+
     /// How long after a commit began the next may, if its `bytes` were gathered in that time.
     pub fn after(&self, bytes: u64, gathered_in: Duration) -> Duration {
         self.least.min(gathered_in.min(LONGEST).mul_f64(AMPLE_COMMIT_BYTES / bytes.max(1) as f64))

@@ -20,11 +20,14 @@ use super::sweep::{self, Fate, Reach, Reading};
 use crate::catalog::Catalog;
 use crate::command::{Completion, FetchPart, Priority, ReadId};
 use crate::files::Files;
+use crate::pacer::Cost;
 use crate::turn;
 
-/// A read for backfill that has found something is answered after this long, however little that is.
-/// Its place then goes to another replica, whose batches the same pass has brought into the page cache.
-const LONGEST_SWEPT: Duration = Duration::from_millis(250);
+/// A read for backfill is answered after this long, if what it has found is worth its target's fsync. Its
+/// place then goes to another replica, whose batches the same pass has brought into the page cache.
+const USUALLY_SWEPT: Duration = Duration::from_millis(250);
+/// After this long it is answered however little it has found.
+const LONGEST_SWEPT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Group {
@@ -143,8 +146,9 @@ impl Group {
             }
             read.is_solitary |= fate == Fate::Solitary;
             read.swept_for += took;
-            let stays_on =
-                !read.is_for_client() && read.swept_for < LONGEST_SWEPT && !read.makes_way;
+            let longest =
+                if read.bytes > Cost::FSYNC_BYTES { USUALLY_SWEPT } else { LONGEST_SWEPT };
+            let stays_on = !read.is_for_client() && read.swept_for < longest && !read.makes_way;
             let is_done = fate == Fate::Walked && !is_cut_short || !stays_on;
             match fate {
                 _ if is_done && read.has_progressed() => out.push(read.answer(catalog, cursors)),

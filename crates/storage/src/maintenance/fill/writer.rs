@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -85,7 +86,7 @@ impl Writer {
             }
             if let Some((Output { name, segment, start, .. }, file)) = self.unsynced.pop_front() {
                 file.sync()?;
-                file.release(start..segment.sorted.bytes);
+                file.release(whole_blocks(start..segment.sorted.bytes));
                 self.written.push((name, segment));
             } else {
                 files.folder.fs.sync_folder()?;
@@ -129,12 +130,19 @@ impl Output {
         let start = self.segment.sorted.bytes - self.frames.len() as u64;
         let end = (start + bytes).next_multiple_of(BLOCK).min(self.segment.sorted.bytes);
         let frames = &self.frames[..(end - start) as usize];
-        let (to, least_bytes) = ((self.name, file), files.options.seek_bytes());
+        // A small piece is not worth three operations.
+        let (to, least_bytes) = ((self.name, file), 4 * files.options.seek_bytes());
         let write =
             || segment_file::write_past_cache(&files.folder, to, start, frames, least_bytes);
         files.folder.reserve.spend(grant, end - start, write)?;
-        file.release(start..end);
+        file.release(whole_blocks(start..end));
         self.frames.advance((end - start) as usize);
         Ok(end - start)
     }
+}
+
+/// The blocks that a write has completed. Its last stays in the page cache, or the next chunk would have
+/// to read it, behind all that the device is reading for others.
+fn whole_blocks(bytes: Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK * BLOCK..bytes.end / BLOCK * BLOCK
 }
