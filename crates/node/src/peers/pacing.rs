@@ -16,9 +16,11 @@ use tokio::time::{Instant, sleep_until};
 /// A peer waits for a second segment before it acknowledges the first. Segments of this size are sent
 /// several at a time, so that wait does not pass for a queue.
 const SEGMENT_BYTES: u32 = 9000;
+/// For this long after a peer has had no room, late acknowledgements are put down to its slow reading.
+const SLOW_READER_FOR: Duration = Duration::from_millis(500);
 
 /// The front of `tcp_info`, whose whole size differs from one kernel to the next.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(C)]
 struct Info {
     _state: [u32; 6],
@@ -31,6 +33,9 @@ struct Info {
     _counts: [u32; 4],
     unsent_bytes: u32,
     least_round_trip_us: u32,
+    _delivery: [u64; 3],
+    /// How long the peer has had no room for more, in all.
+    peer_full_us: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +51,8 @@ pub struct Pacing {
     rate: BulkRate,
     /// `None` while the connection has no chunk to send.
     sampled_at: Option<Instant>,
-    acknowledged_bytes: u64,
+    last: Info,
+    is_peer_slow_for: Duration,
     is_repair: bool,
 }
 
@@ -72,8 +78,14 @@ pub async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 impl Pacing {
     pub fn of(stream: &TcpStream) -> io::Result<Self> {
         let (socket, rate) = (SockRef::from(stream).try_clone()?, BulkRate::default());
-        let pacing =
-            Self { socket, rate, sampled_at: None, acknowledged_bytes: 0, is_repair: false };
+        let pacing = Self {
+            socket,
+            rate,
+            sampled_at: None,
+            last: Info::default(),
+            is_peer_slow_for: Duration::ZERO,
+            is_repair: false,
+        };
         pacing.apply();
         Ok(pacing)
     }
@@ -90,28 +102,33 @@ impl Pacing {
         if let Some(pacing) = pacing {
             while let Some(sampled_at) = pacing.sampled_at {
                 sleep_until(sampled_at + INTERVAL).await;
-                pacing.sample(sampled_at.elapsed())?;
+                pacing.sample(getsockopt(&pacing.socket, TcpInfo)?, sampled_at.elapsed());
             }
         }
         std::future::pending().await
     }
 
-    fn sample(&mut self, elapsed: Duration) -> io::Result<()> {
-        let info = getsockopt(&self.socket, TcpInfo)?;
-        let earlier = std::mem::replace(&mut self.acknowledged_bytes, info.acknowledged_bytes);
+    fn sample(&mut self, info: Info, elapsed: Duration) {
+        let last = std::mem::replace(&mut self.last, info);
+        let acknowledged_bytes = info.acknowledged_bytes.saturating_sub(last.acknowledged_bytes);
         let is_busy = info.unsent_bytes > 0 || info.unacknowledged_segments > 0;
-        self.sampled_at = (is_busy || info.acknowledged_bytes > earlier).then(Instant::now);
-        // A queue delays all acknowledgements alike. A peer that is slow to read holds back only a few.
+        self.sampled_at = (is_busy || acknowledged_bytes > 0).then(Instant::now);
+        self.is_peer_slow_for = match info.peer_full_us > last.peer_full_us {
+            true => SLOW_READER_FOR,
+            false => self.is_peer_slow_for.saturating_sub(elapsed),
+        };
+        // A queue delays all acknowledgements alike. A peer that reads late holds back only a few.
         let usual_us = info.least_round_trip_us.saturating_add(info.deviation_us);
-        let queue_us = info.round_trip_us.saturating_sub(usual_us);
-        self.rate.adjust(Sample {
-            elapsed,
-            acknowledged_bytes: info.acknowledged_bytes - earlier,
-            queue: Duration::from_micros(queue_us.into()),
-            is_repair: self.is_repair,
-        });
-        self.apply();
-        Ok(())
+        let queue = Duration::from_micros(info.round_trip_us.saturating_sub(usual_us).into());
+        if queue.is_zero() || self.is_peer_slow_for.is_zero() {
+            self.rate.adjust(Sample {
+                elapsed,
+                acknowledged_bytes,
+                queue,
+                is_repair: self.is_repair,
+            });
+            self.apply();
+        }
     }
 
     /// A kernel that cannot pace leaves the rate to TCP.
@@ -122,36 +139,49 @@ impl Pacing {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Read;
-
     use tokio::io::AsyncWriteExt;
 
     use super::*;
 
-    /// See `journal/bugs/busy-cores-slow-a-move.md`.
+    async fn connection() -> (Pacing, TcpStream, std::net::TcpStream) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = connect(&[listener.local_addr().unwrap()]).await.unwrap();
+        (Pacing::of(&stream).unwrap(), stream, listener.accept().unwrap().0)
+    }
+
     #[tokio::test]
-    async fn threads_that_wait_for_a_processor_do_not_slow_backfill() {
-        const CHUNK_BYTES: usize = 1 << 20;
-        let (listener, wait) =
-            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), 25 * INTERVAL / 10);
-        let mut stream = connect(&[listener.local_addr().unwrap()]).await.unwrap();
-        stream.set_nodelay(true).unwrap();
-        let (mut pacing, mut peer) = (Pacing::of(&stream).unwrap(), listener.accept().unwrap().0);
-        std::thread::spawn(move || {
-            while peer.read_exact(&mut vec![0; CHUNK_BYTES]).is_ok() {
-                std::thread::sleep(wait);
-            }
-        });
+    async fn the_kernel_measures_round_trips_although_no_thread_reads() {
+        let (pacing, mut stream, _peer) = connection().await;
+        let info = || getsockopt(&pacing.socket, TcpInfo).unwrap();
+        let (before, deadline) = (info().acknowledged_bytes, Instant::now() + 6000 * INTERVAL);
 
-        let mut rates = Vec::new();
-        for _ in 0..100 {
-            stream.write_all(&vec![0; CHUNK_BYTES]).await.unwrap();
-            std::thread::sleep(wait);
-            pacing.sample(wait).unwrap();
-            rates.push(pacing.rate.bytes_per_s());
+        stream.write_all(&[0; 5000]).await.unwrap();
+
+        while info().acknowledged_bytes != before + 5000 {
+            assert!(Instant::now() < deadline);
+            tokio::time::sleep(INTERVAL).await;
         }
+        assert!(info().round_trip_us > 0 && info().least_round_trip_us < 60_000_000);
+        assert_eq!((info().unsent_bytes, info().unacknowledged_segments), (0, 0));
+    }
 
-        assert!(pacing.acknowledged_bytes > 50 * CHUNK_BYTES as u64);
-        assert!(rates.iter().sum::<u64>() / 100 > 50_000_000, "the link is idle: {rates:?}");
+    /// See `journal/bugs/busy-cores-slow-a-move.md`. The figures are from a peer that read every 25 ms.
+    #[tokio::test]
+    async fn a_peer_that_waits_for_a_processor_does_not_slow_backfill_but_a_queue_does() {
+        for (round_trip_us, deviation_us, full_us, is_slowed) in
+            [(9500, 12_700, 0, false), (20_000, 7800, 16_000, false), (20_000, 500, 0, true)]
+        {
+            let (mut pacing, ..) = connection().await;
+            let mut info = Info::default();
+            for number in 0..100 {
+                if number >= 15 {
+                    let peer_full_us = info.peer_full_us + full_us;
+                    info = Info { round_trip_us, deviation_us, peer_full_us, ..info };
+                }
+                info.acknowledged_bytes += pacing.rate.bytes_per_s().min(400_000_000) / 100;
+                pacing.sample(info, INTERVAL);
+            }
+            assert_eq!(pacing.rate.bytes_per_s() < 50_000_000, is_slowed, "{round_trip_us}");
+        }
     }
 }

@@ -144,7 +144,7 @@ mod tests {
             queue_ms = (queue_ms - 1.0).max(0.0);
             waited_ms += queue_ms;
         }
-        dbg!((sent / f64::from(SECONDS), waited_ms / f64::from(SECONDS * 1000)))
+        (sent / f64::from(SECONDS), waited_ms / f64::from(SECONDS * 1000))
     }
 
     fn draw(n: u32) -> f64 {
