@@ -1,7 +1,7 @@
 //! Schedules a device: live writes come first, then endangered replicas, then clients' reads from
 //! the device, and then the rest. It is not told what the device can do.
 //!
-//! The [`Governor`] sets the rate of background work from the delay of group commits, a `budget`
+//! The `governor` sets the rate of background work from the delay of group commits, a `budget`
 //! shares that among the classes, and `spacing` makes group commits fewer where operations are
 //! scarce. Each disk has a [`Pacer`], and disks that are folders of one file system share a [`Device`].
 //!
