@@ -110,7 +110,7 @@ impl Progress {
             progress.problems.push(NO_TOPIC.to_owned());
         }
         progress.add_groups(surveys, reports);
-        progress.problems.extend(surveys.after.permits_problem.clone());
+        progress.problems.extend(surveys.after.settings_problem.clone());
         let is_running =
             reports[0].about.as_ref().is_some_and(|it| it.state == MirrorState::Running);
         let uncompared = uncompared(reports).filter(|_| is_running);
@@ -219,12 +219,20 @@ impl Progress {
     }
 }
 
-/// See [`Origin::forks`]. Where that offset is not known, it is 0.
-pub fn forks(copy: &Survey, report: &Report) -> BTreeMap<String, Vec<Offset>> {
+/// See [`Origin::forks`]. Where that offset is not known, it is 0. A transaction that is open will be
+/// aborted here, and may have been committed at the source, so the fork lies before the `first_open` one.
+pub fn forks(
+    copy: &Survey,
+    report: &Report,
+    first_open: impl Fn(&str) -> Option<Offset>,
+) -> BTreeMap<String, Vec<Offset>> {
     let forks = report.topics.iter().filter_map(|(name, origin)| {
         let fork =
             |(index, end): (u32, &Option<End>)| match origin.halts.get(&index).map(|it| it.cause) {
                 Some(HaltCause::Truncated(_) | HaltCause::LostHere) => Offset::ZERO,
+                _ if end.is_some_and(|it| it.has_open_transaction) => {
+                    first_open(&format!("{name}-{index}")).unwrap_or_default()
+                }
                 _ => end.map_or(Offset::ZERO, |it| it.high_watermark),
             };
         Some((name.clone(), (0..).zip(&copy.topics.get(name)?.ends).map(fork).collect()))

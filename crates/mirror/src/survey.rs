@@ -30,8 +30,8 @@ pub struct Survey {
     pub groups: BTreeMap<String, GroupOffsets>,
     /// Why some of the groups may be missing.
     pub groups_failure: Option<String>,
-    /// Why the copy's ACLs and quotas are not those of this source, if they should be.
-    pub permits_problem: Option<String>,
+    /// Why the copy's configs, ACLs or quotas are not those of this source, if they should be.
+    pub settings_problem: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

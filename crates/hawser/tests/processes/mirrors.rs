@@ -284,6 +284,38 @@ fn a_site_that_is_lost_fails_over_and_comes_back_with_its_offsets() -> Result<()
 }
 
 #[test]
+fn a_reversal_lists_a_transaction_that_was_committed_here_and_aborted_there() -> Result<()> {
+    let (first, second) = pair()?;
+    let mut broker = Connection::to(first.bootstrap())?;
+    let producer = client::open_a_transaction(&mut broker, "billing", "paid")?;
+    catch_up(&second)?;
+    say(&second, "mirror promote old --force")?;
+    let commit = hawser_protocol::kafka::messages::EndTxnRequest::default()
+        .with_transactional_id(hawser_protocol::kafka::StrBytes::from("billing").into())
+        .with_producer_id(producer.to_wire().into());
+    assert_eq!(broker.call(&commit.with_committed(true), 5)?.error_code, 0);
+    wait_until("the commit", || values(&first).is_ok_and(|it| it.contains("paid")))?;
+
+    let plan = ask(&first, &format!("mirror reverse old --from {} --plan", second.bootstrap()))?;
+
+    assert_eq!([&plan["lost"][0]["from"], &plan["lost"][0]["until"]], [10, 12]);
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_copy_is_not_promoted_while_a_config_of_its_source_is_refused() -> Result<()> {
+    let (source, copy) = pair()?;
+    catch_up(&copy)?;
+    say(&copy, "config set controller.max_config_bytes=1")?;
+    say(&source, "topic settings scans --set retention.bytes=123456789")?;
+
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+
+    assert!(complaint.contains("scans: its configs"), "{complaint}");
+    source.finish().and(copy.finish())
+}
+
+#[test]
 fn a_group_with_a_member_here_still_follows_the_source_in_the_topics_that_it_does_not_read()
 -> Result<()> {
     let (source, copy) = pair()?;

@@ -57,11 +57,13 @@ impl Mirrors {
                 |topic, it| selector.covers((cluster, &name), topic, it),
                 |it| selector.takes_group(it),
             )?;
-            let permits_problem = match permits::uncopied(&mut source, cluster, &name) {
-                Ok(due) => due.map(|_| "some ACLs or quotas have yet to be copied".to_owned()),
-                Err(why) => Some(format!("{why:#}")),
-            };
-            Ok(Survey { permits_problem, ..survey })
+            let configs = super::topics::check_configs(&mut source, cluster, &name);
+            let settings_problem =
+                match configs.and_then(|()| permits::uncopied(&mut source, cluster, &name)) {
+                    Ok(due) => due.map(|_| "some ACLs or quotas have yet to be copied".to_owned()),
+                    Err(why) => Some(format!("{why:#}")),
+                };
+            Ok(Survey { settings_problem, ..survey })
         })
         .await
     }

@@ -71,6 +71,21 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
     });
 }
 
+/// Fails if a copy lacks a config of its source, perhaps since the controller refuses it.
+pub fn check_configs(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<()> {
+    let mut catalog = source.catalog(None)?;
+    catalog.retain(|topic, it| topics::copy_of(cluster, mirror, topic, it).is_some());
+    for described in describe(source, cluster, &catalog)? {
+        let (topic, _) = described?;
+        anyhow::ensure!(
+            !topics::differs(cluster, &topic),
+            "{}: its configs or partitions are not yet those of the source",
+            topic.name
+        );
+    }
+    Ok(())
+}
+
 type Described = (SourceTopic, Vec<String>);
 
 /// What each topic's copy is to be like, and how it will differ from its source.

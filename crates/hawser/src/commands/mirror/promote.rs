@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use hawser_mirror::progress::{self, Progress, Report, Surveys};
 use hawser_mirror::survey::Survey;
+use hawser_model::Offset;
 use hawser_model::metadata::MirrorState;
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
@@ -75,7 +76,7 @@ pub fn when_caught_up(target: &Target, name: &str, wait: Duration) -> Result<Exi
         }
         std::thread::sleep(ASK_AGAIN_AFTER);
     };
-    let mut promotion = promote(target, name, &look.reports, &look.source)?;
+    let mut promotion = promote(target, name, &look.reports, &look.source, &[])?;
     // Nothing here can fence the source, so this is the last chance to notice a client that is still there.
     if let Ok(after) = status::survey_source(target, name) {
         let written = progress::written(&look.source, &after).into_iter();
@@ -134,12 +135,23 @@ pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
     };
     missing.extend(progress::uncompared(&running));
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
-    let promotion = Promotion { missing, aborted, ..promote(target, name, &reports, &copy)? };
+    let promoted = promote(target, name, &reports, &copy, &aborted)?;
+    let promotion = Promotion { missing, aborted, ..promoted };
     Ok(print(target, name, &promotion))
 }
 
-fn promote(target: &Target, name: &str, reports: &[Report], copied: &Survey) -> Result<Promotion> {
-    change(target, name, MirrorChange::Promote(progress::forks(copied, &reports[0])))?;
+fn promote(
+    target: &Target,
+    name: &str,
+    reports: &[Report],
+    copied: &Survey,
+    aborted: &[Aborted],
+) -> Result<Promotion> {
+    let first_open = |partition: &str| {
+        let open = aborted.iter().filter(|it| it.partition == partition);
+        Offset::from_wire(open.map(|it| it.first_offset).min()?)
+    };
+    change(target, name, MirrorChange::Promote(progress::forks(copied, &reports[0], first_open)))?;
     // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
     _ = status::reports(target, name);
     Ok(Promotion { topics: reports[0].topics.keys().cloned().collect(), ..Promotion::default() })

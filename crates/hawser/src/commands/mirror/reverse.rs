@@ -115,7 +115,7 @@ fn forget_if_spent(target: &Target, new: &NewMirror) -> Result<()> {
 fn describe(Reversal { topics, lost, is_done }: &Reversal, name: &str) -> String {
     let (verb, fate) = if *is_done { ("are", "are gone") } else { ("would be", "would be lost") };
     let mut lines = vec![format!(
-        "These topics {verb} deleted here, with their groups' offsets, and copied from the other cluster: {}",
+        "These topics {verb} deleted here, with their configs and their groups' offsets, and copied from the other cluster: {}",
         some_of(topics)
     )];
     let row = |it: &Lost| {
@@ -125,7 +125,7 @@ fn describe(Reversal { topics, lost, is_done }: &Reversal, name: &str) -> String
     lines.push(match lost.is_empty() {
         true => "It has got all that was written to them here.".to_owned(),
         false => format!(
-            "It never got the records at these offsets, which {fate}:\n{}",
+            "It never got, or has aborted, records at these offsets, which {fate}:\n{}",
             show::table(["TOPIC", "PARTITION", "FROM", "UNTIL"], lost.iter().map(row))
         ),
     });

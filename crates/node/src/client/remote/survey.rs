@@ -48,7 +48,7 @@ impl Remote {
             !topics.is_empty()
         });
         let groups_failure = failure.map(|why| format!("{why:#}"));
-        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure, permits_problem: None })
+        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure, settings_problem: None })
     }
 
     /// The offsets of as many groups as could be asked, and the first reason why some could not.
