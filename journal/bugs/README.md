@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
 - [A record was compacted early if it was written just as the cluster time went back](disk-is-told-late-of-a-set-back-time.md)
 - [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
 - [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
@@ -481,6 +482,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [`hawser verify` compares no topic of a mirror whose source has deleted one](deleted-source-topic-stops-verify.md)
+- [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
 - [After the controllers have lost decisions, tiered records may expire late, and one simulated cluster stayed offline](tiered-seeds-after-lost-metadata.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -116,6 +116,9 @@ fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
         let rights =
             mirror.permits.acls.iter().filter(|it| it.rule.permission == Permission::Allow);
         let revoked = Vec::from_iter(rights.cloned().map(AccessChange::RemoveAcl));
+        let lifted =
+            mirror.permits.quotas.iter().map(|it| Quota { per_second: None, ..it.clone() });
+        Vec::from_iter(lifted).into_iter().for_each(|it| pending.record(Record::Quota(it.into())));
         revoked.into_iter().for_each(|it| pending.record(Record::Access(it.into())));
     }
     pending.record(Record::RemoveMirror(name.to_owned()));

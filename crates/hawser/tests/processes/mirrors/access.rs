@@ -95,6 +95,7 @@ fn acls_and_quotas_follow_the_source_on_request_until_the_promotion() -> Result<
 
     say(&source, "acl add former read --topic scans")?;
     say(&copy, "mirror status old --wait 60s").and_then(|_| say(&copy, "mirror delete old"))?;
+    assert_eq!(permits(&copy)?, none);
     say(&source, "acl remove former read --topic scans")?;
     create(copy.hawser("admin", "mirror"), "--acls --quotas")?;
 
