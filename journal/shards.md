@@ -14,7 +14,7 @@ feeds 18%, settling 21%, completions and acknowledgements 9%, eviction 3%. Fetch
 | shards that share nothing, behind a front | Not built. Nine brokers [stood in for it](slim-step.md#shards-are-needed): 250,000 at a p99 of 80 ms on 21.5 cores, and 350,000 at 133. It reaches further, but must split and join requests, sessions and streams, and share the lease |
 | one thread, with fewer visits and a cheaper Fetch | Built first. It is what a broker of up to three cores runs. Not enough |
 | **one owner, whose replicas are settled in shards side by side** (35806ad0) | Chosen: 280,000 at 86 to 92 ms on 16 cores. A connection's order, the lease and determinism are as they were |
-| huge pages from when a node is busy (the commit "Take huge pages while a node is busy") | Taken back: no gain |
+| huge pages from when a node is busy (0161bd92) | Taken back: no gain |
 
 What peers and disks tell a replica is *posted* to one of eight shards. One visit takes the posts, settles the replica and feeds its followers. What needs shared state is a *chore*, done afterwards by the owner.
 There are eight shards on every machine and in the simulator. Only a step of 400 visits or more uses other threads, one for every three cores and at most four with the owner's. Those numbers were not tuned.
@@ -42,10 +42,10 @@ A second VM compared the code that was kept, without huge pages and with other w
 | its waits | 373 / 3,277; 291 / 3,260; 381 / 2,982 | 95 / 281; 75 / 137; 84 / 180 |
 | fleet of 9,000 producers at 450: requests; waits | 248; 68 / 135 | 278; 37 / 96 |
 | the same at 140, on two cores each | | 89; 125 / 295 |
-| the usual fleet at 60: cores; waits | 4.7; 10.7 / 27 | **5.4**; 10.8 / 28 |
+| the usual fleet at 60: cores; waits | 4.7; 10.7 / 27 | 5.4; 10.8 / 28 |
 
 So a broker took 93,000 small requests a second on eight cores, with the generator on 7 of its 8, and 30,000 on two. Neither is known to be its highest rate, so the ratio of three is not shown.
-The last row is one run each, in which the generator too took an eighth more CPU. It may be a regression: a small step now prefetches in eight small groups.
+The last row looked like a regression, so a third VM ran it in turns on 0d45ace1 and 9125cc72. They took 6.8, 5.2 and 4.7 cores, and 5.3, 4.7 and 7.2. That shows neither a loss nor a gain.
 
 ## Wrong guesses
 
