@@ -82,11 +82,10 @@ impl Tiering {
             }
             _ => return self.submit(command, then),
         };
-        let brokers = cluster.brokers().filter(|it| it.has_object_store).map(|it| it.id);
-        let (brokers, bucket, tiering) =
-            (Vec::from_iter(brokers), running.bucket.clone(), self.clone());
+        let (signs, bucket) = (roll::Signs::of(cluster), running.bucket.clone());
+        let tiering = self.clone();
         running.thread.spawn(async move {
-            match roll::check(&bucket, id, &brokers).await {
+            match signs.check(&bucket, id).await {
                 Ok(()) => tiering.submit(command, then),
                 Err(failure) => then(Err(failure)),
             }

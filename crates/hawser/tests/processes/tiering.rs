@@ -118,3 +118,22 @@ fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result
     wait_until("the uploads", || ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == 6))?;
     cluster.finish()
 }
+
+#[test]
+fn nothing_is_uploaded_by_a_cluster_that_has_started_on_a_bare_mount_point() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));
+    let mut cluster = with_two_objects(&store)?;
+    cluster.down()?;
+    fs::rename(&store, &away)?;
+    cluster.up()?;
+
+    say(&cluster, "topic create bills -p 1 --set remote.storage.enable=true --set segment.ms=100")?;
+    feed(&mut command(&cluster, "produce bills"), "1\n")?;
+    wait_until("a refusal", || cluster.node(1).log_text().contains("earlier uploads"))?;
+    assert!(objects(&store).is_empty());
+
+    fs::remove_dir_all(&store).and_then(|()| fs::rename(&away, &store))?;
+    wait_until("the upload", || ask(&cluster, "verify bills").is_ok_and(|it| it["objects"] == 1))?;
+    cluster.finish()
+}

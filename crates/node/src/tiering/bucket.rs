@@ -140,11 +140,12 @@ fn describe(error: Error) -> String {
     without_secrets(&if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }
 
-/// Keeps only the code of a response's body, and drops the queries of URLs, which may be signed.
+/// Keeps only the code of a response's body, and drops the logins and the signed queries of URLs.
 fn without_secrets(error: &str) -> String {
     let (message, body) = error.split_at(error.find(['<', '{']).unwrap_or(error.len()));
     let code = body.split_once("<Code>").and_then(|(_, it)| Some(it.split_once('<')?.0));
     let words = message.split_whitespace().map(|it| it.split_once('?').map_or(it, |it| it.0));
+    let words = words.map(|it| it.rsplit_once('@').map_or(it, |it| it.1));
     Vec::from_iter(words.chain(code)).join(" ")
 }
 
@@ -159,6 +160,7 @@ mod tests {
         let error = "PUT https://a/b?sig=SECRET in 1s: 403: <?xml?><Error><Code>ExpiredToken</Code>\
                      <Token-0>SECRET</Token-0></Error>";
         assert_eq!(without_secrets(error), "PUT https://a/b in 1s: 403: ExpiredToken");
+        assert_eq!(without_secrets("GET http://user:SECRET@a/b"), "GET a/b");
     }
 
     #[tokio::test]

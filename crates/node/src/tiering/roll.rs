@@ -2,19 +2,55 @@
 //!
 //! # Invariant
 //!
-//! A partition's first object goes only to a store that most of the brokers have reached, and each later one
-//! only to a store that has the one before. So no records leave the disks for a mistyped prefix, a folder that
-//! is not shared, or a bare mount point.
+//! A partition's first object goes only to a store that most of the brokers have reached, and that has some of
+//! the cluster's earlier uploads. Each later one goes only to a store that has the one before. So no records leave
+//! the disks for a mistyped prefix, a folder that is not shared, or a bare mount point.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hawser_model::metadata::Cluster;
 use hawser_model::{MetadataLogId, NodeId};
-use hawser_tiering::{Failure, Request, Response};
+use hawser_tiering::{Failure, Request, Response, StoreError, object_key};
 
 use super::bucket::Bucket;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Earlier uploads are looked for in this many partitions of each of this many topics, on the broker's thread.
+const SAMPLED: usize = 32;
+
+/// What the cluster's own store is known by.
+pub struct Signs {
+    brokers: Vec<NodeId>,
+    keys: Vec<String>,
+}
+
+impl Signs {
+    pub fn of(cluster: &Cluster) -> Self {
+        let topics = cluster.topics().filter(|it| it.is_tiered()).take(SAMPLED);
+        let pointers = topics
+            .filter_map(|it| it.partitions.iter().take(SAMPLED).find_map(|it| it.tiered.as_ref()));
+        Self {
+            brokers: cluster.brokers().filter(|it| it.has_object_store).map(|it| it.id).collect(),
+            keys: pointers.map(|it| object_key(it.uploaded.manifest)).collect(),
+        }
+    }
+
+    pub async fn check(&self, bucket: &Bucket, cluster: MetadataLogId) -> Result<(), Failure> {
+        check_brokers(bucket, cluster, &self.brokers).await?;
+        for key in &self.keys {
+            match bucket.call(Request::Get { key: key.clone(), range: 0..1 }).await {
+                Err(StoreError::NotFound) => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+        let Some(key) = self.keys.first() else { return Ok(()) };
+        Err(Failure::Unavailable(format!(
+            "it lacks this cluster's earlier uploads, such as {key}. See that `tiering.url` is right, \
+             and that it is mounted. If they are lost, delete their topics"
+        )))
+    }
+}
 
 fn folder(cluster: MetadataLogId) -> String {
     format!("brokers/{cluster}/")
@@ -28,7 +64,7 @@ pub async fn sign(bucket: Arc<Bucket>, cluster: MetadataLogId, own: NodeId) {
     }
 }
 
-pub async fn check(
+async fn check_brokers(
     bucket: &Bucket,
     cluster: MetadataLogId,
     brokers: &[NodeId],
