@@ -76,20 +76,23 @@ impl Tiering {
 
     /// Carries out a command of the broker's.
     pub fn carry_out(&self, cluster: &Cluster, command: Command, then: Recipient) {
-        let (running, id) = match (&self.0, &command) {
-            (Some(running), Command::Write(it)) if it.base.is_none() => {
-                (running, it.folder.cluster)
+        // A base that has expired may be gone, so it does not tell which store this is.
+        let (running, write) = match (&self.0, &command) {
+            (Some(running), Command::Write(it))
+                if it.base.is_none_or(|base| base.end <= it.start) =>
+            {
+                (running, it)
             }
             _ => return self.submit(command, then),
         };
-        let (signs, bucket) = (roll::Signs::of(cluster), running.bucket.clone());
-        let tiering = self.clone();
-        running.thread.spawn(async move {
-            match signs.check(&bucket, id).await {
-                Ok(()) => tiering.submit(command, then),
-                Err(failure) => then(Err(failure)),
-            }
-        });
+        let (signs, id) = (roll::Signs::of(cluster, write.base), write.folder.cluster);
+        let (bucket, tiering) = (running.bucket.clone(), self.clone());
+        let checked = async move {
+            signs.check(&bucket, id).await?;
+            let reply = tiering.ask(command).await?;
+            signs.check(&bucket, id).await.map(|()| reply)
+        };
+        running.thread.spawn(async { then(checked.await) });
     }
 
     fn submit(&self, command: Command, then: Recipient) {

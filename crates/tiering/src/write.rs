@@ -34,6 +34,7 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
         carry(&mut earlier, objects.limits.fanout);
         epochs.extend(head.epochs.last());
         bytes = head.own.bytes.end;
+        objects.cache.get(Key::Head(base), head_memory_bytes(base), async { Ok(head) }).await?;
         kept_start = objects.start_at(base, start).await?;
     }
 
@@ -66,6 +67,10 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     // Both are awaited, so that a retry does not hold the memory of an attempt that is still going on.
     let (whole, spare) = join(put(objects, object_key(name), parts), spare).await;
     whole.and(spare)?;
+    // A share may have been unmounted meanwhile.
+    if let Some(base) = base {
+        base_head(objects, base, start).await?;
+    }
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
     Ok(uploaded(name, &head, head.start))

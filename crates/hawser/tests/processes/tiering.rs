@@ -130,7 +130,8 @@ fn nothing_is_uploaded_by_a_cluster_that_has_started_on_a_bare_mount_point() -> 
 
     say(&cluster, "topic create bills -p 1 --set remote.storage.enable=true --set segment.ms=100")?;
     feed(&mut command(&cluster, "produce bills"), "1\n")?;
-    wait_until("a refusal", || cluster.node(1).log_text().contains("earlier uploads"))?;
+    let overdue = || cluster.node(1).metrics().ok()?.sum("hawser_tier_upload_overdue_seconds");
+    wait_until("the upload to be overdue", || overdue() >= Some(3.0))?;
     assert!(objects(&store).is_empty());
 
     fs::remove_dir_all(&store).and_then(|()| fs::rename(&away, &store))?;

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{Cluster, ManifestName};
 use hawser_model::{MetadataLogId, NodeId};
 use hawser_tiering::{Failure, Request, Response, StoreError, object_key};
 
@@ -26,13 +26,14 @@ pub struct Signs {
 }
 
 impl Signs {
-    pub fn of(cluster: &Cluster) -> Self {
+    pub fn of(cluster: &Cluster, expired: Option<ManifestName>) -> Self {
         let topics = cluster.topics().filter(|it| it.is_tiered()).take(SAMPLED);
         let pointers = topics
             .filter_map(|it| it.partitions.iter().take(SAMPLED).find_map(|it| it.tiered.as_ref()));
+        let names = pointers.map(|it| it.uploaded.manifest);
         Self {
             brokers: cluster.brokers().filter(|it| it.has_object_store).map(|it| it.id).collect(),
-            keys: pointers.map(|it| object_key(it.uploaded.manifest)).collect(),
+            keys: names.filter(|&it| Some(it) != expired).map(object_key).collect(),
         }
     }
 

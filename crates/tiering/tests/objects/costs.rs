@@ -15,8 +15,8 @@ fn forty_thousand_objects_take_a_small_manifest_and_a_few_requests() {
     }
     assert_eq!(
         rig.requests,
-        5 * 40_000 - 1,
-        "the base is read, and two keys are put and read back"
+        6 * 40_000 - 2,
+        "the base is read twice, and two keys are put and read back"
     );
 
     let (manifest, middle) = (rig.manifest(), rig.end().get() / 2);

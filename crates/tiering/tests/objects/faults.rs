@@ -156,3 +156,14 @@ fn the_loss_of_any_object_takes_only_its_own_records() {
         }
     }
 }
+
+#[test]
+fn a_write_fails_if_the_store_is_swapped_for_an_empty_one_before_its_put() {
+    let (mut rig, mut bare) = (Rig::new(9, SMALL).with_objects(1, 3), MemoryStore::default());
+    let write = Command::Write(rig.draft(3).into());
+    let outcome = rig.tiering.complete(write, |request| {
+        let is_swapped = matches!(request, Request::Put { .. }) || !bare.objects.is_empty();
+        if is_swapped { bare.apply(request) } else { rig.store.apply(request) }
+    });
+    assert_eq!(outcome, Err(Failure::NoManifest));
+}
