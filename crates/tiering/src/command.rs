@@ -45,6 +45,11 @@ pub enum Command {
     Sweep {
         manifest: ManifestName,
     },
+    /// Finds how far any of the partition's objects reaches by its name, whether or not it is intact.
+    NamedEnd {
+        folder: TopicFolder,
+        partition: u32,
+    },
     /// Finds the partition's intact manifest that reaches furthest, by listing the store.
     Discover {
         folder: TopicFolder,
@@ -133,6 +138,7 @@ pub enum Reply {
     },
     Listed(Vec<ObjectSummary>),
     Discovered(Option<Uploaded>),
+    NamedEnd(Offset),
     Verified {
         object: ObjectSummary,
         damage: Option<String>,

@@ -115,6 +115,9 @@ async fn execute(
         Command::Discover { folder, partition } => {
             listing::discover(objects, folder, partition).await.map(Reply::Discovered)
         }
+        Command::NamedEnd { folder, partition } => {
+            listing::named_end(objects, folder, partition).await.map(Reply::NamedEnd)
+        }
         Command::Sweep { manifest } => {
             listing::sweep(objects, manifest).await.map(|()| Reply::Done)
         }

@@ -106,6 +106,15 @@ pub async fn discover(
     outcome
 }
 
+pub async fn named_end(
+    objects: &Objects,
+    folder: TopicFolder,
+    partition: u32,
+) -> Result<Offset, Failure> {
+    let (newest, _) = newest_names(objects, partition_folder(folder, partition)).await?;
+    Ok(newest.first().map_or(Offset::ZERO, |it| it.end))
+}
+
 /// Each topic is described as it was at its latest upload.
 pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });

@@ -87,6 +87,23 @@ fn a_restore_waits_at_a_lost_object_through_a_crash_until_the_loss_is_accepted()
 }
 
 #[test]
+fn a_restore_does_not_leave_out_a_damaged_newest_object_unasked() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    with_two_objects(store.path())?.finish()?;
+    let whole =
+        objects(store.path()).into_iter().filter(|it| it.extension() != Some("head".as_ref()));
+    fs::write(whole.max().expect("there are two"), "damaged")?;
+    let cluster = start(store.path())?;
+
+    let complaint = crate::complaint_of(&mut command(&cluster, "restore scans"));
+
+    assert!(complaint.contains("offsets 1 to 2 of partition 0"), "{complaint}");
+    say(&cluster, "restore scans --accept-loss")?;
+    assert_eq!(say(&cluster, "consume scans --until end --format %o=%v")?.trim(), "0=1");
+    cluster.finish()
+}
+
+#[test]
 fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let [shared, private, away] = ["shared", "private", "away"].map(|it| scratch.path().join(it));

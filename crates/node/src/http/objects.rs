@@ -59,14 +59,19 @@ async fn topics(
     Ok(Json(topics.collect()))
 }
 
+/// The offsets that can be restored, and how far damaged objects may reach beyond them.
 async fn offsets(
     State(node): Node,
     Path((cluster, topic, partition, boot)): Path<(u64, u64, u32, String)>,
     Extension(rights): Extension<Rights>,
-) -> Result<Json<Range<Offset>>, Refusal> {
+) -> Result<Json<(Range<Offset>, Offset)>, Refusal> {
     admit(&node, boot, &rights)?;
-    let found = node.tiering.discover(SourceTopicId((cluster, topic)).into(), partition).await;
-    Ok(Json(found.map_err(refuse)?.map(|it| it.start..it.end).unwrap_or_default()))
+    let folder = SourceTopicId((cluster, topic)).into();
+    // This comes first, so that an upload in between does not pass for damage.
+    let named = node.tiering.ask(Command::NamedEnd { folder, partition }).await.map_err(refuse)?;
+    let Reply::NamedEnd(named_end) = named else { unreachable!("each command has its own reply") };
+    let found = node.tiering.discover(folder, partition).await.map_err(refuse)?;
+    Ok(Json((found.map(|it| it.start..it.end).unwrap_or_default(), named_end)))
 }
 
 async fn check(

@@ -71,7 +71,7 @@ pub fn run(Arguments { target, topic, name, set, accept_loss }: Arguments) -> Re
     // That may have been a default of its cluster.
     topic.configs.insert("remote.storage.enable".into(), "true".into());
     topic.configs.extend(set);
-    let stored = stored_offsets(&target, &topic)?;
+    let stored = stored_offsets(&target, &topic, accept_loss)?;
 
     check_configs(&target, &topic)?;
     let mirror = format!("restore-{:.200}", topic.name);
@@ -112,10 +112,27 @@ fn list(topics: &[StoredTopic]) -> String {
     show::table(["TOPIC", "PARTITIONS", "SIZE", "NEWEST RECORD", "CLUSTER", "FOLDER"], rows)
 }
 
-fn stored_offsets(target: &Target, topic: &StoredTopic) -> Result<Vec<Range<Offset>>> {
+fn stored_offsets(
+    target: &Target,
+    topic: &StoredTopic,
+    accept_loss: bool,
+) -> Result<Vec<Range<Offset>>> {
     let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
     let path = |index| api::filled(api::STORED_OFFSETS, &[&cluster, &id, &index]);
-    (0..topic.partitions).map(|index| target.get(&port, &path(index), PATIENCE)).collect()
+    let intact = |index| {
+        let (intact, named_end): (Range<Offset>, Offset) =
+            target.get(&port, &path(index), PATIENCE)?;
+        if intact.end < named_end {
+            let lost = format!("offsets {} to {named_end} of partition {index}", intact.end);
+            ensure!(
+                accept_loss,
+                "the object with {lost} is damaged or missing; to go on without it, give --accept-loss"
+            );
+            eprintln!("Giving up {lost}.");
+        }
+        Ok(intact)
+    };
+    (0..topic.partitions).map(intact).collect()
 }
 
 fn check_configs(target: &Target, topic: &StoredTopic) -> Result<()> {
