@@ -48,4 +48,4 @@ and 1000000880006506, in which the check found a fork: a change without records,
 | 1000003300003154 | No write in a siege | [A refused join held up the others](refused-join-holds-up-the-others.md) |
 
 **On `93e64449`,** 5,000 reckless seeds from 1000004400000000 passed. Ordinary seed 4620030 later failed with "a stand-in has ended a move". The controller had called a repair off, since a complete replica had rejoined,
-and had dropped only the newcomer, which was never a holder. That rule is there to keep holders, so the check now allows just this case.
+and had dropped only the newcomer, which was never a holder. Seed 1572 then showed the same for an operator's cancellation. That rule is there to keep holders, so the check now allows a move to be called off if every holder and every original replica stays.

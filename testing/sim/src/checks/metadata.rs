@@ -455,9 +455,8 @@ impl Checks {
                     && after.moving.is_none()
                     && after.leader == Some(replica.id)
                     && after.replicas.len() < before.replicas.len();
-                // A repair is called off once a complete replica is back. That drops no holder.
+                // Calling a move off is not the stand-in's doing. It may drop no holder, and no original.
                 let is_called_off = before.holders().all(is_kept)
-                    && after.in_sync().any(|it| it.id != replica.id)
                     && before.moving.as_ref().is_some_and(|it| {
                         it.original.iter().all(|&id| after.replica(id).is_some())
                     });
