@@ -495,3 +495,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [After a promotion, records that were copied from a Hawser are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
+- [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
+- [A restored topic has the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
+- [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
