@@ -36,8 +36,7 @@ for all before the skip, so even the loss of every replica keeps the uploaded hi
 | If restored controllers and the store both know of no upload, the disk's start was a deletion | Reading: the store may be the wrong one, and the only copies would be swept later | The log start offset is saved with the producer state, and only that is proposed again |
 | A later manifest may be taken up whenever the committed one is missing | Every node was restored from an older image: the store's later start deleted new writes | Only a disk that is ahead of the metadata takes one up, and none beyond its log. Otherwise uploads wait until DeleteRecords gives up the missing records |
 | One large object may reset the least wait | A story: 45 objects in 400 s | Under 35 |
-
-The seeds showed those faults before this work's first commit.
+| An object is as old as its greatest stamp | [Three seeds](bugs/tiered-seeds-after-lost-metadata.md): after the cluster time went back, it stayed in the future | Its last batch's stamp counts |
 
 ## Known hazards, and their stories
 

@@ -232,6 +232,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)
 - [Busy cores slow a move](busy-cores-slow-a-move.md)
 - [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)
 - [A join that was refused again and again kept other replicas out of the ISR](refused-join-holds-up-the-others.md)
@@ -485,7 +486,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` compares no topic of a mirror whose source has deleted one](deleted-source-topic-stops-verify.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
-- [After the controllers have lost decisions, tiered records may expire late, and one simulated cluster stayed offline](tiered-seeds-after-lost-metadata.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

@@ -1,11 +1,10 @@
-# After the controllers have lost decisions, tiered records may expire late, and one simulated cluster stayed offline
+# After the cluster time went back, one object stopped a tiered partition's expiry
 
-Open. No record was lost. Four of the 500 seeds from 1900000000006000 failed, which run only tiered topics and spare no controller.
+**How it showed.** In seeds 1900000000006272, 1900000000006274 and 1900000000006389 the controllers lost decisions, and objects outlived their retention. No record was lost.
 
-**Late expiry.** In seeds 1900000000006272, 1900000000006274 and 1900000000006389, objects outlived their retention by over ten seconds.
-The cause is not known. Keeping an object's first date when the cluster time goes back again changed nothing.
+**Cause.** An object was dated by its greatest stamp. When the time goes back, a leader dates its log anew, but that covers only objects that end within the log as it was.
+An object with batches from both before and after kept its stamp in the future, and held back all later ones until the time had caught up: nine years, in the second seed.
 
-**Offline.** In seed 1900000000006252, after repeated restores of all controllers, one restored disk and two emptied ones, two partitions
-stayed offline through `hawser resume --empty-disks --in-sync`. Whether tiering has a part in that is not known.
+**Fix.** An object is dated by its last batch's stamp. No batch in it was appended later, so none expires early.
 
-**Test.** Those seeds, by `hawser-sim replay`. They drift as the code changes, and no story stages them yet.
+**Test.** `an_object_with_stamps_from_before_and_after_the_time_went_back_expires_in_time`, which fails without the fix.

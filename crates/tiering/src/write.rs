@@ -111,7 +111,8 @@ fn fill(head: &mut Head, object: NewObject, block_bytes: usize) -> Vec<Bytes> {
         let (header, own) = (batch.header, &mut head.own);
         assert!(range.start < header.end() && header.end() <= range.end, "a batch lies outside");
         own.bytes.end = own.bytes.end.saturating_add(batch.size() as u64);
-        own.last_appended_at = own.last_appended_at.max(header.appended_at);
+        // Not the greatest stamp, which stays in the future if the cluster time has been set back.
+        own.last_appended_at = header.appended_at;
         own.greatest_time = own.greatest_time.max(header.contents.max_timestamp);
         if head.epochs.last().is_none_or(|&(last, _)| last < header.epoch) {
             head.epochs.push((header.epoch, header.base));

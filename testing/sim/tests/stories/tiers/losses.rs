@@ -138,6 +138,27 @@ fn a_deletion_that_the_controllers_have_forgotten_is_decided_again() {
 }
 
 #[test]
+fn an_object_with_stamps_from_before_and_after_the_time_went_back_expires_in_time() {
+    let (mut sim, scans, _) = tiered(&[("retention.ms", "40000")]);
+    let backups = back_up_controllers(&mut sim);
+    sim.run_for(seconds(120));
+    sim.object_store.set_down(true);
+    sim.write(&Parcel::plain(scans, "before"));
+
+    sim.kill(A, Blackout);
+    restore_controllers(&mut sim, &backups);
+    drop_metadata_copies(&mut sim);
+    start_all(&mut sim);
+    sim.run_for(seconds(2));
+    sim.write(&Parcel::plain(scans, "after"));
+    sim.object_store.set_down(false);
+    sim.run_for(seconds(39));
+    assert_eq!((sim.start_offset(scans), uploaded_end(&sim, scans), objects(&sim)), (0, 2, 1));
+    sim.run_for(seconds(5));
+    assert_eq!(sim.start_offset(scans), 2);
+}
+
+#[test]
 fn a_store_that_is_ahead_of_every_node_deletes_no_new_record() {
     // Two runs of one seed are alike until they part, as a cluster and its older image are.
     let [(mut later, scans, mut truck), (mut sim, _, _)] = [(); 2].map(|()| {
