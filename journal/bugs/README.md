@@ -486,6 +486,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` compares no topic of a mirror whose source has deleted one](deleted-source-topic-stops-verify.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
+- [After every node went back to an older image, `hawser restore` silently skips uploaded records](restore-mixes-two-histories.md)
 - [A salvage does not wait for an unreadable disk that has the last copy of a change](salvage-passes-over-the-last-copy.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

@@ -2,6 +2,7 @@
 
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::peer::transaction::Protocol;
+use hawser_tiering::{Command, Reply, Tiering};
 
 use super::*;
 use crate::last_replica::read_committed;
@@ -160,6 +161,24 @@ fn an_object_with_stamps_from_before_and_after_the_time_went_back_expires_in_tim
 
 #[test]
 fn a_store_that_is_ahead_of_every_node_deletes_no_new_record() {
+    go_on_from_an_older_image();
+}
+
+/// See `journal/bugs/restore-mixes-two-histories.md`.
+#[test]
+#[should_panic = "a restore would begin at 30"]
+fn a_restore_finds_all_that_was_uploaded_after_every_node_went_back() {
+    let (mut sim, scans) = go_on_from_an_older_image();
+    let folder = sim.cluster().folder_of(scans.topic).unwrap();
+    let discover = Command::Discover { folder, partition: scans.index };
+    let mut reader = Tiering::new(Default::default(), Default::default());
+    let found = reader.complete(discover, |request| sim.checks.tiers.bucket.apply(request));
+    let Ok(Reply::Discovered(Some(found))) = found else { panic!("{found:?}") };
+    assert_eq!(found.start.get(), 10, "a restore would begin at {}", found.start);
+}
+
+/// The store has been told to start at 30. The nodes then go back, and upload offsets 10 to 39 anew.
+fn go_on_from_an_older_image() -> (Sim, PartitionId) {
     // Two runs of one seed are alike until they part, as a cluster and its older image are.
     let [(mut later, scans, mut truck), (mut sim, _, _)] = [(); 2].map(|()| {
         let (mut sim, scans, mut truck) = tiered(&[]);
@@ -186,6 +205,7 @@ fn a_store_that_is_ahead_of_every_node_deletes_no_new_record() {
     delete_before(&mut sim, scans, 10);
     offload(&mut sim, scans, 40);
     assert_eq!(sim.consume(scans), written);
+    (sim, scans)
 }
 
 /// See `journal/bugs/torn-transaction-keeps-its-uploaded-part.md`.
