@@ -112,3 +112,30 @@ Ratios are of medians.
 | the others meanwhile | p99 within 1.25 times; no ISR shrinks | **missed** in one run of two: 2.07 and 1.23 times. None shrank |
 | a returned broker | leads within 10 s; no stall over 100 ms | not measured here; [5.1 s on a busy machine](copying.md) |
 | the bad day | 80% of the calm rate | not measured |
+
+## Measured again at `55937897`
+
+The same kind of VM, a fresh one for each table. *Now* is `55937897` from here on. Kafka was tuned as above, but warmed up for 30 s under the fleet.
+
+### The fleet, with all brokers on one device
+
+    hawser-bench speed fleet --retention 86400 --seconds 10 --rate 60000,100000,140000,180000
+
+Each system took its rates in rising order on one cluster. The VM waited for its host 0.2, 0.3 and 0.7 CPU seconds in the turns of *before*, and 5.7, 4.3 and **50** in those of the other two: their third turn is **disturbed**.
+
+| | now | before | Kafka |
+|---|---|---|---|
+| 60,000: p50 | 14.7, 14.5, 15.5 | 14.5, 17.7, 16.3 | 9.5, 9.2, 11.4 |
+| p99 | 49, 39, 33 | 30, 47, 50 | 21, 19, 40 |
+| cores | 6.9, 6.9, 7.0 | 7.1, 5.0, 6.5 | 23.2, 22.9, 22.0 |
+| a node's MB | 187, 208, 189 | 198, 173, 225 | lost, 7096, 7061 |
+| 80,000: p99 | see the next table | not run | 43, 42, 48 |
+| 100,000: p50 | 19, 22, 23 | 32, 28, 28 | 16, 17, 16 |
+| p99 | 105, 163, 129 | 815, 243, 68 | 124, 82, 68 |
+| cores | 7.5, 7.6, 7.9 | 5.9, 6.5, 6.9 | 22.7, 21.8, 22.0 |
+| 140,000: p50 | 52, 29, 129 | 199, 24, 182 | 35, 36, 31 |
+| p99 | 338, 537, 647 | 647, 222, 819 | 109, 157, 212 |
+| cores | 7.1, 8.6, 5.6 | 5.6, 7.5, 4.4 | 23.3, 21.8, 22.0 |
+| 180,000: p99 | never, never, 6881 | not run | not run |
+
+Kafka's first turn included its download, and ran out of time after its last rate but before its table was printed.
