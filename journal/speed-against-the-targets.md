@@ -139,3 +139,22 @@ Each system took its rates in rising order on one cluster. The VM waited for its
 | 180,000: p99 | never, never, 6881 | not run | not run |
 
 Kafka's first turn included its download, and ran out of time after its last rate but before its table was printed.
+
+### Bulk loads
+
+The commands of `firehose` and `breadth move,compaction` are those under Method. The VM waited under 0.1 s in the turns of *before*, and 1.8, 6.3 and 3.6 in the others.
+
+| | now | before | Kafka |
+|---|---|---|---|
+| fleet at 80,000 alone: p50 | 14.3, 15.6, 15.0 | | |
+| p99 | 20, 28, 36 | | |
+| firehose: MB/s | 186, 281, 182 | 191, 186, 442 | 490, 524, 422 |
+| cores | 1.0, 1.5, 1.0 | 3.2, 1.2, 2.9 | 9.6, 11.6, 9.1 |
+| move of a cold replica: MB/s | 833, 889, 875 | | 713, 660, 729 |
+| CPU s/GB | 2.1, 1.9, 2.1 | | 3.0, 3.4, 3.2 |
+| compaction, few keys: MB/s | 103, 105, 104 | | 426, 384, 372 |
+| CPU s/GB | 2.1, 2.0, 1.9 | | 8.6, 10, 6.9 |
+| compaction, many keys: MB/s | 89, 88, 88 | | 137, 148, 155 |
+| CPU s/GB | 7.1, 8.0, 7.7 | | 24, 24, 20 |
+
+*Before* has no `breadth`. The VM had no fio, so the device's own rate is unknown. Each turn ran out of time during `speed dense`, which gave no figures.
