@@ -158,3 +158,24 @@ The commands of `firehose` and `breadth move,compaction` are those under Method.
 | CPU s/GB | 7.1, 8.0, 7.7 | | 24, 24, 20 |
 
 *Before* has no `breadth`. The VM had no fio, so the device's own rate is unknown. Each turn ran out of time during `speed dense`, which gave no figures.
+
+### Rebuilding and uploading
+
+    hawser-bench backfill rebuild --device cloud --data /dev/shm/b --calm 20 --seconds 22
+    hawser-bench tiering --turns 1 --gigabytes 0
+
+Only *now* ran. **All three turns are disturbed:** the VM waited 567, 658 and 41 s.
+
+| | now |
+|---|---|
+| rebuilding 1.3 GB, with 348 MB/s to spare | unfinished after 22 s, three times. No ISR shrank |
+| p99 before; during | 86, 108, 53; 498, 283, 245 |
+| cores untiered; tiered | 5.13, 5.16, 4.79; 5.33, 4.53, 5.10 |
+| p99 untiered; tiered | 34, 143, 19; 45, 144, 20 |
+
+`mirror --gigabytes 3 --seconds 3` did not end within the 40 s that it was given, in any turn; the cause is unknown. The bad day ran out of time. The fleet without linger and `scale` were not run.
+
+### Against the targets
+
+- **Missed:** the highest rate at a p99 of 100 ms is 80,000 in every turn, and Kafka's is 80,000, 100,000 and 100,000. CPU at 60,000 is 0.30 of Kafka's. The firehose has 0.38 of its rate, a cold move 1.2 times, and compaction 0.27 and 0.59. The rebuild missed both its targets, in disturbed runs.
+- **Met:** uploading costs under a tenth more CPU, and under a tenth more p99 in two turns of three.
