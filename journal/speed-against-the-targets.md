@@ -1,6 +1,6 @@
 # Speed against the targets
 
-2027-01-08. Current. *Now* is `bf444413`, *before* is `5c5b1b09`, and Kafka is 4.4.0. **Most targets are missed, or were not measured.** The tables are the only record of these runs.
+2027-01-08. Current. *Now* is `bf444413`, *before* is `5c5b1b09`, and Kafka is 4.4.0. **Most targets are missed, or were not measured.** The tables are the only record of these runs. [The last section](#measured-again-at-55937897) has newer code.
 
 ## Method
 
