@@ -500,3 +500,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
 - [A restored topic has the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
+- [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
