@@ -145,8 +145,21 @@ impl Cluster {
         self.wait_for_exit(id)
     }
 
+    /// SIGSTOP, waiting until it has taken effect: all threads run on until one of them has had a
+    /// processor to take the signal. One that waits for a disk stops on its way back.
     pub fn pause(&self, id: u32) -> Result<()> {
-        self.signal(id, Signal::STOP)
+        self.pause_until(id, |all| all.contains(&'T') && all.iter().all(|&it| "TD".contains(it)))
+    }
+
+    /// Like [`Self::pause`], also waiting for the writes that its threads are in.
+    pub fn hold_still(&self, id: u32) -> Result<()> {
+        self.pause_until(id, |all| all.iter().all(|&it| it == 'T'))
+    }
+
+    fn pause_until(&self, id: u32, holds: fn(&[char]) -> bool) -> Result<()> {
+        self.signal(id, Signal::STOP)?;
+        let is_paused = || holds(&self.processes[&id].thread_states()) || !self.is_running(id);
+        wait_until(&format!("node {id} to pause"), is_paused)
     }
 
     pub fn resume(&self, id: u32) -> Result<()> {

@@ -38,6 +38,14 @@ impl Process {
         status(self.pid).is_some_and(|now| !now.is_gone && Some(now.started_at) == self.started_at)
     }
 
+    /// The state of each thread: `T` if it is stopped, and `D` if it waits for a disk.
+    pub fn thread_states(&self) -> Vec<char> {
+        let threads =
+            procfs::process::Process::new(self.pid.cast_signed()).and_then(|it| it.tasks());
+        let stats = threads.into_iter().flatten().flatten().flat_map(|it| it.stat());
+        stats.map(|it| it.state).collect()
+    }
+
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.as_mut()?.try_wait().ok()?
     }

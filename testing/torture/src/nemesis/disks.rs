@@ -1,6 +1,5 @@
 //! The faults that work on what a node keeps on its disks.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -80,8 +79,7 @@ impl Nemesis {
     }
 
     fn while_paused(&self, id: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.cluster.pause(id)?;
-        wait_until_still(self.cluster.node(id).pid)?;
+        self.cluster.hold_still(id)?;
         work()?;
         self.cluster.resume(id)
     }
@@ -97,15 +95,4 @@ impl Nemesis {
         let (http, index) = (&self.cluster.node(disk.node).http, disk.index.to_string());
         self.hawser(&[&["fault", "--http", http, "--disk", &index], what].concat())
     }
-}
-
-/// A thread that has been told to stop first finishes the write that it is in.
-fn wait_until_still(pid: u32) -> Result<()> {
-    let is_still = |thread: fs::DirEntry| {
-        let status = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        status.rsplit_once(") ").is_none_or(|(_, fields)| fields.starts_with(['T', 'Z']))
-    };
-    wait_until("a paused node to be still", || {
-        fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().all(is_still)
-    })
 }
