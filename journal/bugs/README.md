@@ -463,6 +463,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Not fixed: no bug, or beyond any cure
 
+- [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
+- [A test's paused broker answered](paused-broker-answers.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md), by a fault of its own
@@ -500,4 +502,3 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
 - [A restored topic has the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
-- [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)

@@ -31,6 +31,8 @@ const VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;
 /// Longer than any fault, so that nothing may fence the writer.
 const TRANSACTION_TIMEOUT_MS: i32 = 600_000;
+/// After so many aborts in a row the writer does its best to commit, since it must show progress.
+const MOST_CARELESS_ABORTS: u64 = 2;
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
 
@@ -70,12 +72,15 @@ pub(super) async fn run(site: Site, number: usize) {
 
 async fn work(site: &Site, id: &str) -> Result<()> {
     let mut writer = Latecomer::start(site, id).await?;
+    let mut aborts = 0;
     for number in (1..).take_while(|_| !site.is_stopping()) {
         let transaction = Tag::new(id, number);
-        let commits = writer.write(&transaction).await?
-            && writer.send_offset(number).await?
-            && rand::random_ratio(3, 4);
+        let is_careless = aborts < MOST_CARELESS_ABORTS;
+        let commits = writer.write(&transaction, is_careless).await?
+            && writer.send_offset(number, is_careless).await?
+            && !(is_careless && rand::random_ratio(1, 4));
         writer.end(commits).await?;
+        aborts = if commits { 0 } else { aborts + 1 };
         let outcome = if commits { Outcome::Committed } else { Outcome::Aborted };
         site.pen.write(Event::TransactionEnded { transaction, outcome });
         let number = writer.committed_offset().await?;
@@ -109,7 +114,7 @@ impl Latecomer {
     }
 
     /// Sends a batch to each partition. False if it has given up on one.
-    async fn write(&mut self, transaction: &Tag) -> Result<bool> {
+    async fn write(&mut self, transaction: &Tag, is_careless: bool) -> Result<bool> {
         let topic = AddPartitionsToTxnTopic::default()
             .with_name(topic_name(LEDGER))
             .with_partitions(self.lanes.iter().map(|it| it.partition.index).collect());
@@ -130,7 +135,7 @@ impl Latecomer {
             loop {
                 match channel.send(std::slice::from_ref(&batch)).await[0] {
                     Answer::Written { base } => break batch.note_acked(&self.site.pen, base),
-                    Answer::MaybeWritten if gives_up() => {
+                    Answer::MaybeWritten if is_careless && gives_up() => {
                         *is_reused = true;
                         return Ok(false);
                     }
@@ -150,7 +155,7 @@ impl Latecomer {
     }
 
     /// False if it has given up.
-    async fn send_offset(&mut self, number: u64) -> Result<bool> {
+    async fn send_offset(&mut self, number: u64, is_careless: bool) -> Result<bool> {
         let request = AddOffsetsToTxnRequest::default()
             .with_transactional_id(TransactionalId(text(&self.id)))
             .with_producer_id(self.stamp.producer.into())
@@ -173,7 +178,7 @@ impl Latecomer {
                 .group
                 .ask(VERSION, request.clone(), |it| it.topics[0].partitions[0].error_code);
             let is_stored = attempt.await?.is_some();
-            if is_stored || gives_up() {
+            if is_stored || is_careless && gives_up() {
                 return Ok(is_stored);
             }
         }
