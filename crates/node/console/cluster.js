@@ -55,7 +55,8 @@ function digestBroker(broker, stats) {
 }
 
 /** Rates the cluster's health by the same rules as `hawser status`. */
-function judge({ totals, brokers, disks, missing_controllers, transactions }) {
+function judge(cluster) {
+  const { totals, brokers, disks, missing_controllers, full_controllers, transactions } = cluster;
   const tally = (items, state) => sum(items, (item) => item.state === state);
   const troubles = [
     [totals.offline, "partition", "offline"],
@@ -63,6 +64,7 @@ function judge({ totals, brokers, disks, missing_controllers, transactions }) {
     [tally(brokers, "Fenced"), "broker", "down"],
     [tally(brokers, "Stopping"), "broker", "stopping"],
     [missing_controllers.length, "controller", "missing"],
+    [full_controllers.length, "controller", "short of disk space"],
     ...["Failed", "Stalled", "Starved", "Full", "Absent"].map((state) => [
       tally(disks, state),
       "disk",
@@ -78,7 +80,13 @@ function judge({ totals, brokers, disks, missing_controllers, transactions }) {
   if (totals.offline + totals.under_min_isr > 0) {
     return { tone: "bad", title: "Partly unavailable", words };
   }
+  if (cluster.metadata_wait) {
+    return { tone: "warn", title: "Degraded", words: cluster.metadata_wait.text };
+  }
   if (found.length > 0) return { tone: "warn", title: "Degraded, taking all writes", words };
+  if (cluster.is_provisional) {
+    return { tone: "good", title: "Healthy so far", words: "Gaps are still being checked" };
+  }
   const alone = totals.unprotected
     ? `; ${count(totals.unprotected, "partition")} with replication factor 1`
     : "";

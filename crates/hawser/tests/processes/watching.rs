@@ -28,6 +28,22 @@ fn cluster_with_a_lagging_group(shape: Builder, assigned: &[u32]) -> Result<Clus
 }
 
 #[test]
+fn the_console_does_not_call_a_cluster_healthy_whose_controller_is_full() -> Result<()> {
+    let mut browser = Browser::start()?;
+    let shape = Cluster::builder().brokers(1).controllers(1);
+    let cluster = shape.set("testing.fault_injection", true).start()?;
+    browser.open(&format!("http://{}/", cluster.node(1).http))?;
+    browser.expect(".verdict", &["Healthy", "Every replica is in sync"])?;
+
+    cluster.node(1001).post("/fault", &json!({ "fault": "full" }))?;
+
+    browser.expect(".verdict", &["Degraded", "1 controller short of disk space"])?;
+    cluster.node(1001).post("/fault", &json!({ "fault": "heal" }))?;
+    browser.expect(".verdict", &["Healthy"])?;
+    cluster.finish()
+}
+
+#[test]
 fn the_console_shows_a_cluster_lose_a_broker_and_then_its_controller() -> Result<()> {
     let mut browser = Browser::start()?;
     let cluster =
