@@ -13,6 +13,9 @@ which a full disk refuses. It forgot the place when the compaction marks changed
 | journal each mark and each clearing | Only reasoned about. A full disk could do neither, and a crash before the report would still lose the mark |
 | a successful read gives the range back to its place, in the catalog alone | Used. A crash before the next checkpoint brings the mark back, and the first round of rereading clears it again |
 
+A crash before the next checkpoint used to forget a mark that had been reported. Holding the report for that checkpoint would put the repair off by seconds on a slow disk.
+And the journal cannot hold the mark itself, since replay gives segments other ids and undoes their sorting. So it holds only the offsets, which recovery reads again.
+
 A mark is narrowed whenever some of its offsets are stored. So what it covers is exactly what the log would hold without the damage, and compaction need not drop it.
 Rounds of rereading are eight seconds apart, or eight times as long as one takes. They used to back off to an hour, during which the status offered to give up an intact record.
 A marker's body holds nothing that its header does not, so readers make it again, and a fill stores only what it is given.

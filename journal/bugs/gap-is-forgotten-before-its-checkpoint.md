@@ -1,13 +1,13 @@
-# A crash just after a corrupt batch is found forgets it until it is read again
+# A crash just after a corrupt batch was found forgot it until it was read again
 
-Open in part: the replica passes for complete meanwhile. The loss of data by a removal (P39) is fixed. What is left of [a restart that hid a gap](restart-hides-a-gap-from-a-removal.md). Found by reading that fix.
+Fixed. It could lose data by a removal (P39). What was left of [a restart that hid a gap](restart-hides-a-gap-from-a-removal.md). Found by reading that fix.
 
-**How it shows.** A broker finds a corrupt batch and reports the gap, but stops before a checkpoint has it. After its restart it passes for complete until the batch is read again, like any replica whose corruption nobody has met yet. An absent broker with the only intact copy can then be removed.
-At feature level 3 that checkpoint is begun at once, so the broker must stop within moments, or its disk have no room for one. At level 2 it comes only once a journal file is sealed.
+**How it showed.** A broker found a corrupt batch and reported the gap, but stopped before a checkpoint had it. After its restart it passed for complete, and an absent broker with the only intact copy could be removed.
 
-**Cause.** A gap is reported before it is durable. At level 2 no checkpoint is asked for, on purpose: it cannot say where the batches lay, so it would give up for good those of a sector that was unreadable only for a while.
+**Cause.** A gap was reported before it was durable.
 
-**Fix.** `remove-broker` succeeds only once the broker's replicas have been rebuilt, which reads every record from the others. Until then the status says to keep its disks, and names it at a gap. A crash can still forget a mark, which is then like damage that nobody has read. [Why.](../marks-of-damage.md)
+**Fix.** The gap's offsets go into the next group commit, and are reported after it. Recovery reads them again. And `remove-broker` succeeds only once the broker's replicas have been rebuilt, which reads every record from the others. [Why.](../marks-of-damage.md)
 
-**Tests.** `the_removal_of_a_broker_does_not_end_while_it_has_a_record_that_no_other_can_read`. `so_does_one_that_was_reported_just_before_a_crash` is expected to fail.
-Holding the report back until the checkpoint would pass it, but a crash would forget the mark all the same.
+**Cost.** A report is later by one group commit. A disk with no space for that reports at once, and so may forget the gap, since it can store nothing.
+
+**Tests.** `so_does_one_that_was_reported_just_before_a_crash` failed before. Also `no_crash_forgets_a_reported_gap_even_on_a_full_disk` and `the_removal_of_a_broker_does_not_end_while_it_has_a_record_that_no_other_can_read`.

@@ -57,8 +57,10 @@ pub struct Catalog {
     /// The logs that still have the batches from a corrupt uncommitted one on, each with that batch's
     /// offset. To the broker they end there, so they are truncated before it next changes their end.
     pub severed: BTreeMap<ReplicaId, Offset>,
-    /// The ranges that have been found corrupt or readable again, until the broker has been told.
+    /// The ranges that have been found corrupt or readable again, until the journal takes them.
     pub unreported: Vec<Completion>,
+    /// The ranges of the [`LogEntry::Suspect`]s that have been replayed, until recovery has read them.
+    pub suspects: Vec<(ReplicaId, Range<Offset>)>,
     /// Whether damage has been marked or cleared since the last checkpoint.
     pub has_new_marks: bool,
     /// Files that nothing refers to any more, until maintenance has removed them.
@@ -266,6 +268,11 @@ impl Catalog {
             LogEntry::Stored(_, segment) => {
                 self.retire_file_id(segment.id);
                 self.growing.retain(|&name| name != segment.name(replica_id));
+            }
+            // The replica may have been deleted since.
+            &LogEntry::Suspect(start, end) => {
+                self.suspects.extend(self.is_replaying.then_some((replica_id, start..end)));
+                return Ok(());
             }
             LogEntry::LostTail(_) => self.contents.lost_tails.push(replica_id),
             _ => {}

@@ -11,6 +11,7 @@
 
 mod aside;
 mod brake;
+mod findings;
 mod order;
 mod request;
 pub mod rewrite;
@@ -173,16 +174,24 @@ impl Commits {
         self.space == Space::None
     }
 
+    /// A checkpoint that does not fit holds up writes as surely as a journal that cannot grow.
+    pub fn is_read_only(&self, catalog: &Catalog, allocator: &Allocator) -> bool {
+        self.is_out_of_space() || allocator.was_refused() && self.waits_for_checkpoint(catalog)
+    }
+
     /// Whether what is left of the open file should be kept for trims and deletes.
     pub fn is_nearly_out_of_space(&self, catalog: &Catalog) -> bool {
         self.space != Space::Enough && self.is_nearly_used_up(catalog)
     }
 
-    /// A file is sealed with some room left, so that small changes still fit if that fails.
-    fn is_nearly_used_up(&self, catalog: &Catalog) -> bool {
+    /// A file is sealed with this much room left, so that small changes still fit if that fails.
+    fn kept_room(catalog: &Catalog) -> Size {
         let least = Size::least(&catalog.options);
-        let rest = Size { journal: least.journal / 8, outline: least.outline / 8 };
-        !self.open.fits(catalog.head().byte, self.first_size() + rest)
+        Size { journal: least.journal / 8, outline: least.outline / 8 }
+    }
+
+    fn is_nearly_used_up(&self, catalog: &Catalog) -> bool {
+        !self.open.fits(catalog.head().byte, self.first_size() + Self::kept_room(catalog))
     }
 
     /// Whether recovery's own writes are still waiting for space.

@@ -59,8 +59,10 @@ pub struct Outcome {
 }
 
 impl Machine {
-    pub fn new(catalog: Catalog, commits: Commits, maintenance: Maintenance) -> Self {
+    pub fn new(mut catalog: Catalog, mut commits: Commits, maintenance: Maintenance) -> Self {
         let allocator = Allocator::new(&catalog, commits.open_file_bytes());
+        // Recovery has reported these itself.
+        commits.record_suspects(&std::mem::take(&mut catalog.unreported), &catalog, &allocator);
         Self {
             catalog,
             allocator,
@@ -196,7 +198,7 @@ impl Machine {
         match queue {
             WorkQueue::Journal => {
                 // This queue also answers fills, so it alone can report corruption in their order.
-                out.append(&mut self.catalog.unreported);
+                self.commits.take_findings(&mut self.catalog, &self.allocator, out);
                 self.allocator.report(out);
                 self.commits
                     .next_job(&mut self.catalog, &self.allocator, &self.pacer, now.instant)

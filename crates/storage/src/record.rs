@@ -81,6 +81,9 @@ pub enum LogEntry {
     /// A segment's fsynced file now holds the offsets from this one to its end, backfilled or
     /// compacted, in place of whatever did.
     Stored(Offset, Box<Segment>),
+    /// The committed batches between these offsets were found corrupt. Recovery reads them again,
+    /// since only a checkpoint can say where they lay.
+    Suspect(Offset, Offset),
 }
 
 hawser_format::schema! {
@@ -98,7 +101,7 @@ hawser_format::schema! {
         6 SaveDelta(at: Offset), 7 Skip(to: Offset), 8 Trim(start: Offset),
         9 Forget(before: Offset), 10 Mark(marks: CompactionMarks), 11 LostTail(end: Offset),
         12 Stored(from: Offset, segment: Box<Segment>),
-        16 SavePage(number: u32),
+        13 Suspect(start: Offset, end: Offset), 16 SavePage(number: u32),
     }
 }
 

@@ -115,7 +115,6 @@ pub fn open(
     verify::check_files(&files, &mut catalog, &listed, abandoned)?;
     let lost_tails = verify::load_tails(&files, &mut catalog)?;
     let recovered = Recovered { rows, ..report::report(&files, &mut catalog, checkpointed)? };
-    catalog.unreported.clear();
     collect_garbage(listed, &mut catalog);
     if catalog.contents.lossy || catalog.contents.damaged_end {
         set_unknown_segments_aside(&open, &mut catalog);

@@ -26,6 +26,8 @@ pub struct Request {
     writes: Option<(Writes, Ticket)>,
     /// What the broker is told once background work is durable.
     answers: Vec<Completion>,
+    /// Damage that has been marked or cleared. It is reported ahead of the request's other results.
+    pub findings: Vec<Completion>,
     /// Batches to copy to files of their own first.
     pub asides: Vec<(ReplicaId, Vec<Batch>)>,
 }
@@ -40,6 +42,11 @@ impl Request {
     pub fn internal(records: Vec<Record>, answer: Option<Completion>) -> Self {
         let (size, answers) = (Size::of(&records), Vec::from_iter(answer));
         Self { records, size, answers, ..Self::default() }
+    }
+
+    /// An empty request, which completes no other than this one did.
+    pub fn after(serial: Serial) -> Self {
+        Self { serial, ..Self::default() }
     }
 
     pub fn setting_aside(replica_id: ReplicaId, batches: Vec<Batch>) -> Self {
@@ -71,6 +78,7 @@ impl Request {
     /// Applies and answers the request, which has become durable.
     pub fn apply(self, catalog: &mut Catalog, layout: &Layout, out: &mut Vec<Completion>) {
         catalog.apply(self.records, layout).unwrap_or_else(|illegal| panic!("{illegal}"));
+        out.extend(self.findings);
         let position = catalog.contents.position;
         out.extend(self.writes.map(|(_, ticket)| Completion::Durable { ticket, position }));
         for answer in self.answers {

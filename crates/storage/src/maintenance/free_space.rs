@@ -23,10 +23,7 @@ pub struct FreeSpace {
 
 impl FreeSpace {
     pub fn review(&mut self, cx: &mut Context) {
-        // A checkpoint that does not fit holds up writes as surely as a journal that cannot grow.
-        let is_checkpoint_stuck =
-            cx.allocator.was_refused() && cx.commits.waits_for_checkpoint(cx.catalog);
-        if cx.commits.is_out_of_space() || is_checkpoint_stuck {
+        if cx.commits.is_read_only(cx.catalog, cx.allocator) {
             self.release_early(cx);
         }
         // Until a trim is journaled, a crash leaves its replica with a gap, so it should not become

@@ -20,7 +20,8 @@ use crate::walk::{Flow, Purpose, Walk};
 /// Only this many of the newest files, of the journal and of each replica, have their size checked.
 const MEASURED_FILES: usize = 4;
 
-/// Turns what is missing from files that are gone or too short into gaps.
+/// Turns into gaps what is missing from files that are gone or too short, and what the journal names
+/// as suspect and is still corrupt.
 pub fn check_files(
     files: &Files,
     catalog: &mut Catalog,
@@ -57,6 +58,12 @@ pub fn check_files(
         }
     }
     corruption.into_iter().for_each(|corruption| catalog.lose(corruption));
+    for (replica_id, range) in std::mem::take(&mut catalog.suspects) {
+        if let Some(log) = catalog.logs().get(&replica_id) {
+            let range = range.start..range.end.min(log.committed);
+            walk_past_gaps(files, catalog, replica_id, range, Purpose::Reading, &mut drop)?;
+        }
+    }
     suspects.into_iter().try_for_each(|(replica_id, range)| {
         walk_past_gaps(files, catalog, replica_id, range, Purpose::FindingGaps, &mut drop)
     })

@@ -129,9 +129,8 @@ fn any_number_of_sectors_that_can_be_read_again_cost_nothing() {
         rig.save(END, &LARGE_STATE);
         rig.checkpoint();
         let sectors = Vec::from_iter((20..END).step_by(40).map(|it| rig.find(place, it)));
-        let intact = BTreeMap::from_iter(
-            rig.files(place).into_iter().map(|it| (it.clone(), rig.contents(&it))),
-        );
+        let intact =
+            BTreeMap::from_iter(sectors.iter().map(|(it, _)| (it.clone(), rig.contents(it))));
         sectors.iter().for_each(|(name, at)| rig.memory.spoil_block(name, *at));
         (20..END).step_by(40).for_each(|it| assert!(rig.read(it..it + 1).is_err()));
         rig.save(END, b"a reason for a checkpoint");

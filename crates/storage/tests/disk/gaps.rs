@@ -1,10 +1,11 @@
 //! Which gaps a disk still knows of after a restart.
 
+use hawser_model::Offset;
 use hawser_storage::fs::{Access, FileSystem};
-use hawser_storage::{ReadError, WorkQueue};
+use hawser_storage::{Change, ReadError, SavedState, WorkQueue};
 
 use crate::corrupt::{A_PASS_OF_THE_SCRUB, settled};
-use crate::rig::{PLACES, Rig, batches, offsets, quiet};
+use crate::rig::{PLACES, REPLICA, Rig, batches, offsets, quiet};
 
 #[test]
 fn a_gap_that_a_reader_has_found_outlasts_a_restart() {
@@ -34,9 +35,7 @@ fn so_does_one_that_recovery_has_found() {
     assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
 }
 
-// A known bug: journal/bugs/gap-is-forgotten-before-its-checkpoint.md
 #[test]
-#[should_panic(expected = "the gap is forgotten")]
 fn so_does_one_that_was_reported_just_before_a_crash() {
     let mut rig = settled(Rig::keeping_in(".segment", quiet()));
     rig.corrupt_record(".segment", 20);
@@ -45,6 +44,57 @@ fn so_does_one_that_was_reported_just_before_a_crash() {
     assert_eq!(rig.take_corruption(), [offsets(20..21)]);
 
     assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)], "the gap is forgotten");
+}
+
+#[test]
+fn no_crash_forgets_a_reported_gap_even_on_a_full_disk() {
+    for (place, is_full) in PLACES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut outcomes = Vec::new();
+        for operations in 0..20 {
+            let mut rig = settled(Rig::keeping_in(place, quiet()));
+            rig.corrupt_record(place, 20);
+            assert_eq!(rig.read_at_once(0..60), Err(ReadError::Missing));
+            if is_full {
+                rig.take_all_free_space();
+            }
+            rig.memory.die_after(operations);
+            rig.run();
+            let is_reported = !rig.take_corruption().is_empty();
+
+            let missing = rig.restart().replicas.remove(0).missing;
+
+            assert!(!is_reported || missing == [offsets(20..21)], "{place}, {operations}");
+            outcomes.push(is_reported);
+        }
+        assert!(outcomes.contains(&false) && outcomes.contains(&true));
+    }
+}
+
+#[test]
+fn nor_one_that_recovery_has_found_if_the_next_recovery_has_less_to_read() {
+    let mut rig = Rig::new();
+    rig.append(0..60);
+    rig.checkpoint();
+    rig.corrupt_record(".segment", 20);
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
+    let state = SavedState::Full("state".into());
+    rig.queue(vec![Change::Save { replica_id: REPLICA, at: Offset::new(60), state }]);
+    while rig.work(WorkQueue::Journal) {}
+
+    assert_eq!(rig.restart().replicas[0].missing, [offsets(20..21)]);
+}
+
+#[test]
+fn a_disk_that_can_write_nothing_still_reports_a_gap() {
+    let mut rig = settled(Rig::new());
+    rig.memory.set_capacity(Some(0));
+    rig.append(60..2000);
+    rig.corrupt_record(".segment", 20);
+
+    assert_eq!(rig.read(0..60), Err(ReadError::Missing));
+
+    assert!(!rig.is_all_durable());
+    assert_eq!(rig.take_corruption(), [offsets(20..21)]);
 }
 
 fn is_read_once_its_file_is_put_back(place: &str, is_missing_at_start: bool) -> bool {
