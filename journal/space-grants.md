@@ -30,6 +30,13 @@ how much of the reserve and the free space together a write must leave. So no jo
 - **That a lock could guard the reserve.** The model test runs one queue within another's I/O, and hung at once. The threads may now race, as two disks on one file system must anyway.
 - **That a tick is soon enough to refill the reserve.** Another program then gets what each removal frees. Refilled within the removal's job, the disk sorts its whole journal although that program takes every free byte after every job.
 
-## What is left
+## A checkpoint that outgrows the reserve
 
-A checkpoint takes about 200 bytes for each gap. Gaps that are found after the disk has filled can outgrow the reserve: see [the bug](bugs/gaps-keep-a-disk-full.md).
+A checkpoint takes about 200 bytes for each gap, and gaps can be [found after the disk has filled](bugs/gaps-keep-a-disk-full.md). No journal file was freed without a checkpoint. Only the last option was built.
+
+| Option | |
+|---|---|
+| Smaller marks, or a compressed checkpoint | Only moves the limit |
+| Merge neighbouring gaps | Hides intact batches, which the status would then offer to give up |
+| Leave marks out of a checkpoint that does not fit | Fails once sorting has passed them, since only the mark then knows the place |
+| Punch out deleted batches without a checkpoint | No recovery needs them, whatever made the checkpoint grow. It frees only whole blocks |

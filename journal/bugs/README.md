@@ -75,6 +75,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`remove-broker` removed the only complete replica, and the status advised that as no loss](removal-ignores-the-gaps-of-others.md)
 - [`remove-broker` removed the only complete replica if no other replica ran, and the active controller had no report of their gap](removal-misses-a-gap-while-no-replica-runs.md)
 - [`remove-broker` removed the only complete replica after the one with a gap had restarted](restart-hides-a-gap-from-a-removal.md)
+- [A crash just after a corrupt batch was found forgot it until it was read again](gap-is-forgotten-before-its-checkpoint.md)
 - [A replica was cut back to a holder whose disk was older still](replica-cut-back-to-an-older-holder.md)
 - [Brokers deleted acknowledged topics when the controllers' metadata had gone back](restored-controllers-delete-topics.md)
 - [Restored controllers used offsets again if their first leader was replaced before its first decision](successor-misses-a-restart-of-the-quorum.md)
@@ -451,6 +452,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A consumer of @platformatic/kafka died at a change of leader](follower-refused-a-fetch-without-a-rack.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
+- [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
@@ -494,8 +496,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
-- [A crash just after a corrupt batch is found forgets it until it is read again](gap-is-forgotten-before-its-checkpoint.md)
-- [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [After a promotion, records that were copied from a Hawser are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)

@@ -144,6 +144,12 @@ impl Log {
         committed.chain(self.uncommitted.front().map(|it| it.position)).min().map(|it| it.file)
     }
 
+    /// Every batch before this offset has been trimmed, forgotten or never held.
+    pub fn first_needed(&self) -> Offset {
+        let held = self.history.segments().values().map(|it| it.start);
+        held.chain(self.lost.iter().map(|it| it.start)).fold(self.committed, Ord::min)
+    }
+
     pub fn files(&self, replica_id: ReplicaId) -> impl Iterator<Item = Name> {
         let lost = self.lost.iter().filter_map(Lost::segment_file);
         let segments = self.history.segments().keys().copied().chain(lost);

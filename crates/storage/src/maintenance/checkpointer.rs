@@ -19,7 +19,7 @@ use hawser_model::{Instant, ReplicaId};
 
 use super::context::Context;
 use super::holes::{self, Holes};
-use crate::catalog::{Log, Survey};
+use crate::catalog::{Log, Punched, Survey};
 use crate::checkpoint::CheckpointFiles;
 use crate::files::Files;
 use crate::folder::Label;
@@ -42,8 +42,8 @@ pub struct Checkpointer {
     rests_until: Instant,
     step: Option<Step>,
     /// The journal files that the catalog has dropped, until a checkpoint has been written. Each comes
-    /// with whether it can be reused, which one with holes cannot.
-    freed: Vec<(JournalId, bool)>,
+    /// with its end, and its holes.
+    freed: Vec<(JournalId, u64, Option<Punched>)>,
     pub holes: Holes,
 }
 
@@ -112,9 +112,9 @@ impl Checkpointer {
         let survey = Survey::of(cx.catalog);
         let holes = self.holes.plan(&survey, cx);
         for unused in survey.unused {
-            let end = cx.catalog.contents.sealed.remove(&unused);
+            let end = cx.catalog.contents.sealed.remove(&unused).expect("it was surveyed");
             let punched = cx.catalog.contents.punched.remove(&unused);
-            self.freed.push((unused, punched.is_none_or(|it| Some(it.bytes) == end)));
+            self.freed.push((unused, end, punched));
         }
         let bytes = self.files.encode(&self.label, &cx.catalog.contents);
         Job::Catalog { files: self.files, bytes, head, holes }
@@ -158,12 +158,25 @@ impl Checkpointer {
                     self.rests_until = cx.now.instant + options.tick * grace as u32;
                     (cx.commits.checkpointed, cx.commits.grace_files) = (head, grace as usize);
                     cx.allocator.checkpoint_bytes = bytes.len() as u64;
-                    for (id, _) in self.freed.extract_if(.., |(_, is_whole)| !*is_whole) {
+                    // A file with holes cannot be reused.
+                    let with_holes = (self.freed).extract_if(.., |(_, end, punched)| {
+                        punched.is_some_and(|it| it.bytes != *end)
+                    });
+                    for (id, ..) in with_holes {
                         cx.catalog.garbage.extend([Name::Index(id), Name::Journal(id)]);
                     }
                     let freed = self.freed.drain(..).map(|it| Name::Journal(it.0)).chain(outlines);
                     cx.commits.spares.extend(freed.map(|name| (name, cx.now.instant)));
                     self.holes.begin(holes);
+                } else {
+                    let contents = &mut cx.catalog.contents;
+                    for (id, end, punched) in
+                        self.freed.extract_if(.., |it| it.0 < cx.commits.checkpointed)
+                    {
+                        contents.sealed.insert(id, end);
+                        contents.punched.extend(punched.map(|it| (id, it)));
+                    }
+                    self.holes.begin_without_checkpoint(cx);
                 }
             }
         }

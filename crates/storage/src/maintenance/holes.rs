@@ -1,10 +1,11 @@
 //! Punches holes in the journal files that are kept only for settled or corrupt batches. That erases
 //! the batches around those once they have been sorted or deleted, and frees their space without a copy.
+//! While a checkpoint does not fit, any file gets holes for what has been deleted, which takes no space.
 //!
 //! # Invariant
 //!
 //! A hole covers only what the file's index shows to be no batch that is needed, and only once a
-//! checkpoint needs nothing else in the file. What a sealed file is needed for never grows.
+//! recovery would not need it either. What a sealed file is needed for never grows.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -22,6 +23,9 @@ use crate::name::{JournalId, Name};
 use crate::pacer::Cost;
 use crate::segment::Unsorted;
 
+/// No survey finds so many, so the file is still due for an ordinary round.
+const UNCOUNTED_SPANS: u64 = u64::MAX;
+
 #[derive(Default)]
 pub struct Holes {
     /// Whether the last survey found files to punch, and whether that is urgent.
@@ -30,9 +34,11 @@ pub struct Holes {
     /// Segments expire one after another, and a file may soon be free as a whole. So rounds are spaced.
     next_round_at: Instant,
     round: Option<Plan>,
+    /// The first offset that each log still needed, when a round last began without a checkpoint.
+    released_before: Option<Vec<(ReplicaId, Offset)>>,
 }
 
-/// One round, as of a checkpoint.
+/// One round.
 pub struct Plan {
     /// Each with the number of spans that it lies in.
     files: VecDeque<(JournalId, u64)>,
@@ -96,6 +102,28 @@ impl Holes {
     /// The plan's checkpoint has been written.
     pub fn begin(&mut self, plan: Option<Plan>) {
         self.round = self.round.take().or(plan);
+    }
+
+    /// A checkpoint did not fit. What has been sorted since the last one must stay, but no recovery
+    /// needs what has been trimmed or deleted, unless it replays or mends that file.
+    pub fn begin_without_checkpoint(&mut self, cx: &Context) {
+        let starts = cx.catalog.logs().iter().map(|(&id, log)| (id, log.first_needed()));
+        let starts = Vec::from_iter(starts);
+        if self.round.is_some() || self.released_before.as_ref() == Some(&starts) {
+            return;
+        }
+        let place = Unsorted::between(JournalId(0).at(0), cx.catalog.head());
+        let needs = starts.iter().map(|&(replica_id, start)| Need {
+            replica_id,
+            place,
+            offsets: start..Offset::MAX,
+            is_corrupt: false,
+        });
+        let files = cx.catalog.contents.sealed.range(..cx.commits.checkpointed).map(|it| *it.0);
+        let files = files.filter(|it| !cx.catalog.outlined.contains(it));
+        let files = files.map(|it| (it, UNCOUNTED_SPANS)).collect();
+        self.round = Some(Plan { files, needs: needs.collect() });
+        self.released_before = Some(starts);
     }
 
     pub fn has_work(&self) -> bool {

@@ -431,9 +431,9 @@ fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_jour
     assert!(!rig.is_full(), "the disk is still full");
 }
 
-/// Deletes a quarter of a full disk on which the batches at `corrupt` have become gaps. The disk has
+/// A full disk on which the batches at `corrupt` have become gaps. The disk has
 /// about 80,000 offsets, and 750 in each journal file.
-fn delete_beside_gaps(corrupt: impl Iterator<Item = u64>) -> Rig {
+fn full_with_gaps(corrupt: impl Iterator<Item = u64>) -> Rig {
     let (mut rig, corrupt) = (shared_disk(32 * MIB), BTreeSet::from_iter(corrupt));
     rig.write_until_full(Duration::ZERO, |rig, n| write_both(rig, n, (750, 250)));
     for name in rig.files(".journal") {
@@ -447,6 +447,12 @@ fn delete_beside_gaps(corrupt: impl Iterator<Item = u64>) -> Rig {
     }
     rig.take_all_free_space();
     corrupt.iter().for_each(|&it| assert!(rig.read_at_once(it..it + 1).is_err()));
+    rig
+}
+
+/// Deletes a quarter of that disk.
+fn delete_beside_gaps(corrupt: impl Iterator<Item = u64>) -> Rig {
+    let mut rig = full_with_gaps(corrupt);
     rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
     rig.pass(6 * A_WHILE);
     rig
@@ -457,11 +463,45 @@ fn a_delete_frees_a_full_disk_although_its_later_journal_files_have_gaps() {
     assert!(!delete_beside_gaps((50_000..66_000).step_by(750)).is_full());
 }
 
-// A known bug: journal/bugs/gaps-keep-a-disk-full.md
 #[test]
-#[should_panic(expected = "the disk is still full")]
 fn so_it_does_if_they_have_thousands() {
     assert!(!delete_beside_gaps((50_000..66_000).step_by(2)).is_full(), "the disk is still full");
+}
+
+#[test]
+fn the_holes_that_make_room_for_their_checkpoint_cost_no_other_batch_whenever_the_power_fails() {
+    for operations in [0, 30, 100, 300, 1000, u64::MAX / 2] {
+        let mut rig = full_with_gaps((50_000..66_000).step_by(2));
+        rig.pass(rig.options.tick * 3);
+        let trim = Change::Trim { replica_id: REPLICA, start: Offset::new(5000) };
+        rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }, trim]);
+        rig.memory.die_after(operations);
+        rig.pass(rig.options.tick * 5);
+
+        assert!(!rig.restart().lossy);
+        for intact in [5000..50_000, 50_001..50_002, 66_000..68_000] {
+            let read = rig.read_at_once(intact.clone());
+            assert!(
+                read == Ok(batches(intact.clone())),
+                "{operations}, {intact:?}: {:?}",
+                read.err()
+            );
+        }
+    }
+}
+
+#[test]
+fn a_delete_frees_a_full_disk_whose_oldest_journal_files_have_thousands_of_gaps() {
+    let mut rig = full_with_gaps((0..16_000).step_by(2));
+    rig.queue(vec![Change::Delete { replica_id: NEIGHBOUR }]);
+
+    // Each gap takes jobs of its own, more than `Rig::pass` allows for.
+    for _ in 0..30 {
+        rig.now.instant = rig.now.instant + rig.options.tick;
+        while WorkQueue::ALL.into_iter().any(|it| rig.work(it)) {}
+    }
+
+    assert!(!rig.is_full(), "the disk is still full");
 }
 
 #[test]
