@@ -121,6 +121,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
 - [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)
 - [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
@@ -498,7 +499,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
-- [After a promotion, records that were copied from a Hawser are kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
 - [A restored topic has the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)

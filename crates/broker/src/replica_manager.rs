@@ -140,7 +140,7 @@ impl ReplicaManager {
         if run.passes_deletion {
             leader.abort_in_hole(log, &mut run.batches, now);
         }
-        leader.append_copied(log, run.batches, run.is_dated, now)
+        leader.append_copied(log, run.batches, &run.dating, now)
     }
 
     /// Waits until the batch that ends at offset `last` is committed, or is in doubt.

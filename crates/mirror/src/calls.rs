@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
-use hawser_protocol::batch::{Batch, Likeness};
+use hawser_protocol::batch::{Batch, Dating, Likeness};
 
 use crate::comparison::Excerpt;
 
@@ -55,8 +55,7 @@ pub struct Run {
     pub passes_deletion: bool,
     /// Whether it lacks any record that may have cancelled an earlier one of the copy.
     pub has_holes: bool,
-    /// Whether the source's retention goes by the records' timestamps alone, as Kafka's does.
-    pub is_dated: bool,
+    pub dating: Dating,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,7 +72,7 @@ pub struct CopiedLog {
 pub struct LastBatch {
     /// `None` if it only fills the offsets before the source's first record.
     pub source_epoch: Option<LeaderEpoch>,
-    /// How long ago it was copied.
+    /// How long ago the source appended it.
     pub age: Duration,
     pub likeness: Likeness,
 }

@@ -187,9 +187,9 @@ impl Fetcher {
         it.is_blank = log.end == Offset::ZERO && it.task.was_trimmed;
         it.source_start = Offset::ZERO;
         let known = lags.get(&it.task.led.partition);
-        let appended_at = log.last.map(|last| now - last.age);
-        it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
         it.log.last.take_if(|last| last.source_epoch.is_none());
+        let appended_at = it.log.last.map(|last| now - last.age);
+        it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
         let is_outdated = it.last_epoch > Some(it.task.source_epoch);
         it.outdated_since = it.outdated_since.or(Some(now)).filter(|_| is_outdated);
         let (outdated_for, last) = (it.outdated_since.map(|since| now - since), it.last_offset());

@@ -82,6 +82,11 @@ impl ClusterNow {
         (self.earliest - stamp).saturating_add(added)
     }
 
+    /// The stamp for something that has this age already. An outage that is over adds nothing to that.
+    pub fn stamp_aged(self, age: Duration) -> Timestamp {
+        self.adjustments.outage.postpone(self.latest - age)
+    }
+
     /// How long it is until records are older than `age`, given the last one's stamp and, if it is known,
     /// their greatest timestamp.
     pub fn until_expiry(
@@ -166,6 +171,14 @@ mod tests {
         let (suspension, outage) = (interruption(950, 100), interruption(900, 5000));
         let adjustments = AgeAdjustments { suspension, outage, ..Default::default() };
         assert_eq!([700, 850, 940, 960].map(|it| age_s(adjustments, it)), [5200, 50, 50, 40]);
+    }
+
+    #[test]
+    fn what_is_copied_after_an_outage_does_not_age_by_it() {
+        let adjustments = AgeAdjustments { outage: interruption(900, 300), ..Default::default() };
+        let now = ClusterNow { adjustments, ..ClusterNow::exactly(Instant::default(), at(1000)) };
+        let age_s = |told_s| now.age_of(now.stamp_aged(Duration::from_secs(told_s))).as_secs();
+        assert_eq!([50, 200, 700].map(age_s), [50, 100, 700]);
     }
 
     #[test]

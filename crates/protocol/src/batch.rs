@@ -6,6 +6,7 @@
 //! in its topic's codec, they are shared by reference and never rewritten: what the leader decides (offset, epoch, time)
 //! lies beside them in the [`BatchHeader`], and is put in front of them again on the way out.
 
+mod ages;
 mod allowance;
 mod blocks;
 mod build;
@@ -20,6 +21,7 @@ mod keyless;
 mod layout;
 mod record;
 
+pub use ages::{Ages, Dating};
 pub use allowance::Allowance;
 pub use build::Builder;
 pub use compression::Compression;

@@ -72,6 +72,7 @@ pub fn handle(
             listener,
             committed_only: request.isolation_level == READ_COMMITTED,
             shuns_torn: [READ_COMMITTED, READ_FOR_MIRROR].contains(&request.isolation_level),
+            is_mirror: request.isolation_level == READ_FOR_MIRROR,
             rack: request.rack_id,
             takes_followers: version >= FOLLOWER_VERSION,
             is_debugging_replica,

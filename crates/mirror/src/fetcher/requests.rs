@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
-use hawser_protocol::batch::{Copied, Uncopyable};
+use hawser_protocol::batch::{Ages, Copied, Dating, Uncopyable};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
@@ -190,7 +190,7 @@ impl Fetcher {
                     source_start,
                     passes_deletion: false,
                     has_holes: false,
-                    is_dated: false,
+                    dating: Dating::ByTimestamp,
                 });
             }
         }
@@ -247,6 +247,11 @@ impl Fetcher {
                 }
                 self.untrimmed.extend(it.is_untrimmed().then_some(key));
                 self.advanced.insert(key);
+                let told = row.unknown_tagged_fields.get(&Ages::TAG.into()).cloned();
+                let dating = match is_hawser(source) {
+                    true => Dating::Told(Ages::read(told.unwrap_or_default())),
+                    false => Dating::ByTimestamp,
+                };
                 let run = Run {
                     led: it.task.led,
                     from,
@@ -254,7 +259,7 @@ impl Fetcher {
                     source_start: Offset::ZERO,
                     passes_deletion,
                     has_holes,
-                    is_dated: !is_hawser(source),
+                    dating,
                 };
                 return Some(run).filter(|it| !it.batches.is_empty());
             }

@@ -17,7 +17,7 @@ use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
 use hawser_mirror::topics;
 use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
 use hawser_model::{Map, Offset};
-use hawser_protocol::batch::Copied;
+use hawser_protocol::batch::{Ages, Copied, Dating};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_tiering::{Command, Failure, Reply};
 
@@ -154,7 +154,8 @@ impl Part {
             source_start: start,
             passes_deletion,
             has_holes: false,
-            is_dated: false,
+            // Otherwise an old backup would expire as soon as it had been restored.
+            dating: Dating::Told(Ages::default()),
         })
     }
 }

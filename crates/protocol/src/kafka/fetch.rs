@@ -9,7 +9,7 @@ use super::codec::Encode;
 use super::outgoing::LeftOut;
 use super::wire::Writer;
 use super::{ErrorCode, LeaderHint, TopicRef, Unencodable};
-use crate::batch::{Batch, PREFIX_BYTES};
+use crate::batch::{Ages, Batch, PREFIX_BYTES};
 
 #[derive(Clone, Debug, Default)]
 pub struct Response {
@@ -39,6 +39,8 @@ pub struct Fetched {
     pub aborted: Option<Vec<(ProducerId, Offset)>>,
     /// A replica nearer to the client (KIP-392).
     pub read_from: Option<NodeId>,
+    /// Empty unless the client is a mirror.
+    pub ages: Ages,
 }
 
 /// The offsets that bound what a consumer may read, taken at one moment.
@@ -178,7 +180,10 @@ impl PartitionResult {
                 None => batch.write(writer.out),
             }
         }
-        writer.leader_tag(LEADER_TAG, self.hint(version));
+        match fetched.filter(|it| writer.flexible && !it.ages.is_empty()) {
+            Some(it) => writer.only_tag(Ages::TAG, |field| it.ages.write(field.out)),
+            None => writer.leader_tag(LEADER_TAG, self.hint(version)),
+        }
     }
 
     fn batches(&self) -> &[Batch] {

@@ -142,7 +142,7 @@ fn a_fetch_is_answered_in_every_version() {
             bounds: fetch::Bounds { start, last_stable, high_watermark },
             batches: batches.clone(),
             aborted: Some(vec![(ProducerId::new(7), Offset::new(100))]),
-            read_from: None,
+            ..Default::default()
         };
         let refusal = fetch::Refusal { code: ErrorCode::FencedLeaderEpoch, leader: hint() };
         let partitions = [(1, Ok(fetched)), (2, Ok(Default::default())), (1, Err(refusal))].map(

@@ -5,35 +5,28 @@
 //! Once a topic is promoted, no copied transaction stays open. Its coordinator is in the other cluster, so
 //! every leader aborts whichever it finds, and a crash at any moment leaves that to the next.
 
-use hawser_model::{ClusterNow, ProducerId, Timestamp};
-use hawser_protocol::batch::{Batch, Outcome, Submitted};
+use hawser_model::{ClusterNow, ProducerId};
+use hawser_protocol::batch::{Batch, Dating, Outcome, Submitted};
 
 use super::Leader;
 use crate::Log;
 use crate::producer_state::Producer;
 
 impl Leader {
-    /// The batches must continue the log. If they `are_dated`, their source expires them by their timestamps, so each
-    /// counts as appended at its own, or at any later one before it.
+    /// The batches must continue the log. Each is as old here as at its source, but no older than any before it.
     pub fn append_copied(
         &self,
         log: &mut Log,
         batches: Vec<Batch>,
-        are_dated: bool,
+        dating: &Dating,
         now: ClusterNow,
     ) {
         assert!(log.has_adopted(self.epoch()), "a leader adopts its epoch before it appends");
         let last = log.in_memory(log.committed()..log.end()).and_then(Iterator::last);
         let mut stamp = last.map_or(log.producer_state().log_time, |it| it.header.appended_at);
         for mut batch in batches {
-            let date = batch.header.contents.max_timestamp;
-            stamp = now.latest.min(match are_dated {
-                true if batch.is_empty() => stamp,
-                true if date > Timestamp::default() => {
-                    stamp.max(now.latest - (now.earliest_wall - date))
-                }
-                _ => now.latest,
-            });
+            let own = dating.age_of(&batch, now).map(|age| now.stamp_aged(age));
+            stamp = own.map_or(stamp, |own| own.max(stamp)).min(now.latest);
             (batch.header.epoch, batch.header.appended_at) = (self.epoch(), stamp);
             log.append(batch);
         }

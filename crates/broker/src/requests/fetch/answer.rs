@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Ages, Batch};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
 use hawser_replication::{Log, abort_marker_in};
@@ -129,7 +129,7 @@ impl Answer {
                 if cx.waits() == 0 || fetches.reading.resize(&mut self.grant, needed, READING_BYTES)
                 {
                     let fetched = match aborted {
-                        Some(aborted) => fetched_remotely(&records, batches, &aborted),
+                        Some(aborted) => fetched_remotely(cx, &records, batches, &aborted),
                         None => fetched(cx, &records, batches),
                     };
                     (*result, self.bytes) = (Ok(fetched), bytes);
@@ -185,13 +185,18 @@ impl Answer {
 }
 
 /// The batches and their aborted transactions come from the same object.
-fn fetched_remotely(records: &Records, mut batches: Vec<Batch>, aborted: &[Aborted]) -> Fetched {
+fn fetched_remotely(
+    cx: &Context,
+    records: &Records,
+    mut batches: Vec<Batch>,
+    aborted: &[Aborted],
+) -> Fetched {
     let aborted = records.committed_only.then(|| {
         let firsts =
             BTreeMap::from_iter(aborted.iter().map(|it| ((it.producer, it.marker), it.first)));
         Log::aborted_by(&mut batches, |producer, offset| abort_marker_in(&firsts, producer, offset))
     });
-    Fetched { bounds: records.bounds, batches, aborted, read_from: None }
+    Fetched { aborted, ..bare(cx, records, batches) }
 }
 
 fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched {
@@ -208,5 +213,14 @@ fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched 
             None => batches.clear(),
         }
     }
-    Fetched { bounds: records.bounds, batches, aborted, read_from: None }
+    Fetched { aborted, ..bare(cx, records, batches) }
+}
+
+/// Without the aborted transactions.
+fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
+    let ages = match records.is_for_mirror {
+        true => Ages::of(&batches, cx.view.cluster_now_in(records.partition)),
+        false => Ages::default(),
+    };
+    Fetched { bounds: records.bounds, batches, ages, aborted: None, read_from: None }
 }

@@ -52,6 +52,7 @@ pub struct Records {
     /// Whether they start in the object store.
     pub is_remote: bool,
     pub shuns_torn: bool,
+    pub is_for_mirror: bool,
     pub has_write_off: bool,
     pub empty_batches: EmptyBatches,
 }
@@ -151,6 +152,7 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             committed_only: reader.committed_only,
             is_remote: log.is_remote(offset),
             shuns_torn: reader.shuns_torn,
+            is_for_mirror: reader.is_mirror,
             has_write_off: named.partition.written_off.is_some(),
             empty_batches: reader.empty_batches,
         });

@@ -69,6 +69,7 @@ pub struct Reader {
     pub committed_only: bool,
     /// Whether it is kept from the transactions that a loss has torn, or left in doubt.
     pub shuns_torn: bool,
+    pub is_mirror: bool,
     pub rack: StrBytes,
     /// Whether its version of Fetch may be answered by a follower.
     pub takes_followers: bool,

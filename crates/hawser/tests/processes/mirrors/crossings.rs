@@ -1,11 +1,14 @@
 //! What one cluster has issued must mean nothing in the next, and a promotion must not depend on luck.
 
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_harness::{Cluster, PATIENCE, retry_for, wait_until};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
@@ -78,6 +81,35 @@ fn transactions_keep_their_outcomes_through_a_chain_of_sites_and_back_to_the_fir
     transact(&first, 30..40)?;
     wait_until("exactly what was committed", || values(&first).ok() == Some(numbers(0..40)))?;
     first.finish().and(second.finish()).and(third.finish())
+}
+
+#[test]
+fn records_from_a_hawser_keep_their_age_through_a_chain_and_a_promotion() -> Result<()> {
+    const GAP: Duration = Duration::from_secs(25);
+    let source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1 --set segment.ms=1000")?;
+    write(&source, 0..10)?;
+    std::thread::sleep(GAP);
+    // It is dated long ago, so it would expire at once if timestamps stood in for ages.
+    let backfill = Builder::new().record(Timestamp::new(1), None, Some(b"10")).finish();
+    let backfilled_at = Instant::now();
+    Connection::to(source.bootstrap())?.call(&produce_request("scans", [(0, &backfill)]), 9)?;
+    let middle = mirror_of(&source)?;
+    let copy = mirror_of(&middle)?;
+    say(&copy, "mirror promote old")?;
+    assert_eq!(values(&copy)?, numbers(0..11));
+
+    // The retention stays ahead of the backfill's age, and so of the time since anything was copied.
+    retry_for(PATIENCE, || {
+        let retention_ms = (backfilled_at.elapsed() + GAP * 3 / 5).as_millis();
+        say(&copy, &format!("topic settings scans --set retention.ms={retention_ms}"))?;
+        retry_for(GAP / 10, || {
+            let left = values(&copy)?;
+            anyhow::ensure!(left == numbers(10..11), "the copy has {left:?}");
+            Ok(())
+        })
+    })?;
+    copy.finish().and(middle.finish()).and(source.finish())
 }
 
 #[test]
