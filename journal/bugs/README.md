@@ -442,6 +442,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A test read a transaction before its marker was written](test-reads-before-the-marker.md)
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
+- [`hawser verify` compared no topic of a mirror whose source had deleted one](deleted-source-topic-stops-verify.md)
 - [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
@@ -488,7 +489,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [`hawser verify` compares no topic of a mirror whose source has deleted one](deleted-source-topic-stops-verify.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
 - [After every node went back to an older image, `hawser restore` silently skips uploaded records](restore-mixes-two-histories.md)

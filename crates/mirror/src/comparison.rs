@@ -70,6 +70,11 @@ impl Comparison {
         reading.batches.is_empty().then(|| reading.read_to.max(self.start))
     }
 
+    /// Whether each side has answered a read of this pass.
+    pub fn has_begun(&self) -> bool {
+        self.sides.iter().all(|it| it.ends.is_some())
+    }
+
     pub fn take_start(&mut self, start: Offset) {
         self.start = self.start.max(start);
     }

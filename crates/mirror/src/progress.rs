@@ -27,6 +27,8 @@ pub struct Report {
     pub topics: BTreeMap<String, Origin>,
     /// Of the partitions that this broker leads.
     pub lag: Lags,
+    /// How many of those are known to equal their source, by topic.
+    pub equal: BTreeMap<String, usize>,
     /// What has lately kept this broker from copying.
     pub troubles: Vec<String>,
     /// For the groups that this broker coordinates: the partitions in which each has moved here, by topic.
@@ -97,14 +99,8 @@ impl Progress {
             }
         }
         for (name, origin) in copies {
-            let fault = match surveys.after.topics.get(name) {
-                None => "the source has deleted this topic, or hides it from the mirror's user",
-                Some(it) if it.id != origin.source_id => {
-                    "the source has deleted and re-created this topic"
-                }
-                Some(_) => continue,
-            };
-            progress.faults.push(format!("{name}: stopped, because {fault}"));
+            let fault = surveys.after.lacks(name, origin.source_id);
+            progress.faults.extend(fault.map(|why| format!("{name}: stopped, because {why}")));
         }
         if progress.topics.is_empty() && progress.faults.is_empty() {
             progress.problems.push(NO_TOPIC.to_owned());

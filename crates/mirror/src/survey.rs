@@ -48,6 +48,14 @@ pub struct End {
 }
 
 impl Survey {
+    /// Says why this source no longer has the topic of that name and id, if so.
+    pub fn lacks(&self, topic: &str, id: SourceTopicId) -> Option<&'static str> {
+        match self.topics.get(topic) {
+            None => Some("the source has deleted this topic, or hides it from the mirror's user"),
+            Some(it) => (it.id != id).then_some("the source has deleted and re-created this topic"),
+        }
+    }
+
     pub fn end(&self, topic: &str, index: u32) -> Option<End> {
         *self.topics.get(topic)?.ends.get(index as usize)?
     }

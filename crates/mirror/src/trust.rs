@@ -48,6 +48,13 @@ impl Trust {
         }
     }
 
+    /// Once a copy has been doubted, only an answer of its source can settle that.
+    pub fn find_empty(&mut self, led: Led, now: Timestamp) {
+        if !self.doubted_at.contains_key(&led.partition) {
+            self.find_equal(led, now);
+        }
+    }
+
     /// Whether a comparison that began at that time is worth finishing.
     pub fn still_counts(&self, partition: PartitionId, began_at: Timestamp) -> bool {
         self.sight.is_some_and(|(since, _)| since <= began_at)

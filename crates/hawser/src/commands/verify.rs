@@ -53,8 +53,8 @@ pub struct Report {
 pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
     let mut report = compare_topics(target, topics)?;
     let all = target.metadata(topics)?;
-    let copies =
-        compare_with_sources(target, &Vec::from_iter(all.topics.iter().map(remote::name_of)))?;
+    let sizes = all.topics.iter().map(|it| (remote::name_of(it), it.partitions.len()));
+    let copies = compare_with_sources(target, &sizes.collect())?;
     report.any_differ |= !copies.differences.is_empty();
     report.problems.extend(copies.differences.into_iter().chain(copies.failures));
     report.topics_like_their_source = copies.equal;

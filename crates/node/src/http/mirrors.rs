@@ -54,7 +54,7 @@ async fn reports(
     let mut reports = answer(mirrors(&node, addressee)?.reports().await)?;
     for it in reports.iter_mut() {
         if !may_see(&rights, it.topics.keys(), it.moved.keys()) {
-            (it.topics, it.moved) = Default::default();
+            (it.topics, it.equal, it.moved) = Default::default();
         }
         // They may name anything of the source's.
         it.troubles.retain(|_| rights.allows(Alter, Resource::Cluster));

@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! It has one read under way at a time, and holds a bounded amount of each side.
+//! It has one read under way at a time, and holds a bounded amount of each side. Partitions that one side does not
+//! serve hold up no others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,10 +30,13 @@ const READ_BYTES: usize = 16 << 20;
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 /// While a copy has yet to get what its source has.
 const WAITING_PAUSE: Duration = Duration::from_millis(50);
+/// A comparison that has not begun after this long gives its place to one that waits.
+const LONGEST_BEGINNING: Duration = Duration::from_millis(200);
 
 struct Underway {
     task: Task,
     began_at: Timestamp,
+    has_begun: bool,
     copy_end: Offset,
     comparison: Comparison,
 }
@@ -71,17 +75,23 @@ impl Comparing<'_> {
         self.underway.retain(|key, it| {
             is_current(key, &it.task) && trust.still_counts(it.task.led.partition, it.began_at)
         });
-        if self.due.is_empty() && self.underway.len() < MOST_AT_ONCE {
+        if self.due.is_empty()
+            && self.underway.values().filter(|it| it.has_begun).count() < MOST_AT_ONCE
+        {
             let tasks = assignment.values().flat_map(|it| it.iter());
-            let due = tasks.filter(|(_, it)| trust.is_due(it.led, now));
+            let due = tasks
+                .filter(|(key, it)| trust.is_due(it.led, now) && !self.underway.contains_key(key));
             self.due.extend(due.map(|(key, task)| (*key, task.clone())));
+        }
+        if !self.due.is_empty() {
+            self.underway.retain(|_, it| it.has_begun || now - it.began_at < LONGEST_BEGINNING);
         }
         while self.underway.len() < MOST_AT_ONCE
             && let Some((key, task)) = self.due.pop()
         {
             if is_current(&key, &task) && trust.is_due(task.led, now) {
                 let (comparison, copy_end) = (Comparison::new(task.is_compacted), Offset::ZERO);
-                let new = Underway { task, began_at: now, copy_end, comparison };
+                let new = Underway { task, began_at: now, has_begun: false, copy_end, comparison };
                 self.underway.entry(key).or_insert(new);
             }
         }
@@ -111,7 +121,7 @@ impl Comparing<'_> {
             outcome = outcome.and(answer.map(|answer| {
                 for (key, excerpt) in excerpts::of(answer, self.source.cluster()) {
                     if let Some(it) = self.underway.get_mut(&key) {
-                        self.has_progressed |= excerpt.chunk.is_some();
+                        self.has_progressed |= it.has_begun && excerpt.chunk.is_some();
                         it.comparison.take(Side::Source, excerpt);
                     }
                 }
@@ -132,7 +142,7 @@ impl Comparing<'_> {
         };
         for (key, excerpt) in keys.iter().zip(excerpts) {
             if let Some((it, excerpt)) = self.underway.get_mut(key).zip(excerpt) {
-                self.has_progressed |= excerpt.chunk.is_some();
+                self.has_progressed |= it.has_begun && excerpt.chunk.is_some();
                 it.copy_end = excerpt.log.end;
                 it.comparison.take(Side::Copy, excerpt);
             }
@@ -148,9 +158,13 @@ impl Comparing<'_> {
              Underway {
                  task: Task { led, topic, is_compacted, .. },
                  began_at,
+                 has_begun,
                  copy_end,
                  comparison,
              }| {
+                if !*has_begun && comparison.has_begun() {
+                    (*has_begun, self.has_progressed) = (true, true);
+                }
                 match comparison.advance() {
                     Ok(false) => return true,
                     Ok(true) => self.worker.trust.lock().find_equal(*led, *began_at),

@@ -154,7 +154,7 @@ impl Fetching<'_> {
             let logs = logs(worker.home.call(Call::Locate(led.clone())))?;
             for (led, log) in led.into_iter().zip(&logs) {
                 if log.is_some_and(|it| it.end == Offset::ZERO) {
-                    worker.trust.lock().find_equal(led, now());
+                    worker.trust.lock().find_empty(led, now());
                 }
             }
             let lags = worker.lag_by_partition.lock();

@@ -43,9 +43,10 @@ impl Mirrors {
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))
             .collect();
-        let known = worker.map(|it| (it.lags(), it.troubles(), it.moved.lock().clone()));
-        let (lag, troubles, moved) = known.unwrap_or_default();
-        Report { name: name.to_owned(), about, topics, lag, troubles, moved }
+        let known =
+            worker.map(|it| (it.lags(), it.equal(cluster), it.troubles(), it.moved.lock().clone()));
+        let (lag, equal, troubles, moved) = known.unwrap_or_default();
+        Report { name: name.to_owned(), about, topics, lag, equal, troubles, moved }
     }
 
     pub async fn survey_source(self: &Arc<Self>, name: String) -> Result<Survey> {

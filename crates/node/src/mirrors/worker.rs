@@ -131,6 +131,15 @@ impl Worker {
             .collect()
     }
 
+    /// See [`hawser_mirror::progress::Report::equal`].
+    pub fn equal(&self, cluster: &Cluster) -> BTreeMap<String, usize> {
+        let (trust, mut counts) = (self.trust.lock(), BTreeMap::<&str, usize>::new());
+        for (topic, _, led) in topics::led(cluster, &self.mirror.name, self.home.id) {
+            *counts.entry(&topic.name).or_default() += usize::from(trust.trusts(led));
+        }
+        counts.into_iter().map(|(topic, count)| (topic.to_owned(), count)).collect()
+    }
+
     pub fn lags(&self) -> Lags {
         let Some(cluster) = self.cluster() else { return Lags::default() };
         let (known, mut lags) = (self.lag_by_partition.lock().clone(), Lags::default());

@@ -1,11 +1,17 @@
 //! The part of `hawser verify` that has each mirrored topic compared with its source. The leaders do that, since only
 //! brokers can reach the source.
+//!
+//! # Invariant
+//!
+//! Each topic is judged by itself, and equals its source only if a leader has vouched for every one of its partitions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hawser_mirror::progress::Report;
+use hawser_mirror::survey::Survey;
 use hawser_model::metadata::MirrorState;
 use hawser_node::api;
 
@@ -25,49 +31,48 @@ pub struct Findings {
     pub failures: BTreeMap<String, String>,
 }
 
-pub fn compare_with_sources(target: &Target, topics: &[&str]) -> Result<Findings> {
-    let (mut mirrors, mut findings) = (BTreeMap::<_, BTreeSet<_>>::new(), Findings::default());
-    for (topic, origin) in target.remote()?.origins(topics)? {
-        if !origin.is_promoted {
-            mirrors.entry(origin.mirror).or_default().insert(topic);
+/// Takes each topic's number of partitions.
+pub fn compare_with_sources(target: &Target, sizes: &BTreeMap<&str, usize>) -> Result<Findings> {
+    let (mut mirrors, mut findings) = (BTreeMap::<_, Undecided>::new(), Findings::default());
+    for (topic, origin) in target.remote()?.origins(&Vec::from_iter(sizes.keys().copied()))? {
+        if let Some(&partitions) = sizes.get(&*topic).filter(|_| !origin.is_promoted) {
+            mirrors.entry(origin.mirror).or_default().insert(topic, partitions);
         }
     }
-    for (mirror, topics) in mirrors {
-        let outcome = compare(target, &mirror, &topics);
-        for topic in topics {
-            match outcome.as_ref().map(|report| report.topics.get(&topic)) {
-                Ok(Some(origin)) if origin.halts.is_empty() => findings.equal += 1,
-                Ok(origin) => {
-                    let halts = origin.into_iter().flat_map(|it| &it.halts);
-                    let named =
-                        halts.map(|(index, it)| (format!("{topic}-{index}"), it.to_string()));
-                    findings.differences.extend(named)
-                }
-                Err(why) => {
-                    _ = findings
-                        .failures
-                        .insert(topic, format!("not compared with its source: {why:#}"))
-                }
-            }
+    for (mirror, mut topics) in mirrors {
+        if let Err(why) = compare(target, &mirror, &mut topics, &mut findings) {
+            topics.keys().for_each(|topic| findings.fail(topic, format_args!("{why:#}")));
         }
     }
     Ok(findings)
 }
 
-fn compare(target: &Target, mirror: &str, topics: &BTreeSet<String>) -> Result<Report> {
-    let mut brokers = Brokers::of(target)?;
+/// The topics that have no verdict yet, each with its number of partitions.
+type Undecided = BTreeMap<String, usize>;
+
+fn compare(
+    target: &Target,
+    mirror: &str,
+    topics: &mut Undecided,
+    findings: &mut Findings,
+) -> Result<()> {
+    let (mut brokers, names) = (Brokers::of(target)?, Vec::from_iter(topics.keys()));
     for id in brokers.ids() {
-        target.post::<()>(&brokers.http_port(id)?, api::MIRROR_COMPARISON, topics)?;
+        target.post::<()>(&brokers.http_port(id)?, api::MIRROR_COMPARISON, &names)?;
     }
+    let source = status::survey_source_within(target, mirror, LONGEST_STALL).ok();
     let (mut read, mut read_at) = (0, Instant::now());
     loop {
-        let mut reports = status::reports(target, mirror)?;
+        let reports = status::reports(target, mirror)?;
         ensure!(
             status::state_of(&reports) == Some(MirrorState::Running),
             "the mirror '{mirror}' is not running"
         );
-        if reports.iter().all(|it| it.lag.uncompared == 0) {
-            return Ok(reports.swap_remove(0));
+        topics.retain(|topic, partitions| {
+            !findings.judge(topic, *partitions, &reports, source.as_ref())
+        });
+        if topics.is_empty() {
+            return Ok(());
         }
         let total = reports.iter().map(|it| it.lag.comparison_steps).sum();
         if std::mem::replace(&mut read, total) != total {
@@ -75,5 +80,35 @@ fn compare(target: &Target, mirror: &str, topics: &BTreeSet<String>) -> Result<R
         }
         ensure!(read_at.elapsed() < LONGEST_STALL, "see `hawser mirror status {mirror}`");
         std::thread::sleep(ASK_AGAIN_AFTER);
+    }
+}
+
+impl Findings {
+    /// Returns false if the topic has no verdict yet.
+    fn judge(
+        &mut self,
+        topic: &str,
+        partitions: usize,
+        reports: &[Report],
+        source: Option<&Survey>,
+    ) -> bool {
+        let Some(origin) = reports[0].topics.get(topic) else {
+            self.fail(topic, "its mirror does not show it to this user");
+            return true;
+        };
+        let halts = origin.halts.iter();
+        self.differences
+            .extend(halts.map(|(index, it)| (format!("{topic}-{index}"), it.to_string())));
+        let equal: usize = reports.iter().filter_map(|it| it.equal.get(topic)).sum();
+        match source.and_then(|it| it.lacks(topic, origin.source_id)) {
+            Some(why) => self.fail(topic, why),
+            None if equal + origin.halts.len() < partitions => return false,
+            None => self.equal += usize::from(origin.halts.is_empty()),
+        }
+        true
+    }
+
+    fn fail(&mut self, topic: &str, why: impl Display) {
+        self.failures.insert(topic.to_owned(), format!("not compared with its source: {why}"));
     }
 }

@@ -1,7 +1,7 @@
 //! Differences that only a comparison of both sides can find.
 
 use anyhow::Result;
-use hawser_harness::Cluster;
+use hawser_harness::{Cluster, run};
 use hawser_model::Timestamp;
 use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::client::produce_request;
@@ -9,7 +9,8 @@ use hawser_protocol::kafka::client::produce_request;
 use super::hazards::{COMPACTED, copy_nodes, write_until_compacted};
 use super::{catch_up, mirror_of, pair, write};
 use crate::client::Connection;
-use crate::shell::{command, feed, say};
+use crate::security::{Locked, password};
+use crate::shell::{command, feed, numbers, say};
 use crate::{complaint_of, one_broker};
 
 #[test]
@@ -26,6 +27,46 @@ fn a_tombstone_is_not_missed_if_its_retention_is_lowered_and_raised_during_a_pau
     say(&copy, "mirror resume old")?;
     let complaint = complaint_of(&mut command(&copy, "mirror promote old"));
     assert!(complaint.contains("compacted away tombstones"), "{complaint}");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn verify_compares_the_other_topics_of_a_source_that_has_deleted_or_stopped_serving_some()
+-> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);
+    let at_source = |words: &str| run(&mut source.hawser("admin", words));
+    for topic in ["scans", "deleted", "renewed"] {
+        at_source(&format!("topic create {topic} --partitions 2"))?;
+        feed(&mut source.hawser("admin", &format!("produce {topic}")), numbers(0..10))?;
+    }
+    // Each has more partitions than are compared at once.
+    (0..8).try_for_each(|it| {
+        at_source(&format!("topic create closed-{it} --partitions 70")).map(drop)
+    })?;
+    feed(&mut source.hawser("admin", "user set reader"), password("reader"))?;
+    at_source("acl add reader read,describe-configs --topic *")?;
+    let create =
+        format!("mirror create old --from {} --from-user reader", source.cluster.bootstrap());
+    run(command(&copy, &create).env("HAWSER_FROM_PASSWORD", password("reader")))?;
+    catch_up(&copy)?;
+    for words in [
+        "topic delete deleted",
+        "topic delete renewed",
+        "topic create renewed --partitions 2",
+        "acl add reader read --topic closed- --prefixed --deny",
+    ] {
+        at_source(words)?;
+    }
+
+    let output = command(&copy, "verify --json").output()?;
+
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+    assert!(output.status.code() == Some(2) && report["topics_like_their_source"] == 1, "{report}");
+    for (topic, why) in
+        [("deleted", "has deleted this"), ("renewed", "re-created"), ("closed-0", "not compared")]
+    {
+        assert!(report["problems"][topic].to_string().contains(why), "{report}");
+    }
     copy.finish().and(source.finish())
 }
 
