@@ -443,6 +443,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A coordinator that met a record which it could not read stopped for good](unreadable-record-stopped-a-coordinator.md)
 - [The end of a second process passed for the end of the paused broker whose id it wanted](second-process-end-frees-an-id.md)
 - [`hawser verify` compared no topic of a mirror whose source had deleted one](deleted-source-topic-stops-verify.md)
+- [`--acls` copied the ban that closed the source, so applications were refused after the promotion](cut-over-ban-is-copied.md)
 - [`hawser verify` came to no conclusion while retention deleted quickly](verify-loses-a-race-with-retention.md)
 - [A second process that was kept waiting still made the paused broker exit](waiting-process-ends-a-paused-broker.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)

@@ -10,8 +10,10 @@
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
 //! | [`groups`] | which offsets of which groups are copied |
+//! | [`bans`] | which changes of the source's ACLs may have been made for the cut-over |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
 
+pub mod bans;
 pub mod calls;
 pub mod comparison;
 pub mod excerpts;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::Offset;
-use hawser_model::metadata::{HaltCause, MirrorState, Origin, Selection};
+use hawser_model::metadata::{Acl, HaltCause, MirrorState, Origin, Selection};
 use serde::{Deserialize, Serialize};
 
 use crate::survey::{End, Survey, SurveyedTopic};
@@ -40,6 +40,8 @@ pub struct About {
     pub state: MirrorState,
     pub from: Vec<String>,
     pub selection: Selection,
+    /// See [`crate::bans`].
+    pub bans: Vec<Acl>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

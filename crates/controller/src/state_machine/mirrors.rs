@@ -5,15 +5,15 @@
 //! A promotion is one entry of the metadata log, so no crash leaves it half done. A mirror changes only
 //! topics that it has created itself, from the same topic of the source, and it deletes none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
-    AccessChange, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record, Topic,
+    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record, Topic,
 };
-use hawser_model::{LeaderEpoch, Offset, PartitionId, TopicId};
+use hawser_model::{LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
-    Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic, SourceTopic,
+    CutOver, Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic, SourceTopic,
 };
 
 use super::held_names::HeldNames;
@@ -39,7 +39,7 @@ pub fn change(
         MirrorChange::Create(mirror) => (create(pending, name, *mirror), "created"),
         MirrorChange::Pause => (set_state(pending, name, MirrorState::Paused), "paused"),
         MirrorChange::Resume => (resume(pending, name), "resumed"),
-        MirrorChange::Promote(forks) => (promote(pending, name, forks), "promoted"),
+        MirrorChange::Promote(cut_over) => (promote(pending, name, cut_over), "promoted"),
         MirrorChange::Delete => (delete(pending, name), "deleted"),
         _ if state != Some(MirrorState::Running) => return Vec::new(),
         MirrorChange::Follow(topics) => return follow_all(pending, held, name, &topics),
@@ -92,11 +92,8 @@ fn resume(pending: &mut PendingImage, name: &str) -> Outcome {
 }
 
 /// The topics of a deleted mirror can be promoted too.
-fn promote(
-    pending: &mut PendingImage,
-    name: &str,
-    forks: BTreeMap<String, Vec<Offset>>,
-) -> Outcome {
+fn promote(pending: &mut PendingImage, name: &str, CutOver { forks, lifted }: CutOver) -> Outcome {
+    lift_bans(pending, name, lifted.into_iter().collect())?;
     let by_id = |(topic, it): (String, _)| Some((pending.cluster().topic_named(&topic)?.id, it));
     let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
     let has_topics = edit_origins(pending, name, |id, origin| {
@@ -107,6 +104,17 @@ fn promote(
     });
     set_state(pending, name, MirrorState::Promoted)
         .or_else(|why| has_topics.then_some(()).ok_or(why))
+}
+
+fn lift_bans(pending: &mut PendingImage, name: &str, lifted: BTreeSet<Acl>) -> Outcome {
+    let mirror = pending.cluster().mirror(name).filter(|it| it.state != MirrorState::Promoted);
+    let bans = mirror.into_iter().flat_map(|it| &it.permits.bans).map(|(acl, _)| acl);
+    let undone = bans.filter(|it| lifted.contains(it)).map(|it| match it.rule.permission {
+        Permission::Deny => AccessChange::RemoveAcl(it.clone()),
+        Permission::Allow => AccessChange::AddAcl(it.clone()),
+    });
+    let records = Vec::from_iter(undone.map(|it| Record::Access(it.into())));
+    if records.is_empty() { Ok(()) } else { record_configs(pending, records) }
 }
 
 fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
@@ -134,7 +142,7 @@ fn permit(pending: &mut PendingImage, name: &str, permits: Permits) -> Outcome {
         let why = format!("a mirror copies up to {MOST_MIRROR_BYTES} bytes of ACLs and quotas");
         return reject(ErrorCode::InvalidRequest, why);
     }
-    let (Permits { acls, quotas }, old) = (&new.permits, &old.permits);
+    let (Permits { acls, quotas, .. }, old) = (&new.permits, &old.permits);
     let revoked = old.acls.difference(acls).cloned().map(AccessChange::RemoveAcl);
     let added = acls.iter().filter(|it| !cluster.access().has(it)).cloned();
     let access = revoked.chain(added.map(AccessChange::AddAcl)).map(|it| Record::Access(it.into()));

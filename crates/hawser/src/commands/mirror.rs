@@ -1,5 +1,6 @@
 //! `hawser mirror`: copies another cluster's topics at the same offsets, and hands them over.
 
+mod bans;
 mod create;
 mod promote;
 pub mod restore;
@@ -50,6 +51,8 @@ enum Command {
         /// Promote the copy as it is, as when the source is gone. Its open transactions are aborted
         #[arg(long, conflicts_with = "wait")]
         force: bool,
+        #[command(flatten)]
+        bans: bans::Choice,
     },
     /// After a failover, replace this site's topics with copies of those that took their place
     Reverse(Box<reverse::Arguments>),
@@ -63,9 +66,11 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<ExitCode> {
         Command::Create(it) => return create::run(&target, *it).map(|()| ExitCode::SUCCESS),
         Command::Reverse(it) => return reverse::run(&target, *it).map(|()| ExitCode::SUCCESS),
         Command::List => return status::list(&target).map(|()| ExitCode::SUCCESS),
-        Command::Promote { name, force: true, .. } => return promote::by_force(&target, &name),
-        Command::Promote { name, wait, .. } => {
-            return promote::when_caught_up(&target, &name, wait);
+        Command::Promote { name, force: true, bans, .. } => {
+            return promote::by_force(&target, &name, &bans);
+        }
+        Command::Promote { name, wait, bans, .. } => {
+            return promote::when_caught_up(&target, &name, wait, &bans);
         }
         Command::Pause { name } => (name, MirrorChange::Pause, "paused"),
         Command::Resume { name } => (name, MirrorChange::Resume, "resumed"),

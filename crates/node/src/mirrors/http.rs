@@ -39,6 +39,7 @@ impl Mirrors {
             state: it.state,
             from: it.source.bootstrap.clone(),
             selection: it.selection.clone(),
+            bans: it.permits.bans.iter().map(|(acl, _)| acl.clone()).collect(),
         });
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))

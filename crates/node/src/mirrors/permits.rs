@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use hawser_broker::AclFields;
+use hawser_mirror::bans;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::metadata::{
     Cluster, Entity, EntityName, Operation, Permission, Permits, Quota, QuotaKind, ResourceKind,
@@ -21,6 +22,7 @@ use hawser_protocol::peer::admin::MirrorChange;
 use super::topics::repeat;
 use super::worker::Worker;
 use crate::client::{Remote, check};
+use crate::clock;
 
 const DESCRIBE_CLIENT_QUOTAS_VERSION: i16 = 1;
 
@@ -40,7 +42,10 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
 /// The source's ACLs and quotas, unless this cluster is up to date with them.
 pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<Option<Permits>> {
     let Some(mirror) = cluster.mirror(mirror) else { return Ok(None) };
-    let (permits, _) = read(source, &mirror.selection)?;
+    let (mut permits, _) = read(source, &mirror.selection)?;
+    permits.acls.retain(|it| !bans::is_left_behind(cluster, it));
+    let copies = Vec::from_iter(topics::copies(cluster, &mirror.name).map(|(it, _)| &*it.name));
+    permits.bans = bans::after(&mirror.permits, &permits, &copies, clock::now().wall);
     let is_copied = permits == mirror.permits
         && permits.acls.iter().all(|it| cluster.access().has(it))
         && permits.quotas.iter().all(|it| cluster.quotas().has(it));

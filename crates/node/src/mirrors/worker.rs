@@ -26,7 +26,7 @@ pub type Assignment = BTreeMap<String, Tasks>;
 
 pub struct Worker {
     pub home: Arc<Home>,
-    /// Its state is out of date. The rest never changes.
+    /// Its state and permits are out of date. The rest never changes.
     pub mirror: Mirror,
     /// `None` once the mirror has been promoted or deleted.
     cluster: Mutex<Option<Arc<Cluster>>>,
@@ -68,8 +68,10 @@ impl Worker {
     /// Returns false if its work is over. Another mirror may have been created under its name.
     pub fn learn(&self, cluster: &Arc<Cluster>) -> bool {
         let goes_on = cluster.mirror(&self.mirror.name).is_some_and(|it| {
+            let Mirror { source, source_cluster, selection, .. } = &self.mirror;
             it.state != MirrorState::Promoted
-                && *it == Mirror { state: it.state, ..self.mirror.clone() }
+                && (&it.source, &it.source_cluster, &it.selection)
+                    == (source, source_cluster, selection)
         });
         *self.cluster.lock() = goes_on.then(|| Arc::clone(cluster));
         self.announce();

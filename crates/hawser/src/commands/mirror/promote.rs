@@ -13,12 +13,13 @@ use anyhow::{Result, bail, ensure};
 use hawser_mirror::progress::{self, Progress, Report, Surveys};
 use hawser_mirror::survey::Survey;
 use hawser_model::Offset;
-use hawser_model::metadata::MirrorState;
+use hawser_model::metadata::{Acl, MirrorState};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
-use hawser_protocol::peer::admin::MirrorChange;
+use hawser_protocol::peer::admin::{CutOver, MirrorChange};
 use serde::Serialize;
 
+use super::bans::{self, Choice};
 use super::status::{self, ASK_AGAIN_AFTER, Look, ensure_running, state_of};
 use super::{change, some_of};
 use crate::remote::{Brokers, Target, check};
@@ -38,6 +39,8 @@ struct Promotion {
     /// What the source has, or may have, and the copy lacks.
     missing: Vec<String>,
     aborted: Vec<Aborted>,
+    lifted_bans: Vec<Acl>,
+    kept_bans: Vec<Acl>,
 }
 
 #[derive(Serialize)]
@@ -47,7 +50,12 @@ struct Aborted {
     first_offset: i64,
 }
 
-pub fn when_caught_up(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
+pub fn when_caught_up(
+    target: &Target,
+    name: &str,
+    wait: Duration,
+    choice: &Choice,
+) -> Result<ExitCode> {
     let (began, reports) = (Instant::now(), status::reports(target, name)?);
     if state_of(&reports) == Some(MirrorState::Promoted) {
         return Ok(print(target, name, &Promotion::default()));
@@ -76,7 +84,8 @@ pub fn when_caught_up(target: &Target, name: &str, wait: Duration) -> Result<Exi
         }
         std::thread::sleep(ASK_AGAIN_AFTER);
     };
-    let mut promotion = promote(target, name, &look.reports, &look.source, &[])?;
+    let lifted = choice.lifted(&look.reports[0], false)?;
+    let mut promotion = promote(target, name, &look.reports, &look.source, &[], lifted)?;
     // Nothing here can fence the source, so this is the last chance to notice a client that is still there.
     if let Ok(after) = status::survey_source(target, name) {
         let written = progress::written(&look.source, &after).into_iter();
@@ -117,8 +126,9 @@ fn look_again(
     Ok((look, is_ready && quiet_for >= QUIET && quiet.is_some()))
 }
 
-pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
+pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode> {
     let running = status::reports(target, name)?;
+    let lifted = choice.lifted(&running[0], true)?;
     match state_of(&running) {
         Some(MirrorState::Promoted) => return Ok(print(target, name, &Promotion::default())),
         // So that what is listed below is what the promotion finds.
@@ -135,7 +145,7 @@ pub fn by_force(target: &Target, name: &str) -> Result<ExitCode> {
     };
     missing.extend(progress::uncompared(&running));
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
-    let promoted = promote(target, name, &reports, &copy, &aborted)?;
+    let promoted = promote(target, name, &reports, &copy, &aborted, lifted)?;
     let promotion = Promotion { missing, aborted, ..promoted };
     Ok(print(target, name, &promotion))
 }
@@ -146,15 +156,20 @@ fn promote(
     reports: &[Report],
     copied: &Survey,
     aborted: &[Aborted],
+    lifted: Vec<Acl>,
 ) -> Result<Promotion> {
     let first_open = |partition: &str| {
         let open = aborted.iter().filter(|it| it.partition == partition);
         Offset::from_wire(open.map(|it| it.first_offset).min()?)
     };
-    change(target, name, MirrorChange::Promote(progress::forks(copied, &reports[0], first_open)))?;
+    let forks = progress::forks(copied, &reports[0], first_open);
+    let (lifted_bans, kept_bans) =
+        bans::of(&reports[0]).iter().cloned().partition(|it| lifted.contains(it));
+    change(target, name, MirrorChange::Promote(CutOver { forks, lifted }))?;
     // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
     _ = status::reports(target, name);
-    Ok(Promotion { topics: reports[0].topics.keys().cloned().collect(), ..Promotion::default() })
+    let topics = reports[0].topics.keys().cloned().collect();
+    Ok(Promotion { topics, lifted_bans, kept_bans, ..Promotion::default() })
 }
 
 fn lacking(surveys: &Surveys, reports: &[Report]) -> Vec<String> {
@@ -244,9 +259,12 @@ fn add_open_transactions(
 }
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
-    target.print(promotion, |Promotion { topics, missing, aborted }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
+        for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
+            lines.extend((!bans.is_empty()).then(|| format!("\nThese changes of the source's ACLs {fate}:\n{}", bans::list(bans))));
+        }
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());
             lines.extend(missing.iter().map(|it| format!("- {}", hawser_model::text::escape_line(it))));

@@ -117,3 +117,66 @@ fn acls_and_quotas_follow_the_source_on_request_until_the_promotion() -> Result<
     assert!(format!("{refusal:#}").contains("ACLs need authentication"), "{refusal:#}");
     copy.finish().and(source.finish()).and(open.finish())
 }
+
+fn administer(site: &Locked, words: &str) -> Result<String> {
+    run(site.hawser("admin", words).env("HAWSER_FROM_PASSWORD", password("admin")))
+}
+
+fn follow_acls(source: &Locked, copy: &Locked, topic: &str) -> Result<()> {
+    let from = source.cluster.bootstrap();
+    administer(source, &format!("topic create {topic} --partitions 1"))?;
+    administer(
+        copy,
+        &format!("mirror create {topic} --topics {topic} --acls --from {from} --from-user admin"),
+    )?;
+    administer(copy, &format!("mirror status {topic} --wait 60s")).map(drop)
+}
+
+const WRITERS: [&str; 3] = ["truck", "van", "thief"];
+
+/// A mirror `scans` of that topic, to which the [`WRITERS`] may write.
+fn pair_with_writers() -> Result<(Locked, Locked)> {
+    let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    for user in WRITERS {
+        administer(&source, &format!("acl add {user} write --topic scans"))?;
+        feed(&mut copy.hawser("admin", &format!("user set {user}")), password(user))?;
+    }
+    follow_acls(&source, &copy, "scans").map(|()| (source, copy))
+}
+
+fn who_writes(site: &Locked) -> [bool; 3] {
+    WRITERS.map(|user| feed(&mut site.hawser(user, "produce scans"), "1\n").is_ok())
+}
+
+#[test]
+fn a_ban_that_closes_the_source_ends_with_the_promotion_and_no_later_mirror_brings_it_back()
+-> Result<()> {
+    let (source, copy) = pair_with_writers()?;
+    administer(&source, "acl add * write --topic scans --deny")?;
+
+    administer(&copy, "mirror promote scans")?;
+    assert_eq!(who_writes(&copy), [true; 3]);
+
+    administer(&copy, "mirror delete scans")?;
+    follow_acls(&source, &copy, "bills")?;
+    assert_eq!(who_writes(&copy), [true; 3]);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_promotion_asks_which_bans_of_single_users_were_for_the_cut_over() -> Result<()> {
+    let (source, copy) = pair_with_writers()?;
+    administer(&source, "acl add truck write --topic * --deny")?;
+    administer(&source, "acl remove van write --topic scans")?;
+    administer(&source, "acl remove thief write --topic scans")?;
+
+    for words in ["mirror promote scans", "mirror promote scans --lift-bans --except theif"] {
+        let complaint = complaint_of(&mut copy.hawser("admin", words));
+        assert!(WRITERS.iter().all(|it| complaint.contains(it)), "{complaint}");
+    }
+    assert!(administer(&copy, "mirror list")?.contains("running"));
+
+    administer(&copy, "mirror promote scans --lift-bans --except thief")?;
+    assert_eq!(who_writes(&copy), [true, true, false]);
+    copy.finish().and(source.finish())
+}
