@@ -6,6 +6,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: lost data
 
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
+- [A salvage did not wait for an unreadable disk that had the last copy of a change](salvage-passes-over-the-last-copy.md)
 - [A record was compacted early if it was written just as the cluster time went back](disk-is-told-late-of-a-set-back-time.md)
 - [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
 - [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
@@ -493,7 +494,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
 - [After every node went back to an older image, `hawser restore` silently skips uploaded records](restore-mixes-two-histories.md)
-- [A salvage does not wait for an unreadable disk that has the last copy of a change](salvage-passes-over-the-last-copy.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

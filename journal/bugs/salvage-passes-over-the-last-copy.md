@@ -1,15 +1,23 @@
-# A salvage does not wait for an unreadable disk that has the last copy of a change
+# A salvage did not wait for an unreadable disk that had the last copy of a change
 
-Open. Tiering has no part in it.
+Fixed.
 
 **How it showed.** In seed 1900000000006252 on `ad739ff2`, brokers 1 and 2 had stored a change that broker 3 had not. Then all controllers were restored, broker 2 lost both disks, and one disk of
 broker 1 was restored from an older image. Its other disk could not be read until a second after the salvage, and was then refused for having another history. Two partitions that needed it stayed offline.
 
-**Cause.** `Showing::of` counts a broker as heard if only one of its disks is unreadable, since two keep the metadata. That is wrong if the other was restored or emptied.
+**Cause.** `Showing::of` counted a broker as heard if only one of its disks was unreadable, since two keep the metadata. That is wrong if the other was restored or emptied.
+The model restored no broker's disk, and excused a change that only one of a broker's two copies had.
 
-**The way out.** The refused disk is left as it is, and the status names [both choices](../../docs/runbooks/disaster.md#two-histories). The simulator's operator takes neither, since it gives up no history that has a copy. That check stays.
+**Fix.** Such a broker has shown `AllButOne`. That is enough only while nothing is known to be lost: the controllers have all that any broker shows, and no broker has lost a disk.
+Otherwise they wait for the disk, or for `hawser controller recover`. A majority that shows all its own disks still ends a restart.
 
-**Why it is open.** Waiting for every unreadable disk would make a blackout need an operator whenever half of the brokers have a dead one. A cure would wait only if the open disks are empty, or older than the
-salvaged metadata shows them. It must go into the model of `testing/model-check/src/metadata.rs` first.
+| option | |
+|---|---|
+| Always wait for an unreadable disk | A blackout would need an operator whenever half of the brokers have a newly dead one |
+| Wait if the open disks beside it are empty, or older than the metadata shows them | The first guess. It misses the story, in which the disk's image is as old as the controllers' backup |
+| Wait on any sign of a loss, on any node | Used |
 
-**Test.** `a_salvage_waits_for_an_unreadable_disk_beside_a_restored_one` is expected to fail.
+**Cost.** A recovery needs the command if a broker has restarted with a disk that died since the newest copy of the metadata.
+Two restored disks can still hide that restored controllers have lost a change: the nodes at hand then have the same bytes as after a plain blackout.
+
+**Tests.** The stories in `last_copy.rs`, and `no_unreadable_disk_is_passed_over_beside_emptied_and_restored_ones` in the model, which now restores disks, holds every single copy to the promise, and catches each half of the old rule.

@@ -32,7 +32,10 @@ pub fn is_counted(
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Showing {
     Nothing,
-    /// It has reported all that it still has, but a disk is missing or empty.
+    /// One of its disks cannot be read. Two keep the metadata, so the others show all that it stored,
+    /// unless one was restored from an older image.
+    AllButOne,
+    /// It has reported all that it still has, but a disk is gone or empty.
     WhatIsLeft,
     /// It has reported all that it ever stored.
     OwnDisks,
@@ -40,23 +43,31 @@ pub enum Showing {
 
 impl Showing {
     /// For a broker that has restarted. The metadata has it use the `expected` disks. It has `opened`
-    /// some, and has `unreadable` more paths. Two of its disks keep the metadata, so one may be missing.
+    /// some, and has `unreadable` more paths.
     pub fn of(expected: &[DiskId], opened: &[DiskId], unreadable: usize) -> Self {
         match expected.iter().filter(|it| !opened.contains(it)).count() {
             _ if opened.is_empty() => Self::Nothing,
             0 if !expected.is_empty() => Self::OwnDisks,
-            missing if missing.min(unreadable) > 1 => Self::Nothing,
-            _ => Self::WhatIsLeft,
+            missing if missing.min(unreadable) == 0 => Self::WhatIsLeft,
+            1 if expected.len() > 1 => Self::AllButOne,
+            _ => Self::Nothing,
         }
+    }
+
+    /// Whether no disk of it can turn up with more. A salvage needs that of every broker.
+    pub fn is_complete(self) -> bool {
+        matches!(self, Self::WhatIsLeft | Self::OwnDisks)
     }
 }
 
 /// Whether restarted controllers may go on, if none of the brokers has seen more than they have.
 ///
-/// The last so many of the `brokers` are `newcomers`, which a later history may lack.
+/// The last so many of the `brokers` are `newcomers`, which a later history may lack. Once a disk is
+/// known to be lost, one that cannot be read may have the last copy of a change.
 pub fn may_decide(brokers: &[Showing], newcomers: usize) -> bool {
     (brokers.len().saturating_sub(newcomers)..=brokers.len()).map(|n| &brokers[..n]).all(|these| {
         2 * these.iter().filter(|&&it| it == Showing::OwnDisks).count() > these.len()
-            || !these.contains(&Showing::Nothing)
+            || these.iter().all(|it| it.is_complete())
+            || these.iter().all(|it| matches!(it, Showing::AllButOne | Showing::OwnDisks))
     })
 }

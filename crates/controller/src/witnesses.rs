@@ -111,11 +111,11 @@ impl Witnesses {
         (!is_due || !may_decide(&shown, roster.newcomers.len())).then_some(silent)
     }
 
-    /// The brokers that have not reported.
+    /// The brokers that have not reported, or not for all their disks.
     pub fn silent(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
         let brokers = roster.brokers.iter();
         brokers
-            .filter(|it| self.showing(*it.0, it.1, log) == Showing::Nothing)
+            .filter(|it| !self.showing(*it.0, it.1, log).is_complete())
             .map(|it| *it.0)
             .collect()
     }

@@ -6,7 +6,8 @@
 //!   restart from that backup or from empty disks.
 //! - A change may add a broker. Each disk stores a change whenever it likes, or never.
 //! - The first two disks of a broker keep the metadata, and a third shows nothing of it.
-//! - A disk may be emptied, and at a restart any disks may be absent.
+//! - A disk may be emptied or restored from an older image, and at a restart any disks may be absent.
+//! - Two restored disks can hide that the controllers have lost a change. A recovery allows for any number.
 //! - If emptied disks have hidden a broker whose registration had counted, no backup that lists it is restored.
 //!
 //! Partitions are left to the other model, and an operator's recovery to the simulator.
@@ -31,6 +32,7 @@ pub struct MetadataCheck {
     pub changes: u8,
     pub restores: u8,
     pub emptied_disks: u8,
+    pub restored_disks: u8,
     pub weakness: Option<Weakness>,
 }
 
@@ -44,7 +46,9 @@ pub enum Weakness {
     HearNewcomersAtOnce,
     TakeAnEmptyDiskForTheOld,
     LetOneDiskSpeakForAll,
+    GoOnBesideALostDisk,
     RecoverWithMost,
+    RecoverWithoutADisk,
     AttachAnotherHistory,
 }
 
@@ -83,6 +87,7 @@ pub struct State {
     changes: u8,
     restores: u8,
     emptied_disks: u8,
+    restored_disks: u8,
     has_forked: bool,
     has_recovered_too_little: bool,
     has_overwritten: bool,
@@ -101,6 +106,12 @@ pub enum Action {
     Empty {
         broker: usize,
         disk: usize,
+    },
+    /// The disk keeps only so many of the first changes.
+    RestoreDisk {
+        broker: usize,
+        disk: usize,
+        changes: u8,
     },
     BackUp,
     Restore {
@@ -187,8 +198,11 @@ impl MetadataCheck {
         let (is_lost, showings) =
             (newest != state.log.version, self.showings(state, newest, opened));
         let own = showings.iter().filter(|&&it| it == Showing::OwnDisks).count();
+        let have_all_spoken = !showings.contains(&Showing::Nothing);
         let goes_on = match is_lost && !self.has(Weakness::RecoverWithMost) {
-            true => !showings.contains(&Showing::Nothing),
+            true if self.has(Weakness::RecoverWithoutADisk) => have_all_spoken,
+            true => showings.iter().all(|it| it.is_complete()),
+            false if self.has(Weakness::GoOnBesideALostDisk) && have_all_spoken => true,
             false if self.has(Weakness::GoOnWithHalf) => 2 * own >= showings.len(),
             false if is_lost || self.has(Weakness::HearNewcomersAtOnce) => may_decide(&showings, 0),
             false => may_decide(&showings, showings.len() - usize::from(state.log.settled_brokers)),
@@ -197,17 +211,13 @@ impl MetadataCheck {
             return;
         }
         let left = Vec::from_iter(places.clone().map(stored));
-        // An emptied disk hides what an absent one beside it has, and that a broker was added.
-        let is_sure = |disks: &[Disk; KEEPERS]| {
-            disks[..self.keepers()].iter().all(|it| !includes(newest, it.stored & state.counted))
-        };
-        state.has_forked |= state.disks[..showings.len()].iter().any(is_sure)
-            || state.emptied_disks == 0
-                && left.iter().any(|it| !includes(newest, it & state.counted));
-        let is_later = |it: &Disk| it.stored != newest && includes(it.stored, newest);
-        let mut listed = state.disks[..showings.len()].iter();
+        let listed = &left[..showings.len() * self.keepers()];
+        // An emptied disk hides that a broker was added.
+        let known = if state.emptied_disks == 0 { &left } else { listed };
+        state.has_forked |= state.restored_disks < 2
+            && known.iter().any(|it| !includes(newest, it & state.counted));
         state.has_recovered_too_little |=
-            is_lost && listed.any(|disks| disks[..self.keepers()].iter().all(is_later));
+            is_lost && listed.iter().any(|&it| it != newest && includes(it, newest));
         if is_lost {
             let copies = places.filter(|&it| stored(it) == newest);
             let settled =
@@ -262,6 +272,10 @@ impl Model for MetadataCheck {
                 if state.emptied_disks < self.emptied_disks {
                     actions.push(Action::Empty { broker, disk });
                 }
+                if state.restored_disks < self.restored_disks {
+                    let restore = |changes| Action::RestoreDisk { broker, disk, changes };
+                    actions.extend((0..state.changes).map(restore));
+                }
             }
         }
     }
@@ -292,6 +306,12 @@ impl Model for MetadataCheck {
                 next.disks[broker][disk] = Disk::default();
                 next.emptied_disks += 1;
             }
+            Action::RestoreDisk { broker, disk, changes } => {
+                let disk = &mut next.disks[broker][disk];
+                let older = disk.stored & ((2 << changes) - 1) | disk.listed_since;
+                next.restored_disks += u8::from(older != disk.stored);
+                disk.stored = older;
+            }
             Action::BackUp => next.backup = state.log,
             Action::Restore { is_empty } => {
                 next.log = if is_empty { Log::default() } else { state.backup };
@@ -308,7 +328,7 @@ impl Model for MetadataCheck {
                 "no decision is made without a change that counted",
                 |_, it: &State| !it.has_forked,
             ),
-            Property::always("a recovery has all that a broker stored", |_, it: &State| {
+            Property::always("a recovery has all that a disk stores", |_, it: &State| {
                 !it.has_recovered_too_little
             }),
             Property::always("a disk of another history is left untouched", |_, it: &State| {

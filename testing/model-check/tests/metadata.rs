@@ -10,6 +10,7 @@ const THREE_BROKERS: MetadataCheck = MetadataCheck {
     changes: 3,
     restores: 2,
     emptied_disks: 2,
+    restored_disks: 0,
     weakness: None,
 };
 const FOUR_BROKERS: MetadataCheck = MetadataCheck { brokers: 4, emptied_disks: 1, ..THREE_BROKERS };
@@ -22,6 +23,8 @@ const THREE_DISKS: MetadataCheck = MetadataCheck {
     emptied_disks: 1,
     ..THREE_BROKERS
 };
+const RESTORED_DISKS: MetadataCheck =
+    MetadataCheck { disks_per_broker: 2, emptied_disks: 2, restored_disks: 2, ..THREE_DISKS };
 
 fn holds(check: MetadataCheck) {
     let verdict = check.run();
@@ -58,6 +61,11 @@ fn the_metadata_does_not_fork_when_only_some_of_a_brokers_disks_open() {
 }
 
 #[test]
+fn no_unreadable_disk_is_passed_over_beside_emptied_and_restored_ones() {
+    holds(RESTORED_DISKS);
+}
+
+#[test]
 fn no_rule_of_counting_a_change_can_be_spared() {
     breaks(THREE_BROKERS, CountOnOneBroker);
     breaks(THREE_DISKS, CountOnOneDisk);
@@ -71,6 +79,8 @@ fn no_rule_of_a_restart_can_be_spared() {
     breaks(ADDED_BROKERS, HearNewcomersAtOnce);
     breaks(THREE_BROKERS, TakeAnEmptyDiskForTheOld);
     breaks(THREE_DISKS, LetOneDiskSpeakForAll);
+    breaks(RESTORED_DISKS, GoOnBesideALostDisk);
     breaks(THREE_BROKERS, RecoverWithMost);
+    breaks(RESTORED_DISKS, RecoverWithoutADisk);
     breaks(THREE_BROKERS, AttachAnotherHistory);
 }

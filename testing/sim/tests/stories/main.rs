@@ -20,6 +20,7 @@ mod histories;
 mod in_sync;
 mod kafka_python;
 mod kafkajs;
+mod last_copy;
 mod last_holder;
 mod last_replica;
 mod late_holders;

@@ -63,29 +63,6 @@ pub fn mount(sim: &mut Sim, bays: Vec<Bay>) {
     }
 }
 
-/// See `journal/bugs/salvage-passes-over-the-last-copy.md`.
-#[test]
-#[should_panic = "disks of broker 1 have another history"]
-fn a_salvage_waits_for_an_unreadable_disk_beside_a_restored_one() {
-    let mut sim = Sim::with_brokers(3);
-    let backups = back_up_controllers(&mut sim);
-    let (restored, late) = (Bay::Data(A, 0), Bay::Data(A, 1));
-    let image = sim.back_up(restored);
-    sim.kill(C, Crash);
-    sim.create_partition([A, B]);
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
-    Vec::from_iter(sim.bays(B)).into_iter().for_each(|bay| sim.wipe(bay));
-    sim.restore_image(restored, &image);
-    sim.break_disk(late, Fault::Eio);
-    start_all(&mut sim);
-    sim.run_for(seconds(10));
-
-    mount(&mut sim, vec![late]);
-    sim.run_for(seconds(10));
-    assert_eq!(sim.refusal().map(|it| it.text), None);
-}
-
 #[test]
 fn a_disk_that_opens_after_its_broker_has_registered_brings_back_the_topic_that_was_forgotten() {
     let mut sim = Sim::with_brokers(3);
