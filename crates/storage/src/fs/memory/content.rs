@@ -47,7 +47,7 @@ impl Content {
     }
 
     pub fn sync(&mut self) {
-        self.settle(|| true);
+        self.settle(usize::MAX, || true);
     }
 
     pub fn mark_clean(&mut self) {
@@ -60,7 +60,7 @@ impl Content {
             return;
         }
         let share = [0.0, 0.0, 0.5, 0.9, 1.0][random.random_range(0..5)];
-        self.settle(|| random.random_bool(share));
+        self.settle(SECTOR_BYTES, || random.random_bool(share));
         self.cached = self.durable.to_vec();
     }
 
@@ -107,7 +107,8 @@ impl Content {
         start == position || start >= self.cached.len() || self.is_readable(position..position + 1)
     }
 
-    fn settle(&mut self, mut survives: impl FnMut() -> bool) {
+    /// Each aligned piece of a write, of at most `piece_bytes`, survives or is lost as a whole.
+    fn settle(&mut self, piece_bytes: usize, mut survives: impl FnMut() -> bool) {
         for change in self.unsynced.drain(..) {
             let durable = Arc::make_mut(&mut self.durable);
             match change {
@@ -116,7 +117,7 @@ impl Content {
                 Unsynced::Write { mut position, bytes, .. } => {
                     let mut rest = &bytes[..];
                     while !rest.is_empty() {
-                        let size = rest.len().min(SECTOR_BYTES - position % SECTOR_BYTES);
+                        let size = rest.len().min(piece_bytes - position % piece_bytes);
                         if survives() {
                             write(durable, position, &rest[..size]);
                         }
@@ -138,9 +139,8 @@ fn write(file: &mut Vec<u8>, position: usize, bytes: &[u8]) {
     if bytes.is_empty() {
         return;
     }
-    let end = position + bytes.len();
-    if file.len() < end {
-        file.resize(end, 0);
-    }
-    file[position..end].copy_from_slice(bytes);
+    file.resize(file.len().max(position), 0);
+    let (within, beyond) = bytes.split_at(bytes.len().min(file.len() - position));
+    file[position..][..within.len()].copy_from_slice(within);
+    file.extend_from_slice(beyond);
 }
