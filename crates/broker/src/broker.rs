@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Witness};
-use hawser_model::{Instant, NodeId, Now, PartitionId};
+use hawser_model::{Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId};
 use hawser_protocol::kafka::Response;
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
@@ -563,6 +563,12 @@ impl Broker {
     /// work is left to [`GroupOffsets`], so that it can run on another thread.
     pub fn group_offsets(&self) -> GroupOffsets {
         GroupOffsets::of(self.coordinators.groups(), &self.shared.view.cluster)
+    }
+
+    /// The leader epoch and log end offset of each partition that this broker leads. This walks every replica.
+    pub fn led_ends(&self) -> impl Iterator<Item = (PartitionId, LeaderEpoch, Offset)> {
+        let replicas = self.replicas.replicas().all();
+        replicas.filter_map(|it| Some((it.partition, it.leader()?.epoch(), it.log.end())))
     }
 
     /// The log start offset and high watermark of each of these partitions that this broker leads.

@@ -114,10 +114,7 @@ impl Witnesses {
     /// The brokers that have not reported, or not for all their disks.
     pub fn silent(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
         let brokers = roster.brokers.iter();
-        brokers
-            .filter(|it| !self.showing(*it.0, it.1, log).is_complete())
-            .map(|it| *it.0)
-            .collect()
+        brokers.filter(|it| !self.showing(*it.0, it.1, log).is_complete()).map(|it| *it.0).collect()
     }
 }
 

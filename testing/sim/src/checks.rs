@@ -66,8 +66,8 @@ pub struct Checks {
     policies: policy::Policies,
     /// What has become of each batch that a client has sent.
     fates: Map<Fingerprint, history::Fate>,
-    /// When each batch was first sent to a follower, which may be long before any disk is given it.
-    first_fed: Map<(Offset, LeaderEpoch, Fingerprint), Time>,
+    /// When each leader's log grew to each end, which may be long before any disk is given the batch.
+    led_ends: Map<(PartitionId, LeaderEpoch), Vec<(Offset, Time)>>,
     disks: Map<DiskId, disks::Shadow>,
     reaches: Map<ReplicaId, disks::Reach>,
     /// The epoch in which each replica last asked to follow.
@@ -137,12 +137,6 @@ impl Checks {
             Message::Feed(Feed::Reset(_)) => self.coverage.count("stream: session reset"),
             Message::Feed(Feed::Items { items, .. }) => {
                 for item in items {
-                    if let Step::Append { batches, .. } = &item.step {
-                        for entry in batches.iter().map(Entry::of) {
-                            let key = (entry.base, entry.epoch, entry.fingerprint);
-                            self.first_fed.entry(key).or_insert(self.time.now());
-                        }
-                    }
                     let conflict = matches!(item.step, Step::Conflict)
                         && !self.has_lost_records(item.replica_id);
                     assert!(

@@ -191,11 +191,24 @@ impl Checks {
         skips.find(|it| (it.end(), it.epoch) == (base + 1, epoch))
     }
 
+    pub(crate) fn leaders_reached(
+        &mut self,
+        ends: impl Iterator<Item = (PartitionId, LeaderEpoch, Offset)>,
+    ) {
+        for (partition, epoch, end) in ends {
+            let earlier = self.led_ends.entry((partition, epoch)).or_default();
+            if earlier.last().is_none_or(|it| it.0 < end) {
+                earlier.push((end, self.time.now()));
+            }
+        }
+    }
+
     /// Some replica has been told to store this.
     pub(super) fn appended(&mut self, partition: PartitionId, batch: &Batch) {
         let entry = Entry::of(batch);
-        let fed_at = self.first_fed.get(&(entry.base, entry.epoch, entry.fingerprint));
-        let at = fed_at.copied().unwrap_or(self.time.now());
+        let ends = self.led_ends.get(&(partition, entry.epoch)).map_or(&[][..], Vec::as_slice);
+        let reached = ends.get(ends.partition_point(|it| it.0 <= entry.base));
+        let at = reached.map_or(self.time.now(), |it| it.1);
         let is_given_up = self.note_if_given_up(partition, batch);
         let appended = &mut self.histories.entry(partition).or_default().appended;
         let Appended { entry: first, .. } =

@@ -34,6 +34,8 @@ impl Sim {
         let role = self.process(node).broker.as_mut().filter(|role| !role.exited)?;
         let mut effects = Vec::new();
         let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
+        let process = self.nodes[&node].process.as_ref();
+        self.checks.leaders_reached(process?.broker.as_ref()?.machine.led_ends());
         for effect in effects {
             self.carry_out(node, effect);
         }
