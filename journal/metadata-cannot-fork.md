@@ -12,7 +12,7 @@
 
 ## The model check
 
-`testing/model-check/src/metadata.rs` runs the real `broker_quorum` functions. Ten planted weakenings are each caught.
+`testing/model-check/src/metadata.rs` runs the real `broker_quorum` functions. Twelve planted weakenings are each caught. Restored disks [came later](bugs/salvage-passes-over-the-last-copy.md).
 
 | brokers | added | disks each | changes | restores | emptied disks | states |
 |---|---|---|---|---|---|---|

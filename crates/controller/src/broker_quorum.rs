@@ -32,10 +32,12 @@ pub fn is_counted(
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Showing {
     Nothing,
-    /// One of its disks cannot be read. Two keep the metadata, so the others show all that it stored,
+    /// One of its disks is missing. Two keep the metadata, so the others show all that it stored,
     /// unless one was restored from an older image.
-    AllButOne,
-    /// It has reported all that it still has, but a disk is gone or empty.
+    AllButOne {
+        may_turn_up: bool,
+    },
+    /// It has reported all that it still has, but both copies may be gone.
     WhatIsLeft,
     /// It has reported all that it ever stored.
     OwnDisks,
@@ -48,26 +50,32 @@ impl Showing {
         match expected.iter().filter(|it| !opened.contains(it)).count() {
             _ if opened.is_empty() => Self::Nothing,
             0 if !expected.is_empty() => Self::OwnDisks,
+            1 if expected.len() > 1 => Self::AllButOne { may_turn_up: unreadable > 0 },
             missing if missing.min(unreadable) == 0 => Self::WhatIsLeft,
-            1 if expected.len() > 1 => Self::AllButOne,
             _ => Self::Nothing,
         }
     }
+}
 
-    /// Whether no disk of it can turn up with more. A salvage needs that of every broker.
-    pub fn is_complete(self) -> bool {
-        matches!(self, Self::WhatIsLeft | Self::OwnDisks)
-    }
+/// Whether each broker has shown enough. If some broker may have lost both its copies, an unreadable
+/// disk may have the last copy of a change. It may also if several disks were restored, so the
+/// caller says whether anything speaks against that: a broker has kept running, or no loss shows.
+pub fn have_reported(brokers: &[Showing], trusts_disks: bool) -> impl Iterator<Item = bool> {
+    let shows_a_copy = |it: &Showing| matches!(it, Showing::AllButOne { .. } | Showing::OwnDisks);
+    let can_spare_one = trusts_disks && brokers.iter().all(shows_a_copy);
+    brokers.iter().map(move |it| match it {
+        Showing::Nothing => false,
+        Showing::AllButOne { may_turn_up } => !may_turn_up || can_spare_one,
+        Showing::WhatIsLeft | Showing::OwnDisks => true,
+    })
 }
 
 /// Whether restarted controllers may go on, if none of the brokers has seen more than they have.
 ///
-/// The last so many of the `brokers` are `newcomers`, which a later history may lack. Once a disk is
-/// known to be lost, one that cannot be read may have the last copy of a change.
+/// The last so many of the `brokers` are `newcomers`, which a later history may lack.
 pub fn may_decide(brokers: &[Showing], newcomers: usize) -> bool {
     (brokers.len().saturating_sub(newcomers)..=brokers.len()).map(|n| &brokers[..n]).all(|these| {
         2 * these.iter().filter(|&&it| it == Showing::OwnDisks).count() > these.len()
-            || these.iter().all(|it| it.is_complete())
-            || these.iter().all(|it| matches!(it, Showing::AllButOne | Showing::OwnDisks))
+            || have_reported(these, true).all(|it| it)
     })
 }

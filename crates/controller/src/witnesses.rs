@@ -7,7 +7,7 @@ use hawser_model::metadata::{Broker, Cluster, DiskState, Record, Witness};
 use hawser_model::{DiskId, Instant, MetadataLogId, NodeId, Nonce};
 use hawser_protocol::peer::control::{FromBroker, WitnessReport};
 
-use crate::broker_quorum::{Showing, may_decide};
+use crate::broker_quorum::{Showing, have_reported, may_decide};
 
 /// Reports and testimony are repeated several times in this span, and lapse after it.
 pub const EVIDENCE_LIFE: Duration = Duration::from_secs(1);
@@ -111,10 +111,12 @@ impl Witnesses {
         (!is_due || !may_decide(&shown, roster.newcomers.len())).then_some(silent)
     }
 
-    /// The brokers that have not reported, or not for all their disks.
+    /// The brokers that have not reported, or not for a disk that is needed.
     pub fn silent(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
-        let brokers = roster.brokers.iter();
-        brokers.filter(|it| !self.showing(*it.0, it.1, log).is_complete()).map(|it| *it.0).collect()
+        let shown = Vec::from_iter(roster.brokers.iter().map(|it| self.showing(*it.0, it.1, log)));
+        let has_one_kept_running = self.all().any(|(_, it)| it.is_of(log) && it.disks.is_none());
+        let brokers = roster.brokers.keys().zip(have_reported(&shown, has_one_kept_running));
+        brokers.filter(|(_, has_reported)| !has_reported).map(|(&id, _)| id).collect()
     }
 }
 

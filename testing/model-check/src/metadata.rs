@@ -7,12 +7,13 @@
 //! - A change may add a broker. Each disk stores a change whenever it likes, or never.
 //! - The first two disks of a broker keep the metadata, and a third shows nothing of it.
 //! - A disk may be emptied or restored from an older image, and at a restart any disks may be absent.
-//! - Two restored disks can hide that the controllers have lost a change. A recovery allows for any number.
+//! - Two restored disks can hide that the controllers have lost a change. A recovery that does not trust
+//!   the disks allows for any number.
 //! - If emptied disks have hidden a broker whose registration had counted, no backup that lists it is restored.
 //!
 //! Partitions are left to the other model, and an operator's recovery to the simulator.
 
-use hawser_controller::broker_quorum::{Showing, is_counted, may_decide};
+use hawser_controller::broker_quorum::{Showing, have_reported, is_counted, may_decide};
 use hawser_model::{DiskId, NodeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -33,6 +34,8 @@ pub struct MetadataCheck {
     pub restores: u8,
     pub emptied_disks: u8,
     pub restored_disks: u8,
+    /// Recovers as beside a broker that has kept running, though its memory adds nothing.
+    pub trusts_disks: bool,
     pub weakness: Option<Weakness>,
 }
 
@@ -46,9 +49,9 @@ pub enum Weakness {
     HearNewcomersAtOnce,
     TakeAnEmptyDiskForTheOld,
     LetOneDiskSpeakForAll,
-    GoOnBesideALostDisk,
+    AwaitNoSingleDisk,
     RecoverWithMost,
-    RecoverWithoutADisk,
+    TrustDisksInEveryRecovery,
     AttachAnotherHistory,
 }
 
@@ -198,11 +201,11 @@ impl MetadataCheck {
         let (is_lost, showings) =
             (newest != state.log.version, self.showings(state, newest, opened));
         let own = showings.iter().filter(|&&it| it == Showing::OwnDisks).count();
+        let trusts_disks = self.trusts_disks || self.has(Weakness::TrustDisksInEveryRecovery);
         let have_all_spoken = !showings.contains(&Showing::Nothing);
         let goes_on = match is_lost && !self.has(Weakness::RecoverWithMost) {
-            true if self.has(Weakness::RecoverWithoutADisk) => have_all_spoken,
-            true => showings.iter().all(|it| it.is_complete()),
-            false if self.has(Weakness::GoOnBesideALostDisk) && have_all_spoken => true,
+            _ if self.has(Weakness::AwaitNoSingleDisk) && have_all_spoken => true,
+            true => have_reported(&showings, trusts_disks).all(|it| it),
             false if self.has(Weakness::GoOnWithHalf) => 2 * own >= showings.len(),
             false if is_lost || self.has(Weakness::HearNewcomersAtOnce) => may_decide(&showings, 0),
             false => may_decide(&showings, showings.len() - usize::from(state.log.settled_brokers)),
@@ -216,8 +219,9 @@ impl MetadataCheck {
         let known = if state.emptied_disks == 0 { &left } else { listed };
         state.has_forked |= state.restored_disks < 2
             && known.iter().any(|it| !includes(newest, it & state.counted));
-        state.has_recovered_too_little |=
-            is_lost && listed.iter().any(|&it| it != newest && includes(it, newest));
+        let is_later = |&it: &Version| it != newest && includes(it, newest);
+        let mut holders = listed.chunks(if self.trusts_disks { self.keepers() } else { 1 });
+        state.has_recovered_too_little |= is_lost && holders.any(|it| it.iter().all(is_later));
         if is_lost {
             let copies = places.filter(|&it| stored(it) == newest);
             let settled =
@@ -328,7 +332,7 @@ impl Model for MetadataCheck {
                 "no decision is made without a change that counted",
                 |_, it: &State| !it.has_forked,
             ),
-            Property::always("a recovery has all that a disk stores", |_, it: &State| {
+            Property::always("a recovery has all that a broker stored", |_, it: &State| {
                 !it.has_recovered_too_little
             }),
             Property::always("a disk of another history is left untouched", |_, it: &State| {

@@ -11,6 +11,7 @@ const THREE_BROKERS: MetadataCheck = MetadataCheck {
     restores: 2,
     emptied_disks: 2,
     restored_disks: 0,
+    trusts_disks: false,
     weakness: None,
 };
 const FOUR_BROKERS: MetadataCheck = MetadataCheck { brokers: 4, emptied_disks: 1, ..THREE_BROKERS };
@@ -24,7 +25,9 @@ const THREE_DISKS: MetadataCheck = MetadataCheck {
     ..THREE_BROKERS
 };
 const RESTORED_DISKS: MetadataCheck =
-    MetadataCheck { disks_per_broker: 2, emptied_disks: 2, restored_disks: 2, ..THREE_DISKS };
+    MetadataCheck { disks_per_broker: 2, emptied_disks: 0, restored_disks: 3, ..THREE_DISKS };
+const AN_EMPTIED_BROKER: MetadataCheck =
+    MetadataCheck { emptied_disks: 2, restored_disks: 1, trusts_disks: true, ..RESTORED_DISKS };
 
 fn holds(check: MetadataCheck) {
     let verdict = check.run();
@@ -58,10 +61,12 @@ fn the_metadata_does_not_fork_when_one_broker_becomes_three_and_a_disk_is_emptie
 #[test]
 fn the_metadata_does_not_fork_when_only_some_of_a_brokers_disks_open() {
     holds(THREE_DISKS);
+    holds(MetadataCheck { trusts_disks: true, ..THREE_DISKS });
 }
 
 #[test]
 fn no_unreadable_disk_is_passed_over_beside_emptied_and_restored_ones() {
+    holds(AN_EMPTIED_BROKER);
     holds(RESTORED_DISKS);
 }
 
@@ -79,8 +84,8 @@ fn no_rule_of_a_restart_can_be_spared() {
     breaks(ADDED_BROKERS, HearNewcomersAtOnce);
     breaks(THREE_BROKERS, TakeAnEmptyDiskForTheOld);
     breaks(THREE_DISKS, LetOneDiskSpeakForAll);
-    breaks(RESTORED_DISKS, GoOnBesideALostDisk);
+    breaks(AN_EMPTIED_BROKER, AwaitNoSingleDisk);
     breaks(THREE_BROKERS, RecoverWithMost);
-    breaks(RESTORED_DISKS, RecoverWithoutADisk);
+    breaks(RESTORED_DISKS, TrustDisksInEveryRecovery);
     breaks(THREE_BROKERS, AttachAnotherHistory);
 }

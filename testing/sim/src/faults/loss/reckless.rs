@@ -91,6 +91,7 @@ impl Losses {
         if self.controllers.has_met_a_disaster {
             empty_a_joiner_that_has_another_log(sim);
         }
+        recover_without_the_last_copy(sim, self.dead);
         let is_a_disk_hung = self.dead.is_some_and(|bay| sim.drive(bay).pace == Pace::Hung);
         let is_one_refused = self.controllers.has_met_a_disaster
             && (sim.metadata_wait().is_some() || is_a_disk_hung && sim.refusal().is_some());
@@ -170,6 +171,24 @@ fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     {
         sim.coverage().count("operator: accepted a loss of metadata");
         sim.recover_controllers_without(None, is_gone);
+    }
+}
+
+/// Restarted controllers wait for a newly dead disk if some broker may have lost both its copies of the
+/// metadata, and half of the brokers lack a disk. They cannot tell that they were not restored.
+fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
+    let Some(Bay::Data(owner, _)) = dead else { return };
+    let losses = Vec::from_iter(sim.cluster().brokers().map(|broker| {
+        let bays = broker.disks.keys().map(|&disk| sim.bay_of(broker.id, disk));
+        bays.filter(|&bay| bay.is_none() || bay == dead).count()
+    }));
+    if losses.iter().any(|&it| it > 1)
+        && 2 * losses.iter().filter(|&&it| it > 0).count() >= losses.len()
+        && let Some(wait) = sim.metadata_wait().filter(|it| it.is_precaution)
+        && wait.recovery.is_some_and(|it| it.without == [owner])
+    {
+        sim.coverage().count("operator: went on without a dead disk beside an emptied broker");
+        sim.recover_controllers_without(None, |it| *it == owner);
     }
 }
 
