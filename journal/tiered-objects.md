@@ -29,9 +29,9 @@ hide a week. The spare head confines any loss to the object's own records.
 
 Reading an upload back proves only that *some* store has it. A review pointed one broker at a folder of its own, and unmounted a
 share: a partition's first object went there, and all three replicas dropped their records. Now a later object is written only
-where the one before it is, and a first only where most brokers have left a mark as they started, and where
+where the one before it is, and a first only where most brokers have left a mark when they first started, and where
 another partition's object is. Both are checked again after the write, since a share was once unmounted in between.
-Before a cluster's very first upload, whatever store most brokers share counts as the right one.
+[What is left](bugs/first-upload-goes-to-a-bare-mount-point.md).
 
 ## Restoring
 

@@ -57,5 +57,3 @@ The stories are in `testing/sim/tests/stories/tiers/`. One seed in six also runs
 | Remote reads break limits, or hold up others | `a_slow_store_serves_every_partition_within_the_limits_and_holds_up_nothing_else` |
 | A future timestamp pins records | `a_timestamp_in_the_future_keeps_a_record_in_neither_tier_for_more_than_an_hour` |
 | Uploads fail once all has expired | `uploads_go_on_after_every_object_has_expired` |
-
-One bug is [open](bugs/torn-transaction-keeps-its-uploaded-part.md).

@@ -11,6 +11,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A record is cut from a replica that was still being backfilled, if every holder was restored to just before it](incomplete-replica-is-cut-beside-restored-holders.md)
 - [A damaged replica from before a purge of tombstones discards its old records before it has their replacements](stale-replica-discards-before-it-has-the-replacement.md)
 - [A replica from before a purge of tombstones discarded the only intact copy of a batch](stale-replica-discards-for-a-damaged-source.md)
+- [A restored topic expired records by the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
+- [A cluster's first upload could go to a bare mount point](first-upload-goes-to-a-bare-mount-point.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
 - [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
@@ -124,6 +126,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
+- [A transaction that an unclean election tore kept its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
+- [After every node went back to an older image, `hawser restore` silently skipped uploaded records](restore-mixes-two-histories.md)
 - [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)
 - [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
 - [A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused](copy-misses-a-brief-tombstone-retention.md)
@@ -492,8 +496,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
-- [A transaction that an unclean election tears keeps its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
-- [After every node went back to an older image, `hawser restore` silently skips uploaded records](restore-mixes-two-histories.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
@@ -501,5 +503,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
-- [A restored topic has the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)

@@ -1,5 +1,8 @@
-# A restored topic has the configs of its last upload
+# A restored topic expired records by the configs of its last upload
 
-Open. Found by a tester, who raised `retention.ms` after the last upload, restored the topic, and saw its records expire. The old objects are untouched, so it can be restored again.
+Fixed. Found by a tester, who raised `retention.ms` after the last upload, restored the topic, and saw its records expire.
 
-The command prints the configs that it uses, and `--set` changes them. A cure would write a new head whenever a config changes. There is no test.
+**Fix.** A change of a topic's configs writes a new head in each partition. That alone is no cure, since the store may be down just then, and a limit may have been a default of the old cluster.
+So a restored topic has no retention but what `--set` gives it. The old limits become those of the disks, where they delete nothing. `remote.log.delete.on.disable` is not restored.
+
+**Test.** `a_restored_topic_has_the_last_configs_but_expires_nothing_by_them`.

@@ -88,8 +88,8 @@ impl<'a> Led<'a> {
         Some(Self { id, replica_id, topic, partition, folder })
     }
 
-    fn uploaded(self) -> Option<Uploaded> {
-        Some(self.partition.tiered.as_ref()?.uploaded)
+    fn uploaded(self) -> Option<&'a Uploaded> {
+        Some(&self.partition.tiered.as_ref()?.uploaded)
     }
 }
 
@@ -127,7 +127,7 @@ impl Tier {
             && let Some(tiered) = &led.partition.tiered
             && tiered.local_start < before.min(tiered.uploaded.end)
         {
-            self.proposals.advance(led, tiered.uploaded, before.min(tiered.uploaded.end));
+            self.proposals.advance(led, &tiered.uploaded, before.min(tiered.uploaded.end));
         }
     }
 

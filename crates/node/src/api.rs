@@ -47,8 +47,8 @@ pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
 pub const NEW_MIRROR: &str = "/mirrors";
 /// GET from a broker: a [`StoredTopic`] for each topic in its object store.
 pub const STORED_TOPICS: &str = "/api/stored-topics";
-/// GET from a broker: the range of offsets that the store has of a partition of a [`StoredTopic::id`].
-pub const STORED_OFFSETS: &str = "/api/stored-offsets/{cluster}/{topic}/{partition}";
+/// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and its objects' end.
+pub const STORED_HISTORIES: &str = "/api/stored-histories/{cluster}/{topic}/{partition}";
 /// GET from a broker: a [`CheckedObject`] for the partition's first object that ends after the offset, if any.
 pub const CHECKED_OBJECT: &str = "/api/checked-object/{topic}/{partition}/{offset}";
 /// POST the names of mirrored topics to a broker, which then compares its partitions with their source.
@@ -86,7 +86,14 @@ pub struct CheckedObject {
     pub local_start: Offset,
 }
 
-/// A topic that has objects, as it was at its latest upload.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredHistory {
+    pub manifest: hawser_model::metadata::ManifestName,
+    pub topic: String,
+    pub greatest_time: Option<hawser_model::Timestamp>,
+}
+
+/// A topic that has objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredTopic {
     pub folder: String,

@@ -13,9 +13,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hawser_model::metadata::{Cluster, TopicFolder, Uploaded};
-use hawser_model::{Map, NodeId, Nonce};
-use hawser_tiering::{Command, Failure, Job, Limits, Output, Reply, Request, Response, StoreError};
+use hawser_model::metadata::{Cluster, TopicFolder};
+use hawser_model::{Map, Nonce, Offset};
+use hawser_tiering::{
+    Command, Failure, History, Job, Limits, Output, Reply, Request, Response, StoreError,
+};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -40,7 +42,7 @@ struct Running {
     inputs: Mailbox<Input>,
     bucket: Arc<Bucket>,
     thread: Handle,
-    own: NodeId,
+    signer: roll::Signer,
     signing: Once,
 }
 
@@ -52,9 +54,9 @@ impl Tiering {
         let limits = Limits { cache_bytes: settings.cache_bytes, ..Limits::default() };
         let (inputs, runtime) = (Mailbox::new(), threads::event_loop()?);
         let (bucket, thread) = (Arc::new(Bucket::new(location)), runtime.handle().clone());
-        let (own, signing) = (config.id, Once::new());
+        let (signer, signing) = (roll::Signer::of(config), Once::new());
         let running =
-            Running { inputs: inputs.clone(), bucket: bucket.clone(), thread, own, signing };
+            Running { inputs: inputs.clone(), bucket: bucket.clone(), thread, signer, signing };
         std::thread::Builder::new().name("tiering".to_owned()).spawn(move || {
             runtime.block_on(serve(
                 hawser_tiering::Tiering::new(limits, boot),
@@ -70,7 +72,7 @@ impl Tiering {
     pub fn learn(&self, cluster: &Cluster) {
         if let Some((it, id)) = self.0.as_ref().zip(cluster.metadata_log_id()) {
             it.signing
-                .call_once(|| drop(it.thread.spawn(roll::sign(it.bucket.clone(), id, it.own))));
+                .call_once(|| drop(it.thread.spawn(it.signer.clone().sign(it.bucket.clone(), id))));
         }
     }
 
@@ -108,16 +110,17 @@ impl Tiering {
         reply.await.expect("every command is answered")
     }
 
-    pub async fn discover(
+    /// With how far any object reaches by its name.
+    pub async fn histories(
         &self,
         folder: TopicFolder,
         partition: u32,
-    ) -> Result<Option<Uploaded>, Failure> {
-        let reply = self.ask(Command::Discover { folder, partition }).await?;
-        let Reply::Discovered(found) = reply else {
+    ) -> Result<(Vec<History>, Offset), Failure> {
+        let reply = self.ask(Command::Histories { folder, partition }).await?;
+        let Reply::Histories { histories, named_end } = reply else {
             unreachable!("each command has its own reply")
         };
-        Ok(found)
+        Ok((histories, named_end))
     }
 }
 

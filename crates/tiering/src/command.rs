@@ -8,9 +8,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
-use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp};
+use hawser_format::FeatureLevel;
+use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction, Uploaded};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, ProducerId, Timestamp};
 use hawser_protocol::peer::backfill::Chunk;
+use hawser_storage::checksum::long_checksum;
 use hawser_storage::{TimeMatch, TimeQuery};
 
 #[derive(Clone, Debug)]
@@ -45,10 +47,13 @@ pub enum Command {
     Sweep {
         manifest: ManifestName,
     },
-    /// Finds how far any of the partition's objects reaches by its name, whether or not it is intact.
-    NamedEnd {
+    /// Finds all that a restore could take for the partition's log.
+    Histories {
         folder: TopicFolder,
         partition: u32,
+    },
+    Withheld {
+        manifest: ManifestName,
     },
     /// Finds the partition's intact manifest that reaches furthest, by listing the store.
     Discover {
@@ -79,6 +84,21 @@ pub struct Write {
     pub start: Offset,
     pub object: Option<NewObject>,
     pub topic: TopicDescription,
+    pub withheld: Withheld,
+}
+
+/// The transactions that losses have torn, or may have. Their objects do not show that.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Withheld {
+    pub hidden: Vec<TornTransaction>,
+    pub in_doubt: Vec<TornTransaction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct History {
+    pub manifest: ManifestName,
+    pub topic: String,
+    pub greatest_time: Option<Timestamp>,
 }
 
 /// What a restore needs in order to create the topic again.
@@ -89,6 +109,14 @@ pub struct TopicDescription {
     pub configs: BTreeMap<String, String>,
 }
 
+impl TopicDescription {
+    /// See [`Uploaded::description`].
+    pub fn checksum_with(&self, withheld: &Withheld) -> u64 {
+        let both = (self.clone(), withheld.clone());
+        long_checksum(&hawser_format::encode(&both, FeatureLevel::OLDEST))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct NewObject {
     /// Begins at the end of the base, or at the log start offset if that is later.
@@ -97,6 +125,8 @@ pub struct NewObject {
     pub chunks: Vec<Chunk>,
     /// Every aborted transaction that reaches into the range. None that does may still be open.
     pub aborted: Vec<Aborted>,
+    /// The log's committed end, before which every transaction in the range has its marker.
+    pub committed: LogPosition,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +168,12 @@ pub enum Reply {
     },
     Listed(Vec<ObjectSummary>),
     Discovered(Option<Uploaded>),
-    NamedEnd(Offset),
+    /// `named_end` is how far any object reaches by its name, whether or not it is intact.
+    Histories {
+        histories: Vec<History>,
+        named_end: Offset,
+    },
+    Withheld(Withheld),
     Verified {
         object: ObjectSummary,
         damage: Option<String>,
@@ -169,5 +204,6 @@ hawser_format::schema! {
     struct TopicDescription {
         0 name: String, 1 partitions: u32, 2 configs: BTreeMap<String, String>,
     }
+    struct Withheld { 0 hidden: Vec<TornTransaction>, 1 in_doubt: Vec<TornTransaction> }
     fixed Aborted { producer: ProducerId, first: Offset, marker: Offset }
 }

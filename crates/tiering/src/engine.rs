@@ -11,7 +11,7 @@ use crate::command::{Command, Failure, Reply};
 use crate::objects::{Limits, Objects};
 use crate::read_ahead::{ReadAhead, spawn};
 use crate::store::{Call, Request, Response, StoreError};
-use crate::{listing, read, search, verify, write};
+use crate::{histories, listing, read, search, verify, write};
 
 /// Pairs a command with its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,8 +115,11 @@ async fn execute(
         Command::Discover { folder, partition } => {
             listing::discover(objects, folder, partition).await.map(Reply::Discovered)
         }
-        Command::NamedEnd { folder, partition } => {
-            listing::named_end(objects, folder, partition).await.map(Reply::NamedEnd)
+        Command::Histories { folder, partition } => {
+            histories::find(objects, folder, partition).await
+        }
+        Command::Withheld { manifest } => {
+            objects.root(manifest).await.map(|it| Reply::Withheld(it.withheld.clone()))
         }
         Command::Sweep { manifest } => {
             listing::sweep(objects, manifest).await.map(|()| Reply::Done)

@@ -15,6 +15,7 @@
 mod cache;
 mod command;
 mod engine;
+mod histories;
 mod keys;
 mod listing;
 mod manifest;
@@ -25,11 +26,12 @@ mod read;
 mod read_ahead;
 mod search;
 mod store;
+mod unended;
 mod verify;
 mod write;
 
 pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
-pub use command::{FolderSummary, TopicDescription, Write};
+pub use command::{FolderSummary, History, TopicDescription, Withheld, Write};
 pub use engine::{Job, Output, Tiering};
 pub use keys::{object_key, topic_folder};
 pub use object::{Head, reseal};

@@ -6,6 +6,7 @@
 //! a folder that was given up. That no manifest lists it is never a reason. A key that Hawser did not
 //! make is left alone.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
@@ -106,16 +107,19 @@ pub async fn discover(
     outcome
 }
 
-pub async fn named_end(
+pub async fn all_names(
     objects: &Objects,
     folder: TopicFolder,
     partition: u32,
-) -> Result<Offset, Failure> {
-    let (newest, _) = newest_names(objects, partition_folder(folder, partition)).await?;
-    Ok(newest.first().map_or(Offset::ZERO, |it| it.end))
+) -> Result<BTreeSet<ManifestName>, Failure> {
+    let (mut pages, mut all) = (Pages::of(partition_folder(folder, partition)), BTreeSet::new());
+    while let Some(names) = pages.next(objects).await? {
+        all.extend(names);
+    }
+    Ok(all)
 }
 
-/// Each topic is described as it was at its latest upload.
+/// A cluster that has gone back to an older image may give a folder to a second topic.
 pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });
     let mut topics = Vec::new();
@@ -123,19 +127,18 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
         for topic in within(cluster).await? {
             let partitions = within(topic).await?.into_iter();
             let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
-            let heads = heads.iter().flatten();
-            let sizes =
-                heads.clone().map(|it| it.own.bytes.end.saturating_sub(it.start.expired_bytes));
-            let runs = heads.clone().flat_map(|it| it.runs()).filter(|it| !it.bytes.is_empty());
-            let (bytes, greatest_time) =
-                (sizes.fold(0, u64::saturating_add), runs.map(|it| it.greatest_time).max());
-            let latest = heads.max_by_key(|it| (it.topic.partitions, it.own.last_appended_at));
-            topics.extend(latest.map(|it| FolderSummary {
-                folder: it.folder,
-                topic: it.topic.clone(),
-                bytes,
-                greatest_time,
-            }));
+            let mut heads = Vec::from_iter(heads.iter().flatten());
+            heads.sort_by_key(|it| (&it.topic.name, it.topic.partitions, it.own.last_appended_at));
+            for heads in heads.chunk_by(|a, b| a.topic.name == b.topic.name) {
+                let sizes =
+                    heads.iter().map(|it| it.own.bytes.end.saturating_sub(it.start.expired_bytes));
+                topics.extend(heads.last().map(|latest| FolderSummary {
+                    folder: latest.folder,
+                    topic: latest.topic.clone(),
+                    bytes: sizes.fold(0, u64::saturating_add),
+                    greatest_time: heads.iter().filter_map(|it| it.greatest_time()).max(),
+                }));
+            }
         }
     }
     Ok(topics)

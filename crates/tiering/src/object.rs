@@ -10,12 +10,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_format::{FeatureLevel, Format, Reader};
-use hawser_model::metadata::{ManifestName, TopicFolder};
+use hawser_model::metadata::{ManifestName, TopicFolder, Unended};
 use hawser_model::{LeaderEpoch, Nonce, Offset, Timestamp};
 use hawser_protocol::batch::Batch;
 use hawser_storage::checksum::long_checksum;
 
-use crate::command::{Aborted, Failure, TopicDescription};
+use crate::command::{Aborted, Failure, TopicDescription, Withheld};
 use crate::keys::object_key;
 use crate::manifest::{Entry, Summary};
 
@@ -32,12 +32,17 @@ pub struct Head {
     pub(crate) attempt: (Nonce, u64),
     pub(crate) start: Start,
     pub(crate) earlier: Vec<Entry>,
-    /// Its range is empty if the object only records a new start.
+    /// Its range is empty if the object only records a new start or description.
     pub(crate) own: Summary,
     pub(crate) blocks: Vec<Block>,
     pub(crate) aborted: Vec<Aborted>,
     /// The first offset of the last leader epoch before the object, and of each that begins in it.
     pub(crate) epochs: Vec<(LeaderEpoch, Offset)>,
+    /// The manifest that it was made from, and how many came before it.
+    pub(crate) base: Option<ManifestName>,
+    pub(crate) depth: u64,
+    pub(crate) unended: Vec<Unended>,
+    pub(crate) withheld: Withheld,
 }
 
 /// The log start offset, and what follows from it.
@@ -66,6 +71,7 @@ hawser_format::schema! {
         0 folder: TopicFolder, 1 partition: u32, 2 topic: TopicDescription,
         3 attempt: (Nonce, u64), 4 start: Start, 5 earlier: Vec<Entry>, 6 own: Summary,
         7 blocks: Vec<Block>, 8 aborted: Vec<Aborted>, 9 epochs: Vec<(LeaderEpoch, Offset)>,
+        10 base: Option<ManifestName>, 11 depth: u64, 12 unended: Vec<Unended>, 13 withheld: Withheld,
     }
     fixed Start { offset: Offset, epoch: LeaderEpoch, expired_bytes: u64 }
     fixed Block {
@@ -106,6 +112,10 @@ impl Head {
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = &Summary> {
         self.earlier.iter().map(|it| &it.summary).chain([&self.own])
+    }
+
+    pub(crate) fn greatest_time(&self) -> Option<Timestamp> {
+        self.runs().filter(|it| !it.bytes.is_empty()).map(|it| it.greatest_time).max()
     }
 
     fn is_in_order(&self) -> bool {

@@ -22,10 +22,11 @@ use crate::store::Request;
 const PARTS_PER_CHECK: usize = 8;
 
 pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
-    let Write { folder, partition, base, start, object, topic } = write;
+    let Write { folder, partition, base, start, object, topic, withheld } = write;
     let start = base.map_or(start, |base| base.start.max(start));
     let from = base.map_or(start, |base| base.end.max(start));
     let (mut earlier, mut epochs, mut bytes, mut kept_start) = (Vec::new(), Vec::new(), 0, None);
+    let (mut depth, mut unended) = (0, Vec::new());
     if let Some(base) = base
         && let Some(head) = base_head(objects, base, start).await?
     {
@@ -33,11 +34,16 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
         earlier.extend(head.entries(base).filter(|it| it.summary.range.end > start));
         carry(&mut earlier, objects.limits.fanout);
         epochs.extend(head.epochs.last());
-        bytes = head.own.bytes.end;
+        (bytes, depth) = (head.own.bytes.end, head.depth.saturating_add(1));
+        unended.clone_from(&head.unended);
         objects.cache.get(Key::Head(base), head_memory_bytes(base), async { Ok(head) }).await?;
         kept_start = objects.start_at(base, start).await?;
     }
 
+    if let Some(object) = &object {
+        unended = crate::unended::after(unended, object);
+    }
+    unended.retain(|it| it.offsets.end > start);
     objects.attempt.update(|(boot, count)| (boot, count + 1));
     let mut head = Head {
         folder,
@@ -56,6 +62,10 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
         blocks: Vec::new(),
         aborted: Vec::new(),
         epochs,
+        base,
+        depth,
+        unended,
+        withheld,
     };
     let blocks = object.map(|it| fill(&mut head, it, objects.limits.block_bytes));
     head.own.last_epoch = head.epoch_at(Offset::MAX);
@@ -97,12 +107,14 @@ pub fn uploaded(manifest: ManifestName, head: &Head, start: Start) -> Uploaded {
         bytes: head.own.bytes.end.saturating_sub(start.expired_bytes),
         first_epoch: start.epoch,
         last_epoch: head.own.last_epoch,
+        unended: head.unended.clone(),
+        description: head.topic.checksum_with(&head.withheld),
     }
 }
 
 /// Encodes the object's blocks, and describes them in a head that has none yet.
 fn fill(head: &mut Head, object: NewObject, block_bytes: usize) -> Vec<Bytes> {
-    let NewObject { range, chunks, aborted } = object;
+    let NewObject { range, chunks, aborted, .. } = object;
     let batches = Vec::from_iter(chunks.iter().flat_map(|it| &it.batches));
     assert!(range.start == head.own.range.start && !range.is_empty(), "objects must adjoin");
     assert!(batches.is_sorted_by(|a, b| a.header.end() <= b.header.base), "batches must ascend");

@@ -47,6 +47,7 @@ fn run(input: &[u8]) {
         Command::List { manifest, most: 100 },
         Command::Verify { manifest, at: start },
         Command::Discover { folder, partition },
+        Command::Histories { folder, partition },
         Command::Topics,
         write(folder, Some(manifest), Offset::new(end.get() / 2), None),
         Command::Sweep { manifest },
@@ -62,7 +63,10 @@ fn write(
     object: Option<NewObject>,
 ) -> Command {
     let (partition, topic) = (base.map_or(0, |it| it.partition), Default::default());
-    Command::Write(Write { folder, partition, base, start, object, topic }.into())
+    Command::Write(
+        Write { folder, partition, base, start, object, topic, withheld: Default::default() }
+            .into(),
+    )
 }
 
 fn seeds() -> Vec<Vec<u8>> {
@@ -79,7 +83,12 @@ fn seeds() -> Vec<Vec<u8>> {
             batches.push(batch);
         }
         let chunks = vec![Chunk { range: start..end, batches }];
-        let object = NewObject { range: start..end, chunks, aborted: Vec::new() };
+        let object = NewObject {
+            range: start..end,
+            chunks,
+            aborted: Vec::new(),
+            committed: Default::default(),
+        };
         let written =
             tiering.complete(write(folder, base, Offset::ZERO, Some(object)), |it| store.apply(it));
         let Ok(Reply::Written(uploaded)) = written else { panic!("{written:?}") };

@@ -126,7 +126,7 @@ impl Search {
         let partition =
             log.tier().and_then(|_| cx.view.cluster.partition(hosted.replica.partition));
         let tiered = partition.and_then(|it| it.tiered.as_deref());
-        let uploaded = tiered.map(|it| it.uploaded).filter(|it| it.end > earliest);
+        let uploaded = tiered.map(|it| &it.uploaded).filter(|it| it.end > earliest);
         let at = |offset, epoch| Ok(Some(Found { offset, timestamp: None, epoch }));
         let from = |offset: Option<Offset>| {
             let offset = offset.unwrap_or_default().max(earliest);

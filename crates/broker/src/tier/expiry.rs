@@ -43,7 +43,7 @@ impl Chore for Expiry {
         let (now, log) =
             (work.env.view.clock.cluster_now(), work.parts.replicas.log(led.replica_id));
         self.written_by = self.written_by.or(log.map(|it| (it.end(), now.latest)));
-        let Some(uploaded @ Uploaded { manifest, .. }) = led.uploaded() else {
+        let Some(uploaded @ &Uploaded { manifest, .. }) = led.uploaded() else {
             return Next::Rest(None);
         };
         if uploaded.start > self.swept {
@@ -59,12 +59,12 @@ impl Chore for Expiry {
         }
         let most = match self.oldest.filter(|it| it.end > start) {
             None => 1,
-            Some(oldest) => match self.judge(work, led, &uploaded, &[oldest]) {
+            Some(oldest) => match self.judge(work, led, uploaded, &[oldest]) {
                 Ok(_) => MOST_LISTED,
                 Err(wait) => return Next::Rest(Some(wait)),
             },
         };
-        self.listing = Some(uploaded.into());
+        self.listing = Some(uploaded.clone().into());
         work.store.call(work.env, Command::List { manifest, most }, task);
         Next::Wait
     }

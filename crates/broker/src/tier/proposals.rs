@@ -25,12 +25,12 @@ pub struct Proposals {
 
 impl Proposals {
     /// Proposes to replace the partition's present pointer.
-    pub fn advance(&mut self, led: Led, uploaded: Uploaded, local_start: Offset) {
+    pub fn advance(&mut self, led: Led, uploaded: &Uploaded, local_start: Offset) {
         let proposal = TierProposal {
             partition: led.id,
             epoch: led.partition.epoch,
             base: led.uploaded().map(|it| it.manifest),
-            tiered: Tiered { uploaded, local_start },
+            tiered: Tiered { uploaded: uploaded.clone(), local_start },
         };
         self.pointers.insert(uploaded.manifest, proposal.into());
     }

@@ -1,4 +1,4 @@
-//! Writes a partition's next manifest, with a new object or a new start, and proposes its name.
+//! Writes a partition's next manifest, with a new object, start or description, and proposes its name.
 //!
 //! # Invariant
 //!
@@ -13,7 +13,9 @@ use hawser_protocol::peer::admin::DeletionReason;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_replication::Log;
 use hawser_storage::Priority;
-use hawser_tiering::{Aborted, Command, Failure, NewObject, Reply, TopicDescription, Write};
+use hawser_tiering::{
+    Aborted, Command, Failure, NewObject, Reply, TopicDescription, Withheld, Write,
+};
 
 use super::policy::{Backlog, Verdict};
 use super::proposals::WAIT_FOR_CONTROLLER;
@@ -58,7 +60,7 @@ impl Chore for Upload {
         self.draft = None;
         self.backlog.recount(led, hosted);
         self.written.take_if(|it| it.1 != uploaded.map(|it| it.manifest));
-        if let Some(&(written, _)) = self.written.as_deref() {
+        if let Some((written, _)) = self.written.as_deref() {
             let log = &hosted.replica.log;
             let unneeded = log.tier().map_or(log.start(), |it| it.expired_end.max(log.start()));
             work.proposals.advance(led, written, unneeded.min(written.end));
@@ -88,7 +90,9 @@ impl Chore for Upload {
                 let draft = Draft { base, start, range, chunks, bytes, most_bytes, limit, began };
                 self.draft.insert(draft.into()).go_on(work, led, task)
             }
-            _ if uploaded.is_some_and(|it| it.start < start.min(it.end)) => {
+            _ if uploaded
+                .is_some_and(|it| it.start < start.min(it.end) || is_outdated(led, it)) =>
+            {
                 write(work, led, task, (base, start), None)
             }
             Verdict::Wait { time, bytes } => {
@@ -155,7 +159,9 @@ impl Draft {
             work.parts.disks.read(work.env, Some(hosted), unread, query, task.into());
             return Next::Wait;
         }
-        let aborted = hosted.replica.log.aborted_within(self.range.clone()).into_iter();
+        let log = &hosted.replica.log;
+        let committed = log.batch_ending_at(log.committed()).unwrap_or(log.committed_position());
+        let aborted = log.aborted_within(self.range.clone()).into_iter();
         let aborted =
             aborted.map(|(producer, it)| Aborted { producer, first: it.start, marker: it.end });
         let (range, chunks) = (self.range.clone(), std::mem::take(&mut self.chunks));
@@ -164,7 +170,7 @@ impl Draft {
             led,
             task,
             (self.base, self.start),
-            Some(NewObject { range, chunks, aborted: aborted.collect() }),
+            Some(NewObject { range, chunks, aborted: aborted.collect(), committed }),
         )
     }
 }
@@ -176,15 +182,27 @@ fn write(
     (base, start): (Option<ManifestName>, Offset),
     object: Option<NewObject>,
 ) -> Next {
-    let topic = TopicDescription {
-        name: led.topic.name.clone(),
-        partitions: led.topic.partitions.len() as u32,
-        configs: led.topic.settings.overrides.clone(),
-    };
-    let partition = led.id.index;
-    let write = Write { folder: led.folder, partition, base, start, object, topic };
+    let (partition, (topic, withheld)) = (led.id.index, describe(led));
+    let write = Write { folder: led.folder, partition, base, start, object, topic, withheld };
     work.store.call(work.env, Command::Write(write.into()), task);
     Next::Wait
+}
+
+/// What a restore needs of the metadata.
+fn describe(Led { topic, partition, .. }: Led) -> (TopicDescription, Withheld) {
+    let topic = TopicDescription {
+        name: topic.name.clone(),
+        partitions: topic.partitions.len() as u32,
+        configs: topic.settings.overrides.clone(),
+    };
+    let hidden = partition.written_off.iter().flat_map(|it| &it.hidden);
+    let hidden = hidden.filter(|it| it.offsets.end > partition.start.offset).cloned().collect();
+    (topic, Withheld { hidden, in_doubt: partition.transactions_in_doubt().cloned().collect() })
+}
+
+fn is_outdated(led: Led, uploaded: &Uploaded) -> bool {
+    let (topic, withheld) = describe(led);
+    topic.checksum_with(&withheld) != uploaded.description
 }
 
 /// Whether the disk has given up records by a decision that the controllers have since lost.

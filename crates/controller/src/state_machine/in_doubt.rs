@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, Position, TornTransaction, WriteOff};
+use hawser_model::metadata::{Partition, Position, Tiered, TornTransaction, WriteOff};
 use hawser_model::{NodeId, Offset, PartitionId, ProducerId, intersection};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::ErrorCode;
@@ -80,6 +80,7 @@ pub fn decide_transaction(
 }
 
 /// What giving up some gaps does to the committed transactions that a replica has reported.
+#[derive(Default)]
 pub struct Tearing {
     hidden: Vec<TornTransaction>,
     in_doubt: Vec<TornTransaction>,
@@ -102,10 +103,20 @@ impl Tearing {
     }
 
     /// What the election of this replica does, which gives up all its gaps.
-    pub fn by_electing(survivor: &Candidate) -> Self {
+    pub fn by_electing(survivor: &Candidate, partition: &Partition) -> Self {
         let mut tearing = Self::new(&survivor.torn, &survivor.gaps, &survivor.gaps);
         if let ProducerStateCondition::Rebuilt { unmarked } = &survivor.producer_state_condition {
             tearing.unmarked.clone_from(unmarked);
+        }
+        // The store knows how its own transactions ended, and where the others began.
+        if let Some(Tiered { uploaded, .. }) = partition.tiered.as_deref() {
+            tearing.unmarked.retain(|it| it.offsets.end >= uploaded.end);
+            for begun in tearing.in_doubt.iter().filter(|it| it.offsets.start < uploaded.end) {
+                let same = tearing.unmarked.iter_mut().filter(|it| it.producer == begun.producer);
+                for it in same.filter(|it| it.overlaps(&begun.offsets)) {
+                    it.offsets.start = it.offsets.start.min(begun.offsets.start);
+                }
+            }
         }
         // The marker that a suspected transaction ends with may be only that of its later batches.
         for TornTransaction { producer, offsets } in &tearing.unmarked {
@@ -114,6 +125,16 @@ impl Tearing {
         }
         tearing.in_doubt.retain(|it| !it.offsets.is_empty());
         tearing
+    }
+
+    /// What the loss of a tiered log's tail does, besides what the partition's write-off has.
+    pub fn by_losing_tail(leader: Option<&Candidate>, partition: &Partition) -> Option<Self> {
+        let hidden = partition.written_off.iter().flat_map(|it| &it.hidden);
+        let key = |it: &TornTransaction| (it.producer, it.offsets.start);
+        let known = BTreeSet::from_iter(hidden.chain(partition.transactions_in_doubt()).map(key));
+        let mut in_doubt = super::tiers::cut_short(partition, leader);
+        in_doubt.retain(|it| !known.contains(&key(it)));
+        (!in_doubt.is_empty()).then(|| Self { in_doubt, ..Self::default() })
     }
 
     /// Adds these to the transactions of the partition's earlier write-offs that retention has left.

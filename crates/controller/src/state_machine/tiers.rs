@@ -6,8 +6,8 @@
 //! it. So the committed manifests form one chain, whatever deposed leaders go on uploading. Neither
 //! the uploaded end nor the local start ever falls.
 
-use hawser_model::metadata::{LogStart, Partition, Record, Tiered, Topic};
-use hawser_model::{Offset, PartitionId, TopicId, TopicSettings};
+use hawser_model::metadata::{LogStart, Partition, Record, Tiered, Topic, TornTransaction};
+use hawser_model::{LogPosition, Offset, PartitionId, TopicId, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{TierChange, TierProposal};
 use hawser_protocol::peer::control::Candidate;
@@ -31,7 +31,8 @@ fn advance(pending: &mut PendingImage, proposal: TierProposal) {
     let Some(partition) = cluster.partition(id) else { return };
     let old = partition.tiered.as_deref();
     let local_start = old.map_or(Offset::ZERO, |it| it.local_start).max(tiered.local_start);
-    let new = Tiered { uploaded, local_start };
+    let (start, new) = (uploaded.start, Tiered { uploaded, local_start });
+    let uploaded = &new.uploaded;
     if epoch == partition.epoch
         && cluster.folder_of(id.topic) == Some(uploaded.manifest.folder)
         && base == old.map(|it| it.uploaded.manifest)
@@ -39,7 +40,7 @@ fn advance(pending: &mut PendingImage, proposal: TierProposal) {
     {
         pending.record(Record::Tiered(id, Box::new(new)));
         // A manifest may remember a deletion that restored controllers have forgotten.
-        raise_log_start(pending, id, uploaded.start);
+        raise_log_start(pending, id, start);
     }
 }
 
@@ -94,13 +95,29 @@ pub fn keep_uploaded(
 ) -> Option<Offset> {
     let Tiered { uploaded, local_start } = partition.tiered.as_deref_mut()?;
     let has_all = leader.is_some_and(|leader| {
-        let mut ends = leader.epoch_ends.iter();
-        leader.committed.end >= uploaded.end.max(*local_start)
-            || *local_start <= uploaded.end
-                && ends.any(|it| it.epoch == uploaded.last_epoch && it.end >= uploaded.end)
+        reaches(leader, LogPosition { epoch: uploaded.last_epoch, end: uploaded.end })
+            && *local_start <= uploaded.end.max(leader.committed.end)
     });
     (!has_all).then(|| {
         *local_start = resumed_at;
         uploaded.end
     })
+}
+
+/// The committed transactions that begin in the store, and whose ends the new leader may lack. Each covers
+/// all that the leader may have of it.
+pub fn cut_short(partition: &Partition, leader: Option<&Candidate>) -> Vec<TornTransaction> {
+    let unended = partition.tiered.iter().flat_map(|it| &it.uploaded.unended);
+    let cut = unended.filter(|it| leader.is_none_or(|leader| !reaches(leader, it.ended_by)));
+    let end = leader.map_or(Offset::ZERO, |it| it.position.end);
+    cut.map(|it| TornTransaction {
+        producer: it.producer,
+        offsets: it.offsets.start..it.offsets.end.max(end),
+    })
+    .collect()
+}
+
+fn reaches(log: &Candidate, committed: LogPosition) -> bool {
+    log.committed.end >= committed.end
+        || log.epoch_ends.iter().any(|it| it.epoch == committed.epoch && it.end >= committed.end)
 }

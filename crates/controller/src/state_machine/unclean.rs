@@ -71,21 +71,26 @@ pub fn elect_unclean(
     })?;
     let earlier_skips = pending.partition(id).skips.clone();
     let survivor = choose_survivor(&candidates, &earlier_skips);
-    let (home, mut written_off, mut loss) = match &survivor {
+    let (home, written_off, mut loss) = match &survivor {
         Some((candidate, replica)) => {
             let truncation = truncation_by_electing(pending, id, candidate, replica);
             let earlier = pending.partition(id).written_off.as_deref();
+            let tearing = Tearing::by_electing(candidate, pending.partition(id));
             let written_off = WriteOff {
                 gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                 truncation: truncation.or(pending.partition(id).truncation()),
-                ..Tearing::by_electing(candidate).added_to(pending.partition(id))
+                ..tearing.added_to(pending.partition(id))
             };
-            (place(replica), written_off, describe_loss(candidate, &earlier_skips))
+            (place(replica), written_off, describe_loss(candidate, &tearing, &earlier_skips))
         }
         None => {
             let loss = "ALL of its records are lost".to_owned();
             let truncation = Truncation { at: Offset::ZERO, epoch: pending.partition(id).epoch };
-            let written_off = WriteOff { truncation: Some(truncation), ..WriteOff::default() };
+            // What earlier elections have hidden may still be in the store.
+            let tiered = Some(pending.partition(id)).filter(|it| it.tiered.is_some());
+            let earlier = tiered.map(|it| Tearing::default().added_to(it)).unwrap_or_default();
+            let written_off =
+                WriteOff { truncation: Some(truncation), gaps: Vec::new(), ..earlier };
             (home_for_empty_replica(pending, id)?, written_off, loss)
         }
     };
@@ -94,14 +99,15 @@ pub fn elect_unclean(
     pending.revise(id, |partition, _| {
         let ended = partition.epoch;
         start_again(partition, home, survivor, first_fresh);
+        partition.written_off = Some(Box::new(written_off));
         loss = format!("{loss}; {}", skip_beyond(partition, candidate.as_ref()));
         let to = partition.skips.last().expect("it has skipped").to;
+        let written_off = partition.written_off.as_mut().expect("it was just set");
         written_off.truncation.iter_mut().filter(|it| it.epoch == ended).for_each(|it| it.at = to);
         partition.known_committed = LogPosition::default();
         if let Some(tiered) = &partition.tiered {
             written_off.gaps = intersection(&written_off.gaps, &[tiered.uploaded.end..Offset::MAX]);
         }
-        partition.written_off = Some(Box::new(written_off));
     });
     let is_fresh_or_survivor = |it: &Replica| it.id >= first_fresh || Some(it.id) == survivor;
     let replicas = &pending.partition(id).replicas;
@@ -118,10 +124,15 @@ pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>) -> Str
     let kept = keep_uploaded(partition, leader, to).map(|end| {
         format!("; but the object store keeps the records before offset {end}, and no others")
     });
+    let torn = Tearing::by_losing_tail(leader, partition).map(|tearing| {
+        partition.written_off = Some(tearing.added_to(partition).into());
+        format!("; {}", tearing.describe())
+    });
     format!(
-        "{} are skipped, and the log resumes at offset {to}, so that no offset is used twice{}",
+        "{} are skipped, and the log resumes at offset {to}, so that no offset is used twice{}{}",
         name_offsets(from.end, to),
-        kept.unwrap_or_default()
+        kept.unwrap_or_default(),
+        torn.unwrap_or_default()
     )
 }
 
@@ -254,11 +265,11 @@ fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcom
     places.iter().find_map(|place| home(place).ok()).map_or_else(nowhere, Ok)
 }
 
-fn describe_loss(survivor: &Candidate, skips: &[OffsetSkip]) -> String {
+fn describe_loss(survivor: &Candidate, tearing: &Tearing, skips: &[OffsetSkip]) -> String {
     let (mut losses, skips) = (Vec::new(), &skips_in_log_of(survivor, skips));
     if !survivor.gaps.is_empty() {
         losses.push(describe_gaps(&survivor.gaps, skips));
-        losses.push(Tearing::by_electing(survivor).describe());
+        losses.push(tearing.describe());
     }
     // Even a holder's disk may have gone back to before a later leader replaced its last batches.
     let (committed, end) = (survivor.committed.end, survivor.position.end);

@@ -1,10 +1,13 @@
 //! Tiered storage in a folder, with nothing installed.
 
+mod torn;
+
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, wait_until};
+use hawser_harness::{Cluster, run, wait_until};
 
 use crate::one_broker;
 use crate::shell::{ask, command, feed, numbers, say};
@@ -140,18 +143,89 @@ fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result
 fn nothing_is_uploaded_by_a_cluster_that_has_started_on_a_bare_mount_point() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));
-    let mut cluster = with_two_objects(&store)?;
+    waits_for_its_mount(with_two_objects(&store)?, &store, &away)
+}
+
+fn waits_for_its_mount(mut cluster: Cluster, store: &Path, away: &Path) -> Result<()> {
     cluster.down()?;
-    fs::rename(&store, &away)?;
+    fs::rename(store, away)?;
     cluster.up()?;
 
     say(&cluster, "topic create bills -p 1 --set remote.storage.enable=true --set segment.ms=100")?;
     feed(&mut command(&cluster, "produce bills"), "1\n")?;
     let overdue = || cluster.node(1).metrics().ok()?.sum("hawser_tier_upload_overdue_seconds");
     wait_until("the upload to be overdue", || overdue() >= Some(3.0))?;
-    assert!(objects(&store).is_empty());
+    assert!(objects(store).is_empty());
 
-    fs::remove_dir_all(&store).and_then(|()| fs::rename(&away, &store))?;
+    fs::remove_dir_all(store).and_then(|()| fs::rename(away, store))?;
     wait_until("the upload", || ask(&cluster, "verify bills").is_ok_and(|it| it["objects"] == 1))?;
     cluster.finish()
+}
+
+#[test]
+fn nor_is_a_clusters_very_first_object() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));
+    let cluster = start(&store)?;
+    let has_receipt =
+        |it: &PathBuf| it.ends_with("object-store") && fs::read(it).is_ok_and(|it| !it.is_empty());
+    wait_until("the broker's sign", || objects(cluster.dir()).iter().any(has_receipt))?;
+    waits_for_its_mount(cluster, &store, &away)
+}
+
+#[test]
+fn a_restored_topic_has_the_last_configs_but_expires_nothing_by_them() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let old = with_two_objects(store.path())?;
+    say(&old, "topic settings scans --set max.message.bytes=7777 --set retention.ms=3600000")?;
+    wait_until("the new configs", || whole_objects(store.path()) == 3)?;
+    old.finish()?;
+
+    let new = start(store.path())?;
+    say(&new, "restore scans")?;
+    say(&new, "restore scans --as brief --set retention.ms=7200000")?;
+    let has = |topic: &str, config: [&str; 2]| {
+        let settings = say(&new, &format!("topic settings {topic}")).expect("it exists");
+        assert!(settings.lines().any(|it| it.split_whitespace().take(2).eq(config)), "{settings}");
+    };
+    has("scans", ["max.message.bytes", "7777"]);
+    has("scans", ["retention.ms", "-1"]);
+    has("scans", ["local.retention.ms", "3600000"]);
+    has("brief", ["retention.ms", "7200000"]);
+    new.finish()
+}
+
+/// A folder has a file under another name while it is being written.
+fn whole_objects(store: &Path) -> usize {
+    objects(store).iter().filter(|it| !it.to_string_lossy().contains('#')).count() / 2
+}
+
+#[test]
+fn a_restore_leaves_the_choice_between_two_histories_to_the_operator() -> Result<()> {
+    let (store, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut old = with_two_objects(store.path())?;
+    let copy = |from: &Path, to: &Path| run(Command::new("cp").arg("-aT").args([from, to]));
+    old.down()?;
+    copy(old.dir(), image.path())?;
+    for (count, value) in [(3, "abandoned\n"), (4, "kept\n")] {
+        old.wipe(1)?;
+        copy(image.path(), old.dir())?;
+        old.up()?;
+        feed(&mut command(&old, "produce scans"), value)?;
+        wait_until("the upload", || whole_objects(store.path()) == count)?;
+        old.down()?;
+    }
+
+    let new = start(store.path())?;
+    let complaint = crate::complaint_of(&mut command(&new, "restore scans"));
+    let rows = complaint.lines().skip_while(|it| !it.starts_with("ID")).skip(1);
+    assert!(say(&new, "restore scans --history 0123").is_err());
+    let mut restored = Vec::new();
+    for id in rows.filter_map(|it| it.split_whitespace().next()).chain(["newest"]) {
+        say(&new, &format!("restore scans --as {id} --history {id}"))?;
+        restored.push(say(&new, &format!("consume {id} --until end"))?);
+    }
+    restored[..2].sort();
+    assert_eq!(restored, ["1\n2\nabandoned\n", "1\n2\nkept\n", "1\n2\nkept\n"], "{complaint}");
+    new.finish()
 }

@@ -12,7 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Permits, TopicFolder};
+use super::{ManifestName, Permits, TopicFolder};
 use crate::{MetadataLogId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct Source {
     /// Whether a restore goes on without the records of damaged objects.
     #[serde(default)]
     pub skips_damage: bool,
+    /// What an operator has chosen to restore, if anything, of each partition that has several histories.
+    #[serde(default)]
+    pub histories: BTreeMap<u32, Option<ManifestName>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +155,9 @@ impl Mirror {
             login.iter().map(|it| &it.password).chain(tls.iter().map(|it| &it.authorities));
         let lengths =
             texts.map(String::len).chain(secrets.chain(identity).map(|it| 2 * it.0.len()));
-        lengths.map(|bytes| bytes + size_of::<u64>()).sum::<usize>() + self.permits.bytes()
+        lengths.map(|bytes| bytes + size_of::<u64>()).sum::<usize>()
+            + self.permits.bytes()
+            + 2 * size_of::<ManifestName>() * self.source.histories.len()
     }
 }
 
@@ -218,7 +223,7 @@ hawser_format::schema! {
     enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
     struct Source {
         0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls>,
-        3 skips_damage: bool [optional],
+        3 skips_damage: bool [optional], 4 histories: BTreeMap<u32, Option<ManifestName>> [optional],
     }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }

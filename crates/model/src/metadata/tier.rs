@@ -1,4 +1,4 @@
-//! What the metadata knows of tiered storage: for each partition, one pointer of a fixed size to a
+//! What the metadata knows of tiered storage: for each partition, one pointer to a
 //! *manifest*, the list of its objects, which lies in the object store itself.
 //!
 //! # Invariant
@@ -6,9 +6,13 @@
 //! A record is *uploaded* once a committed pointer covers it, and not before, whatever the store has.
 //! No replica gives up its copy of a retained record at or after [`Tiered::local_start`].
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaderEpoch, MetadataLogId, Offset, TopicId};
+use crate::{
+    LeaderEpoch, LogPosition, MetadataLogId, Offset, ProducerEpoch, ProducerId, Sequence, TopicId,
+};
 
 /// The folder in the object store that has a topic's objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ pub struct ManifestName {
 }
 
 /// A manifest, and what it lists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Uploaded {
     pub manifest: ManifestName,
     /// The log start offset when the manifest was written. Its objects cover all from here to `end`.
@@ -48,9 +52,25 @@ pub struct Uploaded {
     pub first_epoch: LeaderEpoch,
     /// The leader epoch of the last offset before `end`.
     pub last_epoch: LeaderEpoch,
+    pub unended: Vec<Unended>,
+    /// The checksum of what the manifest tells a restore, besides the records.
+    pub description: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A committed transaction of which a batch is uploaded, but not the marker. A loss on the disks can still
+/// tear it, and the election that accepts that loss must not have to wait for the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unended {
+    pub producer: ProducerId,
+    /// These cover its uploaded batches.
+    pub offsets: Range<Offset>,
+    /// What its next batch has. `None` after a hole, in which it may have ended.
+    pub due: Option<(ProducerEpoch, Sequence)>,
+    /// A log that reaches this position has been given its marker.
+    pub ended_by: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tiered {
     pub uploaded: Uploaded,
     /// The local log start offset: no replica needs to have the records before it. It is beyond the
@@ -78,7 +98,12 @@ hawser_format::schema! {
     }
     struct Uploaded {
         0 manifest: ManifestName, 1 start: Offset, 2 end: Offset, 3 bytes: u64,
-        4 first_epoch: LeaderEpoch, 5 last_epoch: LeaderEpoch,
+        4 first_epoch: LeaderEpoch, 5 last_epoch: LeaderEpoch, 6 unended: Vec<Unended> [optional],
+        7 description: u64,
+    }
+    struct Unended {
+        0 producer: ProducerId, 1 offsets: Range<Offset>, 2 due: Option<(ProducerEpoch, Sequence)>,
+        3 ended_by: LogPosition,
     }
     struct Tiered { 0 uploaded: Uploaded, 1 local_start: Offset }
 }

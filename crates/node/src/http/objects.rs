@@ -1,6 +1,5 @@
 //! The routes by which the command line looks into the object store, whose credentials only brokers have.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -9,15 +8,15 @@ use axum::{Extension, Json, Router};
 use hawser_access::Rights;
 use hawser_model::metadata::SourceTopicId;
 use hawser_model::{Offset, PartitionId, TopicId};
-use hawser_tiering::{Command, FolderSummary, ObjectSummary, Reply, TopicDescription};
+use hawser_tiering::{Command, FolderSummary, History, ObjectSummary, Reply, TopicDescription};
 
 use super::{Http, Node, Refusal, forbid, refuse};
-use crate::api::{self, CheckedObject, StoredTopic};
+use crate::api::{self, CheckedObject, StoredHistory, StoredTopic};
 
 pub fn routes() -> Router<Arc<Http>> {
     Router::new()
         .route(&api::meant_for(api::STORED_TOPICS, "{boot}"), get(topics))
-        .route(&api::meant_for(api::STORED_OFFSETS, "{boot}"), get(offsets))
+        .route(&api::meant_for(api::STORED_HISTORIES, "{boot}"), get(histories))
         .route(&api::meant_for(api::CHECKED_OBJECT, "{boot}"), get(check))
 }
 
@@ -59,19 +58,21 @@ async fn topics(
     Ok(Json(topics.collect()))
 }
 
-/// The offsets that can be restored, and how far damaged objects may reach beyond them.
-async fn offsets(
+/// The histories that can be restored, and how far damaged objects may reach beyond them.
+async fn histories(
     State(node): Node,
     Path((cluster, topic, partition, boot)): Path<(u64, u64, u32, String)>,
     Extension(rights): Extension<Rights>,
-) -> Result<Json<(Range<Offset>, Offset)>, Refusal> {
+) -> Result<Json<(Vec<StoredHistory>, Offset)>, Refusal> {
     admit(&node, boot, &rights)?;
     let folder = SourceTopicId((cluster, topic)).into();
-    // This comes first, so that an upload in between does not pass for damage.
-    let named = node.tiering.ask(Command::NamedEnd { folder, partition }).await.map_err(refuse)?;
-    let Reply::NamedEnd(named_end) = named else { unreachable!("each command has its own reply") };
-    let found = node.tiering.discover(folder, partition).await.map_err(refuse)?;
-    Ok(Json((found.map(|it| it.start..it.end).unwrap_or_default(), named_end)))
+    let (histories, named_end) = node.tiering.histories(folder, partition).await.map_err(refuse)?;
+    let told = |History { manifest, topic, greatest_time }| StoredHistory {
+        manifest,
+        topic,
+        greatest_time,
+    };
+    Ok(Json((histories.into_iter().map(told).collect(), named_end)))
 }
 
 async fn check(
@@ -82,7 +83,7 @@ async fn check(
     let cluster = node.status_collector.own_metadata().await;
     let cluster = cluster.ok_or_else(|| refuse("this broker is not responding"))?;
     let partition = cluster.partition(PartitionId { topic: TopicId::new(topic), index });
-    let Some(&tiered) = partition.and_then(|it| it.tiered.as_deref()) else {
+    let Some(tiered) = partition.and_then(|it| it.tiered.clone()) else {
         return Ok(Json(None));
     };
     drop(cluster);

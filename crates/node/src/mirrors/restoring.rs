@@ -15,11 +15,11 @@ use futures::executor::block_on;
 use futures::future::join_all;
 use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
 use hawser_mirror::topics;
-use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
+use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction};
 use hawser_model::{Map, Offset};
-use hawser_protocol::batch::{Ages, Copied, Dating};
+use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_tiering::{Command, Failure, Reply};
+use hawser_tiering::{Command, Failure, Reply, Withheld};
 
 use super::worker::Worker;
 use crate::threads;
@@ -33,7 +33,7 @@ struct Part {
     led: Led,
     folder: TopicFolder,
     /// What the store has, once that is known.
-    stored: Option<Option<Uploaded>>,
+    stored: Option<Option<ManifestName>>,
     /// The offsets of the copy, while they are known.
     copied: Option<Range<Offset>>,
 }
@@ -119,6 +119,44 @@ async fn read_chunk(worker: &Worker, manifest: ManifestName, at: Offset) -> Resu
     Ok(Chunk { range: at..object.end, batches: Vec::new() })
 }
 
+async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option<ManifestName>> {
+    if let Some(&chosen) = worker.mirror.source.histories.get(&index) {
+        return Ok(chosen);
+    }
+    let (histories, _) = worker.home.tiering.histories(folder, index).await?;
+    ensure!(histories.len() < 2, "partition {index} now has several histories; restore it anew");
+    Ok(histories.first().map(|it| it.manifest))
+}
+
+/// A copy has no list of the transactions that a loss has torn, so it must not have their records.
+async fn leave_out_torn(worker: &Worker, manifest: ManifestName, chunk: &mut Chunk) -> Result<()> {
+    let reply = worker.home.tiering.ask(Command::Withheld { manifest }).await?;
+    let Reply::Withheld(Withheld { mut hidden, mut in_doubt }) = reply else {
+        unreachable!("each command has its own reply")
+    };
+    hidden.retain(|it| it.overlaps(&chunk.range));
+    in_doubt.retain(|it| it.overlaps(&chunk.range));
+    for TornTransaction { producer, offsets } in &in_doubt {
+        let (first, index) = (offsets.start, manifest.partition);
+        let name = format!(
+            "the transaction of producer id {producer} from offset {first} of partition {index}"
+        );
+        ensure!(
+            worker.mirror.source.skips_damage,
+            "{name} may have lost records; to go on without it, restore again with --accept-loss"
+        );
+        worker.note(&format!("giving up {name}"), Err(anyhow!("it may have lost records")));
+    }
+    chunk.batches.retain(|Batch { header, .. }| {
+        let by = header.contents.producer.filter(|_| header.contents.kind == Kind::Transactional);
+        let mut torn = hidden.iter().chain(&in_doubt);
+        !by.is_some_and(|by| {
+            torn.any(|it| it.producer == by.id && it.offsets.contains(&header.base))
+        })
+    });
+    Ok(())
+}
+
 impl Part {
     fn is_done(&self) -> bool {
         let Some((stored, copied)) = self.stored.zip(self.copied.as_ref()) else { return false };
@@ -126,23 +164,25 @@ impl Part {
     }
 
     async fn read(&mut self, worker: &Worker) -> Result<Run> {
-        let (&Self { led, folder, .. }, tiering) = (&*self, &worker.home.tiering);
+        let Self { led, folder, .. } = *self;
         let Some(Range { end: from, .. }) = self.copied else {
             bail!("a partition is under min.insync.replicas, on a full disk, or has lost records");
         };
         if self.stored.is_none() {
-            self.stored = Some(tiering.discover(folder, led.partition.index).await?);
+            self.stored = Some(find(worker, folder, led.partition.index).await?);
         }
         let stored = self.stored.flatten();
         let start = stored.map_or(Offset::ZERO, |it| it.start);
-        let (mut records, mut end) = (Vec::new(), start.max(from));
-        if let Some(Uploaded { manifest, .. }) = stored.filter(|it| end < it.end) {
-            let chunk = read_chunk(worker, manifest, end).await?;
+        let (mut records, mut end, mut is_hole) = (Vec::new(), start.max(from), true);
+        if let Some(manifest) = stored.filter(|it| end < it.end) {
+            let mut chunk = read_chunk(worker, manifest, end).await?;
+            is_hole = chunk.batches.is_empty();
+            leave_out_torn(worker, manifest, &mut chunk).await?;
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
             end = chunk.range.end;
         }
-        let passes_deletion = start > from || records.is_empty();
+        let passes_deletion = start > from || is_hole;
         let copied = Copied::read(records.into(), (from, None), &folder.cluster.to_string())
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
         let batches =

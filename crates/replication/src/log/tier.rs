@@ -6,7 +6,7 @@
 //! up a record that is still retained only below the local start that the controller has committed.
 
 use hawser_model::Offset;
-use hawser_model::metadata::Partition;
+use hawser_model::metadata::{Partition, Unended};
 
 use super::Log;
 
@@ -16,6 +16,8 @@ pub struct Tier {
     earliest: Offset,
     /// The disk needs no record before this offset.
     spared_end: Offset,
+    pub(super) uploaded_end: Offset,
+    pub(super) unended: Vec<Unended>,
     /// The disk has reported the records before this offset as past the local retention.
     pub expired_end: Offset,
     /// The size of the batches that were committed from `new_from` on. The uploader sets both.
@@ -61,6 +63,9 @@ impl Log {
         let tier = self.tier.get_or_insert_default();
         tier.earliest = partition.start.offset.max(self.producer_state.tiered_start);
         tier.spared_end = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.spared_end());
+        let uploaded = partition.tiered.as_ref().map(|it| &it.uploaded);
+        (tier.uploaded_end, tier.unended) =
+            uploaded.map(|it| (it.end, it.unended.clone())).unwrap_or_default();
         self.drop_spared();
     }
 

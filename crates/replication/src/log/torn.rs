@@ -6,12 +6,15 @@
 //! A transaction is *torn* if the header of one of its batches is in a gap. It is whole if its sequence
 //! numbers, or the offsets around its batches, leave no room for a lost one. Any other is in doubt, and
 //! is left to the operator. A result is given only for the gaps that the log has now.
+//!
+//! What is uploaded cannot be lost with the disks. Of the transactions that begin there, the metadata lists
+//! those that reach further.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hawser_model::metadata::TornTransaction;
-use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence};
+use hawser_model::metadata::{TornTransaction, Unended};
+use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence, intersection};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_protocol::peer::control::MOST_REPORTED_GAPS;
 use hawser_storage::Headers;
@@ -24,6 +27,7 @@ pub(super) struct TornSearch {
     gaps: OffsetSet,
     /// Spans those of them for which a report has no room.
     unreported: Range<Offset>,
+    uploaded_end: Offset,
     next: Offset,
     has_reached_end: bool,
     /// The end of the latest offsets so far that have no header.
@@ -65,8 +69,13 @@ impl Log {
         }
         // Reading finds more corruption, so a search that is under way is not begun again at once.
         let read_end = self.stored_end().min(self.tail.start());
-        self.torn_search.take_if(|it| it.next >= read_end && it.gaps != gaps);
-        let begin = || TornSearch::new(gaps, self.gaps.ranges()).into();
+        let uploaded_end = self.uploaded_end();
+        self.torn_search.take_if(|it| {
+            it.next >= read_end && it.gaps != gaps || it.uploaded_end != uploaded_end
+        });
+        let unended = self.tier.as_ref().map_or(&[][..], |it| &it.unended);
+        let begin =
+            || TornSearch::new(gaps, self.gaps.ranges()).after(uploaded_end, unended).into();
         let search = self.torn_search.get_or_insert_with(begin);
         search.pass_over(self.start);
         search.has_reached_end = search.next >= read_end;
@@ -128,7 +137,11 @@ impl Log {
     fn gaps_with_severed(&self) -> OffsetSet {
         let mut gaps = self.gaps.clone();
         self.corrupt_severed().for_each(|it| gaps.add(it.base..it.end()));
-        gaps
+        OffsetSet::from_iter(intersection(gaps.ranges(), &[self.uploaded_end()..Offset::MAX]))
+    }
+
+    fn uploaded_end(&self) -> Offset {
+        self.tier().map_or(Offset::ZERO, |it| it.uploaded_end)
     }
 }
 
@@ -138,6 +151,15 @@ impl TornSearch {
         let ends = committed.get(MOST_REPORTED_GAPS).zip(committed.last());
         let unreported = ends.map(|(first, last)| first.start..last.end).unwrap_or_default();
         Self { gaps, unreported, ..Self::default() }
+    }
+
+    fn after(mut self, uploaded_end: Offset, unended: &[Unended]) -> Self {
+        for &Unended { producer, ref offsets, due, .. } in unended {
+            let (offsets, is_irregular) = (offsets.clone(), due.is_none());
+            self.open.insert(producer, Open { offsets, is_irregular, ..Open::default() });
+            self.last.insert(producer, Last { end: uploaded_end, due });
+        }
+        Self { uploaded_end, ..self }
     }
 
     /// Moves on to `end`, past offsets that have no header.
@@ -159,6 +181,13 @@ impl TornSearch {
         self.pass_over(header.base);
         self.next = header.end();
         match (header.contents.producer, header.contents.kind) {
+            (Some(stamp), Kind::Transactional) if header.base < self.uploaded_end => {
+                let due = stamp.sequence.map(|it| (stamp.epoch, it.plus(header.contents.span)));
+                if !self.open.contains_key(&stamp.id) {
+                    self.last.insert(stamp.id, Last { end: header.end(), due });
+                }
+            }
+            _ if header.base < self.uploaded_end => {}
             (Some(stamp), Kind::Transactional) => self.apply_batch(header, stamp),
             (Some(stamp), Kind::Marker { outcome, .. }) => {
                 self.apply_marker(header.end(), stamp.id, outcome)

@@ -41,7 +41,8 @@ fn a_write_that_the_store_drops_cuts_or_changes_fails_and_is_never_discovered() 
         });
         assert!(matches!(outcome, Err(Failure::Corrupt(_))), "{outcome:?}");
         let discovered = rig.run(Command::Discover { folder: FOLDER, partition: 1 });
-        assert_eq!(discovered, Ok(Reply::Discovered(rig.uploaded)));
+        assert_eq!(discovered, Ok(Reply::Discovered(rig.uploaded.clone())));
+        assert_eq!(rig.histories(), [rig.manifest()]);
     }
 }
 
@@ -166,4 +167,39 @@ fn a_write_fails_if_the_store_is_swapped_for_an_empty_one_before_its_put() {
         if is_swapped { bare.apply(request) } else { rig.store.apply(request) }
     });
     assert_eq!(outcome, Err(Failure::NoManifest));
+}
+
+#[test]
+fn both_histories_are_found_after_a_cluster_went_back_whichever_is_longer_or_starts_later() {
+    for (abandoned, new, deletes) in
+        [(1, 1, false), (1, 5, false), (5, 1, false), (2, 9, true), (9, 1, true)]
+    {
+        let mut rig = Rig::new(10, SMALL).with_objects(4, 3);
+        let image = rig.uploaded.clone();
+        rig = rig.with_objects(abandoned, 3);
+        if deletes {
+            rig.start = rig.end();
+            rig.upload(0);
+        }
+        let first = rig.manifest();
+        (rig.uploaded, rig.start) = (image, Offset::ZERO);
+        rig = rig.with_objects(new, 3);
+        assert_eq!(rig.histories(), [first.max(rig.manifest()), first.min(rig.manifest())]);
+    }
+}
+
+#[test]
+fn a_deposed_leaders_upload_of_the_same_records_is_no_second_history() {
+    let mut rig = Rig::new(11, SMALL).with_objects(2, 3);
+    let write = rig.draft(6);
+    let mut shorter = write.clone();
+    let object = shorter.object.as_mut().unwrap();
+    object.range.end = object.chunks[0].batches.split_off(3)[0].header.base;
+    for attempt in [shorter, write.clone(), rig.draft(0)] {
+        rig.run(Command::Write(attempt.into())).unwrap();
+        rig.restart();
+    }
+    rig.commit(write);
+    rig.upload(3);
+    assert_eq!(rig.histories(), [rig.manifest()]);
 }

@@ -19,7 +19,12 @@ fn the_keys_and_the_layout_of_objects_are_unchanged() {
         let batch = Builder::new().record(Timestamp::new(5), None, Some(b"parcel")).finish();
         let batches = vec![batch.place(offset, LeaderEpoch::new(1), Timestamp::new(6))];
         let chunks = vec![Chunk { range: offset..offset + 1, batches }];
-        let object = Some(NewObject { range: offset..offset + 1, chunks, aborted: Vec::new() });
+        let object = Some(NewObject {
+            range: offset..offset + 1,
+            chunks,
+            aborted: Vec::new(),
+            committed: Default::default(),
+        });
         let write = Write { object, ..rig.draft(0) };
         rig.commit(write);
     }

@@ -55,11 +55,11 @@ impl Rig {
     }
 
     pub fn manifest(&self) -> ManifestName {
-        self.uploaded.unwrap().manifest
+        self.uploaded.as_ref().unwrap().manifest
     }
 
     pub fn end(&self) -> Offset {
-        self.uploaded.map_or(self.start, |it| it.end.max(self.start))
+        self.uploaded.as_ref().map_or(self.start, |it| it.end.max(self.start))
     }
 
     pub fn run(&mut self, command: Command) -> Result<Reply, Failure> {
@@ -92,9 +92,15 @@ impl Rig {
         Write {
             folder: self.folder,
             partition: 1,
-            base: self.uploaded.map(|it| it.manifest),
+            base: self.uploaded.as_ref().map(|it| it.manifest),
             start: self.start,
-            object: (count > 0).then_some(NewObject { range: from..end, chunks, aborted }),
+            object: (count > 0).then_some(NewObject {
+                range: from..end,
+                chunks,
+                aborted,
+                committed: Default::default(),
+            }),
+            withheld: Default::default(),
             topic: TopicDescription { name: "scans".into(), partitions: 2, ..Default::default() },
         }
     }
@@ -111,6 +117,12 @@ impl Rig {
     pub fn upload(&mut self, batches: usize) {
         let write = self.draft(batches);
         self.commit(write);
+    }
+
+    pub fn histories(&mut self) -> Vec<ManifestName> {
+        let reply = self.run(Command::Histories { folder: self.folder, partition: 1 });
+        let Ok(Reply::Histories { histories, .. }) = reply else { panic!("{reply:?}") };
+        histories.iter().map(|it| it.manifest).collect()
     }
 
     pub fn sweep(&mut self) {

@@ -27,6 +27,7 @@ fn every_answer_equals_that_of_an_untiered_list() {
             }
             let batches = rig.random.random_range(0..9);
             rig.upload(batches);
+            assert_eq!(rig.histories(), [rig.manifest()]);
             rig.sweep();
             if rig.random.random() {
                 rig.restart();
@@ -41,7 +42,7 @@ fn every_answer_equals_that_of_an_untiered_list() {
 }
 
 fn compare_lists(rig: &mut Rig) {
-    let (manifest, uploaded) = (rig.manifest(), rig.uploaded.unwrap());
+    let (manifest, uploaded) = (rig.manifest(), rig.uploaded.clone().unwrap());
     let Ok(Reply::Listed(all)) = rig.run(Command::List { manifest, most: 1000 }) else { panic!() };
     assert_eq!(all.iter().map(|it| it.bytes).sum::<u64>(), uploaded.bytes);
     assert!(all.first().is_none_or(|it| it.end > rig.start));
@@ -59,6 +60,7 @@ fn compare_lists(rig: &mut Rig) {
     // A write that changed nothing leaves two manifests that list the same.
     let Ok(Reply::Discovered(Some(discovered))) = discovered else { panic!("{discovered:?}") };
     assert_eq!(Uploaded { manifest, ..discovered }, uploaded);
+    assert_eq!(rig.histories(), [manifest]);
 }
 
 fn compare_searches(rig: &mut Rig) {
@@ -91,7 +93,7 @@ fn compare_searches(rig: &mut Rig) {
         assert_eq!(found, Ok(Reply::FoundTime(expected.copied())), "{query:?} in {range:?}");
     }
 
-    let uploaded = rig.uploaded.unwrap();
+    let uploaded = rig.uploaded.clone().unwrap();
     let epochs = uploaded.first_epoch.get()..uploaded.last_epoch.get() + 2;
     let epoch = LeaderEpoch::new(rig.random.random_range(epochs));
     let (earlier, later) =

@@ -68,15 +68,19 @@ impl Checks {
                 let history = self.histories.entry(id).or_default();
                 history.deleted_end = history.deleted_end.max(local_start);
             }
-            let Some(&Tiered { uploaded, local_start }) = partition.tiered.as_deref() else {
+            let Some(&Tiered { ref uploaded, local_start }) = partition.tiered.as_deref() else {
                 continue;
             };
-            if self.tiers.published.insert(object_key(uploaded.manifest), (id, uploaded)).is_none()
+            if self
+                .tiers
+                .published
+                .insert(object_key(uploaded.manifest), (id, uploaded.clone()))
+                .is_none()
             {
                 self.coverage.count("tier: a manifest was committed");
                 let known = before.partition(id).and_then(|it| it.tiered.as_ref());
                 let from = known.map_or(Offset::ZERO, |it| it.uploaded.end);
-                self.check_uploaded(id, &uploaded, from.max(partition.start.offset));
+                self.check_uploaded(id, uploaded, from.max(partition.start.offset));
             }
             let skips = partition.skips.iter().map(|it| it.to).filter(|&to| to <= local_start);
             let spared = &mut self.histories.entry(id).or_default().spared_end;
@@ -136,7 +140,7 @@ impl Checks {
         let pointers = self
             .cluster()
             .partitions()
-            .filter_map(|(id, it)| Some((id, it.tiered.as_ref()?.uploaded)));
+            .filter_map(|(id, it)| Some((id, it.tiered.as_ref()?.uploaded.clone())));
         for (id, uploaded) in Vec::from_iter(pointers) {
             self.check_uploaded(id, &uploaded, self.log_start(id));
         }

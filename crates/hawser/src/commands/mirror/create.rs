@@ -137,7 +137,7 @@ impl Arguments {
             bootstrap: self.from.clone(),
             login: login.transpose()?,
             tls: tls.transpose()?,
-            skips_damage: false,
+            ..Source::default()
         })
     }
 }

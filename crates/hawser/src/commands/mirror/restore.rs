@@ -5,13 +5,15 @@
 //! The topic takes no writes until every partition has all that the store had. The command may be killed
 //! and run again, and the copy goes on meanwhile.
 
-use std::collections::BTreeSet;
+mod histories;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hawser_model::Offset;
-use hawser_model::metadata::{Mirror, MirrorState, Origin, Source, SourceTopicId};
+use hawser_model::metadata::{Mirror, MirrorState, Origin, Source};
 use hawser_model::text::escape_line;
 use hawser_node::api::{self, StoredTopic};
 use hawser_protocol::kafka::ErrorCode;
@@ -21,6 +23,7 @@ use hawser_protocol::peer::admin::{
 use indicatif::ProgressBar;
 use serde_json::json;
 
+use self::histories::Chosen;
 use super::{change, status};
 use crate::commands::pair::parse_pair;
 use crate::commands::topic;
@@ -39,15 +42,18 @@ pub struct Arguments {
     /// Give it another name here
     #[arg(long = "as", value_name = "NAME", requires = "topic")]
     name: Option<String>,
-    /// Change one of the configs that it had at its last upload, such as retention.ms=-1
+    /// Change one of its configs. Unless retention.ms or retention.bytes is given, no record expires
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair, requires = "topic")]
     set: Vec<(String, String)>,
-    /// Go on without the records of damaged objects, and abort the transactions that are open there
+    /// Go on without transactions in doubt and damaged objects, and abort the transactions that are open there
     #[arg(long, requires = "topic")]
     accept_loss: bool,
+    /// Where a partition has several histories: one's id, or `newest` for the one with the newest record
+    #[arg(long, value_name = "ID", requires = "topic")]
+    history: Vec<String>,
 }
 
-pub fn run(Arguments { target, topic, name, set, accept_loss }: Arguments) -> Result<()> {
+pub fn run(Arguments { target, topic, name, set, accept_loss, history }: Arguments) -> Result<()> {
     let mut all: Vec<StoredTopic> =
         target.get(&target.any_http_port()?, api::STORED_TOPICS, PATIENCE)?;
     let Some(wanted) = topic else {
@@ -67,16 +73,23 @@ pub fn run(Arguments { target, topic, name, set, accept_loss }: Arguments) -> Re
     let Some(mut topic) = all.pop() else {
         bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
     };
+    let Chosen { offsets: stored, histories } =
+        histories::choose(&target, &topic, &history, accept_loss)?;
     topic.name = name.unwrap_or(topic.name);
-    // That may have been a default of its cluster.
-    topic.configs.insert("remote.storage.enable".into(), "true".into());
-    topic.configs.extend(set);
-    let stored = stored_offsets(&target, &topic, accept_loss)?;
+    let lifted = lift_retention(&mut topic.configs, set);
 
     check_configs(&target, &topic)?;
-    let mirror = format!("restore-{:.200}", topic.name);
+    // A topic is continued only by a mirror of the same name, so not after another choice.
+    let choice = histories.values().map(|it| it.map_or(0, |it| it.checksum)).reduce(|a, b| a ^ b);
+    let choice = choice.map(|it| format!("-{it:x}")).unwrap_or_default();
+    let mirror = format!("restore-{:.200}{choice}", topic.name);
     delete_if_left(&target, &mirror)?;
-    begin(&target, &mirror, &topic, accept_loss)?;
+    begin(
+        &target,
+        &mirror,
+        &topic,
+        Source { skips_damage: accept_loss, histories, ..Source::default() },
+    )?;
     let configs = show::list(topic.configs.iter().map(|(key, value)| format!("{key}={value}")));
     eprintln!("Restoring with {}, and otherwise this cluster's defaults.", escape_line(&configs));
     wait(&target, &mirror, &topic.name, &stored)?;
@@ -93,6 +106,17 @@ pub fn run(Arguments { target, topic, name, set, accept_loss }: Arguments) -> Re
             topic.name
         )
     });
+    if topic.configs["retention.ms"] == "-1" {
+        eprintln!(
+            "No record expires by age until you set retention.ms with `hawser topic settings`."
+        );
+    }
+    if !lifted.is_empty() {
+        eprintln!(
+            "The store last knew of {}, which now limits only the disks.",
+            escape_line(&show::list(lifted))
+        );
+    }
     Ok(())
 }
 
@@ -112,27 +136,28 @@ fn list(topics: &[StoredTopic]) -> String {
     show::table(["TOPIC", "PARTITIONS", "SIZE", "NEWEST RECORD", "CLUSTER", "FOLDER"], rows)
 }
 
-fn stored_offsets(
-    target: &Target,
-    topic: &StoredTopic,
-    accept_loss: bool,
-) -> Result<Vec<Range<Offset>>> {
-    let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
-    let path = |index| api::filled(api::STORED_OFFSETS, &[&cluster, &id, &index]);
-    let intact = |index| {
-        let (intact, named_end): (Range<Offset>, Offset) =
-            target.get(&port, &path(index), PATIENCE)?;
-        if intact.end < named_end {
-            let lost = format!("offsets {} to {named_end} of partition {index}", intact.end);
-            ensure!(
-                accept_loss,
-                "the object with {lost} is damaged or missing; to go on without it, give --accept-loss"
-            );
-            eprintln!("Giving up {lost}.");
+/// No config in the store is known to be the last, and those that were defaults are not there. So each
+/// limit that the operator has not given applies only to the disks, from where it deletes nothing.
+/// Returns those limits, as far as the store has them.
+fn lift_retention(
+    configs: &mut BTreeMap<String, String>,
+    set: Vec<(String, String)>,
+) -> Vec<String> {
+    let (given, mut lifted) = (BTreeMap::from_iter(set), Vec::new());
+    configs.retain(|key, _| !key.starts_with("remote.log."));
+    configs.insert("remote.storage.enable".into(), "true".into());
+    for key in ["retention.ms", "retention.bytes"].into_iter().filter(|it| !given.contains_key(*it))
+    {
+        if let Some(old) = configs.insert(key.into(), "-1".into()).filter(|it| it != "-1") {
+            lifted.push(format!("{key}={old}"));
+            let local = format!("local.{key}");
+            if configs.get(&local).is_none_or(|it| it == "-2") {
+                configs.insert(local, old);
+            }
         }
-        Ok(intact)
-    };
-    (0..topic.partitions).map(intact).collect()
+    }
+    configs.extend(given);
+    lifted
 }
 
 fn check_configs(target: &Target, topic: &StoredTopic) -> Result<()> {
@@ -155,11 +180,11 @@ fn delete_if_left(target: &Target, mirror: &str) -> Result<()> {
     if is_left { change(target, mirror, MirrorChange::Delete) } else { Ok(()) }
 }
 
-fn begin(target: &Target, mirror: &str, stored: &StoredTopic, skips_damage: bool) -> Result<()> {
+fn begin(target: &Target, mirror: &str, stored: &StoredTopic, source: Source) -> Result<()> {
     let StoredTopic { folder, id, name, partitions, configs, .. } = stored.clone();
     let new = Mirror {
         name: mirror.to_owned(),
-        source: Source { skips_damage, ..Source::default() },
+        source,
         source_cluster: folder,
         selection: Default::default(),
         state: MirrorState::Running,

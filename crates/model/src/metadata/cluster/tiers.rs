@@ -37,7 +37,7 @@ impl Cluster {
         let topic = self.topics.get_mut(&id.topic).expect("only a known log is uploaded");
         let partition = &mut Arc::make_mut(topic).partitions[id.index as usize];
         let last = LogPosition { epoch: tiered.uploaded.last_epoch, end: tiered.uploaded.end };
-        let earlier = partition.tiered.replace(Box::new(*tiered));
+        let earlier = partition.tiered.replace(Box::new(tiered.clone()));
         if earlier.is_none_or(|it| it.uploaded.end < last.end) {
             partition.known_committed = partition.known_committed.max(last);
         }

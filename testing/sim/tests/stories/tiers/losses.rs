@@ -164,17 +164,19 @@ fn a_store_that_is_ahead_of_every_node_deletes_no_new_record() {
     go_on_from_an_older_image();
 }
 
-/// See `journal/bugs/restore-mixes-two-histories.md`.
 #[test]
-#[should_panic = "a restore would begin at 30"]
 fn a_restore_finds_all_that_was_uploaded_after_every_node_went_back() {
     let (mut sim, scans) = go_on_from_an_older_image();
     let folder = sim.cluster().folder_of(scans.topic).unwrap();
-    let discover = Command::Discover { folder, partition: scans.index };
+    let found = ask_store(&mut sim, Command::Histories { folder, partition: scans.index });
+    let Reply::Histories { histories, .. } = found else { panic!("{found:?}") };
+    let offsets = histories.iter().map(|it| it.manifest.start.get()..it.manifest.end.get());
+    assert_eq!(Vec::from_iter(offsets), [10..40, 30..30]);
+}
+
+fn ask_store(sim: &mut Sim, command: Command) -> Reply {
     let mut reader = Tiering::new(Default::default(), Default::default());
-    let found = reader.complete(discover, |request| sim.checks.tiers.bucket.apply(request));
-    let Ok(Reply::Discovered(Some(found))) = found else { panic!("{found:?}") };
-    assert_eq!(found.start.get(), 10, "a restore would begin at {}", found.start);
+    reader.complete(command, |request| sim.checks.tiers.bucket.apply(request)).unwrap()
 }
 
 /// The store has been told to start at 30. The nodes then go back, and upload offsets 10 to 39 anew.
@@ -208,30 +210,80 @@ fn go_on_from_an_older_image() -> (Sim, PartitionId) {
     (sim, scans)
 }
 
-/// See `journal/bugs/torn-transaction-keeps-its-uploaded-part.md`.
-#[test]
-#[should_panic = "a part of a torn transaction is shown"]
-fn a_transaction_that_an_unclean_election_tears_is_hidden_in_both_tiers() {
+/// A committed transaction has an uploaded record at offset 0. Only the disks have its last, at 2, and
+/// its marker.
+fn half_uploaded(settings: &[(&'static str, &str)]) -> (Sim, Truck) {
     let setup = with_store(never_sorting(crate::groups::setup()));
-    let (mut sim, mut torn) = truck_in(setup, Protocol::V2, &TIERED);
+    let (mut sim, mut torn) = truck_in(setup, Protocol::V2, settings);
     let scans = torn.scans;
     let mut other = Truck::new(&mut sim, "other", Protocol::V2, scans);
-    torn.write(&mut sim, &"x".repeat(3000)).unwrap();
+    torn.write(&mut sim, &"the first ".repeat(300)).unwrap();
     sim.run_for(seconds(2));
     other.write(&mut sim, "ends the upload").unwrap();
     torn.write(&mut sim, "the victim").unwrap();
     torn.end(&mut sim, Commit).unwrap();
-    offload(&mut sim, scans, 1);
+    sim.run_until(|sim| uploaded_end(sim, scans) == 1);
+    if settings == TIERED {
+        offload(&mut sim, scans, 1);
+    }
     afflict(&mut sim, Mishap::Refused, is_put);
     other.end(&mut sim, Abort).unwrap();
+    (sim, torn)
+}
+
+fn corrupt_everywhere(sim: &mut Sim, scans: PartitionId, value: &[u8]) {
     for node in [A, B, C] {
-        sim.corrupt_within(sim.disk_holding(scans, node), ".journal", b"the victim");
+        sim.corrupt_within(sim.disk_holding(scans, node), ".journal", value);
     }
     sim.run_for(seconds(30));
+}
 
-    sim.checks.expect_loss_before(scans, Offset::new(3));
-    elect_unclean(&mut sim, scans);
-    sim.run_for(seconds(5));
-    let shown = read_committed(&mut sim, &torn, 1 << 20);
-    assert!(shown.is_empty(), "a part of a torn transaction is shown: {shown:?}");
+/// What a restore would leave out, once the store takes writes again.
+fn withheld(sim: &mut Sim, scans: PartitionId) -> [usize; 2] {
+    sim.object_store.set_down(false);
+    sim.run_for(seconds(15));
+    let manifest = sim.partition(scans).tiered.as_ref().unwrap().uploaded.manifest;
+    let Reply::Withheld(it) = ask_store(sim, Command::Withheld { manifest }) else { panic!() };
+    [it.hidden.len(), it.in_doubt.len()]
+}
+
+#[test]
+fn a_transaction_that_an_unclean_election_tears_is_hidden_in_both_tiers() {
+    for settings in [&TIERED[..], &[TIERED[0], TIERED[2]]] {
+        let (mut sim, torn) = half_uploaded(settings);
+        corrupt_everywhere(&mut sim, torn.scans, b"the victim");
+
+        sim.checks.expect_loss_before(torn.scans, Offset::new(3));
+        elect_unclean(&mut sim, torn.scans);
+        sim.run_for(seconds(5));
+        assert_eq!(read_committed(&mut sim, &torn, 1 << 20), [].into());
+        assert_eq!(withheld(&mut sim, torn.scans), [1, 0]);
+        assert_eq!(read_committed(&mut sim, &torn, 1 << 20), [].into());
+    }
+}
+
+#[test]
+fn a_transaction_that_spans_both_tiers_and_anothers_loss_is_shown_whole() {
+    let (mut sim, whole) = half_uploaded(&TIERED);
+    corrupt_everywhere(&mut sim, whole.scans, b"ends the upload");
+    sim.checks.expect_loss_before(whole.scans, Offset::new(2));
+    elect_unclean(&mut sim, whole.scans);
+    assert_eq!(withheld(&mut sim, whole.scans), [0, 0]);
+    assert_eq!(read_committed(&mut sim, &whole, 1 << 20), [0, 2].into());
+}
+
+#[test]
+fn a_transaction_whose_end_is_lost_with_every_replica_is_left_to_the_operator() {
+    let (mut sim, torn) = half_uploaded(&TIERED);
+    let scans = torn.scans;
+    [A, B, C].map(|it| sim.disk_holding(scans, it)).into_iter().for_each(|it| sim.destroy_disk(it));
+    sim.run_for(seconds(20));
+
+    sim.checks.expect_loss_from(scans, Offset::new(1));
+    sim.checks.expect_uploads_to_outlive_the_log(scans, Offset::ZERO);
+    let told = elect_unclean(&mut sim, scans);
+    assert!(told.contains("are in doubt here") && told.contains("from offset 0 up to 1"), "{told}");
+    assert_eq!(withheld(&mut sim, scans), [0, 1]);
+    let doubted = sim.partition(scans).transactions_in_doubt().map(|it| it.offsets.start.get());
+    assert_eq!(Vec::from_iter(doubted), [0]);
 }
