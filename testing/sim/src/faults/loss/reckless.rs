@@ -75,14 +75,16 @@ impl Losses {
         !self.controllers.is_disaster || self.can_controllers_work(sim)
     }
 
-    /// Fewer than three voters cannot do without a dead one, and nor can a new cluster.
+    /// Fewer than three voters cannot do without a dead one, and a new cluster not even without a stopped one.
     fn can_controllers_work(&self, sim: &Sim) -> bool {
         let listed = sim.cluster().controllers();
         let voters = listed.iter().filter(|it| it.state == ControllerState::Voter).count();
         let is_one_dead =
             listed_controllers(sim).into_iter().any(|it| self.dead == Some(Bay::Store(it)));
         let are_all_needed = voters < 3 || sim.cluster().brokers().len() == 0;
-        sim.has_an_active_controller() && !(is_one_dead && are_all_needed)
+        let is_one_missed =
+            sim.cluster().brokers().len() == 0 && !sim.awaited_controllers().is_empty();
+        sim.has_an_active_controller() && !(is_one_dead && are_all_needed) && !is_one_missed
     }
 
     /// See `docs/runbooks/disaster.md`.
