@@ -46,6 +46,8 @@ impl Sim {
 
     /// `None` once its topic has been deleted.
     pub fn id_of(&self, target: &Target) -> Option<PartitionId> {
-        self.checks.partition_of(&target.topic, target.topic_id, target.index)
+        let id = self.checks.partition_of(&target.topic, target.topic_id, target.index)?;
+        // A topic that a disaster has undone was never deleted, and its namesake is another.
+        (self.cluster().uuid_of(id.topic) == target.topic_id).then_some(id)
     }
 }
