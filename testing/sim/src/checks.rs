@@ -117,6 +117,9 @@ impl Checks {
                 self.tiers_in_snapshot(cluster);
                 self.snapshot_published(cluster)
             }
+            Message::ToBroker(FromController::Alive { time: Some(time), .. }) => {
+                self.cluster_time_told(time.uptime.current)
+            }
             Message::ToController(FromBroker::Heartbeat(heartbeat)) => {
                 self.heartbeat_sent(heartbeat);
                 heartbeat.candidates.iter().for_each(|candidate| self.candidacy_sent(candidate));

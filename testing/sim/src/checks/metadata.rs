@@ -13,7 +13,7 @@ use std::time::Duration;
 use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
 };
-use hawser_model::{Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, Set};
+use hawser_model::{Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, Set, Timestamp};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
@@ -41,10 +41,14 @@ pub struct Metadata {
     /// That may happen again with any change, since those controllers have yet to catch up.
     may_lose_decisions: bool,
     has_met_a_disaster: bool,
+    was_set_back: bool,
     /// An operator has given up structural changes, so a topic that the next state lacks was not deleted.
     pub(super) may_undo_topics: bool,
     /// The longest leap of the cluster time that a broker has reported since then.
     longest_leap: Duration,
+    latest_time: Timestamp,
+    /// The furthest that controllers which had lost decisions have set the cluster time back.
+    longest_setback: Duration,
     /// The terms of this log in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
     /// What they have made of that state, for as long as they still do.
@@ -133,7 +137,7 @@ impl Checks {
 
     /// The next state that is published may have doubtful holders that a lost decision had let go.
     pub fn expect_lost_decisions(&mut self) {
-        self.metadata.has_lost_decisions = true;
+        (self.metadata.has_lost_decisions, self.metadata.was_set_back) = (true, true);
     }
 
     /// As [`Self::expect_lost_decisions`], of every state until further notice.
@@ -141,6 +145,7 @@ impl Checks {
         self.metadata.may_lose_decisions = is_allowed;
         self.metadata.has_lost_decisions |= is_allowed;
         self.metadata.has_met_a_disaster |= is_allowed;
+        self.metadata.was_set_back |= is_allowed;
     }
 
     pub(crate) fn is_amid_a_disaster(&self) -> bool {
@@ -168,6 +173,20 @@ impl Checks {
     /// Controllers that have lost the cluster time begin it again at the date. Records then expire that much later.
     pub(crate) fn leap_after_a_disaster(&self) -> Duration {
         self.metadata.longest_leap
+    }
+
+    pub(super) fn cluster_time_told(&mut self, time: Timestamp) {
+        let metadata = &mut self.metadata;
+        metadata.latest_time = metadata.latest_time.max(time);
+        if metadata.was_set_back {
+            metadata.longest_setback = metadata.longest_setback.max(metadata.latest_time - time);
+        }
+    }
+
+    /// Ages go back with restored metadata. A stamp that is then in the future ages from when it is
+    /// first seen, and afresh if the cluster time passes it, or an uploaded record gets a new leader.
+    pub(crate) fn delay_by_a_setback(&self, retention: Duration) -> Duration {
+        self.metadata.longest_setback.min(retention)
     }
 
     pub(crate) fn may_lose_decisions(&self) -> bool {
