@@ -10,32 +10,25 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use hawser_migrate::Folder;
 use hawser_node::CONTROLLER_FOLDER;
-use hawser_node::config::{Override, Source};
 use hawser_storage::Owner;
 use hawser_storage::fs::RealFileSystem;
 
+use super::node::Settings;
 use crate::show;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The node's TOML file; see docs/configuration.md
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// Override one setting of the file
-    #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<Override>,
+    #[command(flatten)]
+    settings: Settings,
     /// Check that every disk can be migrated, and change nothing
     #[arg(long)]
     check: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let path = std::path::absolute(&arguments.config)?;
-    let mut source = Source::read(&path)?;
-    source.apply(&arguments.set);
-    let config = source.to_config(path.parent().context("the configuration is not a file")?)?;
+    let config = arguments.settings.read()?;
     let owner = &Owner { cluster: config.cluster.clone(), node: config.id };
 
     let mut folders = Vec::new();

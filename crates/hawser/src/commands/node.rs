@@ -3,26 +3,38 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use hawser_node::config::{Override, Source};
+use hawser_node::config::{Config, Override, Source};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    settings: Settings,
+    /// Check the configuration and the files, addresses and disks that it names, and exit
+    #[arg(long)]
+    check: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Settings {
     /// The node's TOML file; see docs/configuration.md
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Override one setting of the file
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
-    /// Check the configuration and the files, addresses and disks that it names, and exit
-    #[arg(long)]
-    check: bool,
+}
+
+impl Settings {
+    pub fn read(&self) -> Result<Config> {
+        let path = std::path::absolute(&self.config)?;
+        let mut source = Source::read(&path)?;
+        source.apply(&self.set);
+        Ok(source.to_config(path.parent().context("the configuration is not a file")?)?)
+    }
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let path = std::path::absolute(&arguments.config)?;
-    let mut source = Source::read(&path)?;
-    source.apply(&arguments.set);
-    let config = source.to_config(path.parent().context("the configuration is not a file")?)?;
+    let config = arguments.settings.read()?;
     if arguments.check {
         return hawser_node::check(&config);
     }
