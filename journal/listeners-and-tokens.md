@@ -52,6 +52,15 @@ Writing it showed that rustls lets any listed certificate sign others, so a clie
 A wrong guess: that the command line's second connection to a bootstrap address reaches the same broker. Behind a load balancer it does not, so a request that is refused as
 misdirected is sent once more, to the broker's advertised address.
 
-Following the manual with the packaged binary found what no test had: [an abort at exit](bugs/exit-aborts-during-a-handshake.md).
-
 With an RSA key of 2,048 bits, a handshake took 1.61, 1.61 and 1.80 ms of its thread's CPU with ring, and 1.10, 0.96 and 0.90 ms with aws-lc-rs (`openssl s_time -new`, in turns, on a busy machine). The cost of each byte was not compared.
+
+## The manual, followed from the package
+
+A script ran the blocks of the pages on deploying, security and monitoring as they stand, in four network namespaces: three nodes, and a client behind port mapping. The nodes were started with the unit's user but without systemd.
+Its first run found what no test had: [an abort at exit](bugs/exit-aborts-during-a-handshake.md). With the package of `ca4ab89d`, twice:
+
+| step | outcome |
+|---|---|
+| Install the .deb, start three nodes, and add an outside listener | Both networks wrote and read |
+| Bring in TLS and OAuth in two rolling restarts, while kcat writes about 100 records a second | No write failed. Tokens of three kinds read all 2,719 records, and all 2,606 |
+| Find the noisiest client with `hawser top`, and give it 100 kB/s on each broker | It fell from 1.7 MB/s to 291 and 290 kB/s, with no failed write. In the second run, a quiet client of the same user kept its 6 kB/s |
