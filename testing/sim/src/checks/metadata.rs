@@ -13,7 +13,9 @@ use std::time::Duration;
 use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
 };
-use hawser_model::{Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, Set, Timestamp};
+use hawser_model::{
+    LeaderEpoch, Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, ReplicaId, Set, Timestamp,
+};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
 use tracing::info;
@@ -62,6 +64,10 @@ pub struct Metadata {
 impl Metadata {
     pub fn least_required(&self, partition: PartitionId) -> usize {
         self.minimums[&partition]
+    }
+
+    pub(super) fn leader_in(&self, id: PartitionId, epoch: LeaderEpoch) -> Option<ReplicaId> {
+        self.states.values().find_map(|it| it.partition(id).filter(|it| it.epoch == epoch)?.leader)
     }
 
     /// A second cluster may be in the same term as the first.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Partition, Replica, ReplicaState};
-use hawser_model::{Map, Nonce, Offset, PartitionId, ReplicaId};
+use hawser_model::{Map, NodeId, Nonce, Offset, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::AskId;
 
@@ -78,6 +78,23 @@ impl Checks {
         partition.leader.is_none()
             && partition.holders().any(&is_gone)
             && (running.is_empty() || may_be_released)
+    }
+
+    /// Whether the broker leads with a batch that another leader may have acknowledged, and that all other
+    /// holders lack after a crash. Nobody can tell that their disks were not restored, so none may take over.
+    pub fn is_irreplaceable(&self, id: PartitionId, broker: NodeId) -> bool {
+        let Some(partition) = self.cluster().partition(id) else { return false };
+        let Some(leader) = partition.leading_replica().filter(|it| it.node == broker) else {
+            return false;
+        };
+        let log_of = |it: &Replica| self.durable_log(it.disk, it.id);
+        let mut tail = log_of(leader).into_iter().flat_map(|log| &log.uncommitted);
+        tail.any(|entry| {
+            let lacks = |it: &Replica| log_of(it).is_some_and(|log| log.end() <= entry.base);
+            let mut others = partition.holders().filter(|it| it.id != leader.id);
+            others.all(|it| it.state == ReplicaState::Doubtful && lacks(it))
+                && self.metadata.leader_in(id, entry.epoch).is_some_and(|it| it != leader.id)
+        })
     }
 
     fn session_of(&self, replica: &Replica) -> Option<Nonce> {

@@ -7,7 +7,8 @@
 //!
 //! With the lasting faults still in place, a deletion frees the disks, every partition takes a write,
 //! replicas move, and all clients finish their reads, offset commits and transactions. None of these
-//! may take longer than [`LONGEST_STALL`]. An operator helps only a partition for which no running process can vouch.
+//! may take longer than [`LONGEST_STALL`]. An operator helps only a partition for which no running process can vouch,
+//! or whose cut-off leader alone has a batch that may have been acknowledged.
 
 use std::time::Duration;
 
@@ -191,6 +192,7 @@ impl Siege {
                 "no {what} in {LONGEST_STALL:?} of a siege: {lack}"
             );
             self.resume_if_awaited(sim);
+            self.mend_links_if_awaited(sim);
             sim.run_for(millis(500));
         }
     }
@@ -209,6 +211,13 @@ impl Siege {
                 sim,
                 Request::Operate { operations: vec![Operation::Resume(resume)], dry_run: false },
             );
+        }
+    }
+
+    fn mend_links_if_awaited(&self, sim: &mut Sim) {
+        if sim.cluster().partitions().any(|(id, _)| sim.checks.is_irreplaceable(id, self.broker)) {
+            sim.coverage().count("siege: mended the links of the only holder with a batch");
+            sim.clear_all();
         }
     }
 
