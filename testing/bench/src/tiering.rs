@@ -13,7 +13,7 @@ use hawser_harness::{ObjectStore, StoreFault, wait_for};
 use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStore as _, ObjectStoreExt};
 
-use crate::generator::{Generator, Pace, Second, read_back, replay};
+use crate::generator::{Generator, Pace, Second, Shared, read_back, read_back_from, replay};
 use crate::load::Load;
 use crate::rig::{Rig, RigOptions, System};
 use crate::table::{Table, publish};
@@ -30,9 +30,13 @@ pub struct Tiering {
     /// Events a second of the fleet load.
     #[arg(long, default_value_t = 40_000.0)]
     rate: f64,
-    /// The sizes of the histories, each of one partition. MinIO keeps them under TMPDIR.
+    /// The sizes of the histories. MinIO keeps them under TMPDIR.
     #[arg(long, value_delimiter = ',', default_value = "1,20")]
     gigabytes: Vec<f64>,
+    /// How many partitions a history has. One is replayed 4 MiB at a time, and several with a stock
+    /// consumer's 1 MiB for each, from all their leaders at once.
+    #[arg(long, default_value_t = 1)]
+    partitions: u32,
     #[arg(long, default_value_t = 15)]
     seconds: u64,
     #[arg(long, default_value_t = 3)]
@@ -110,13 +114,16 @@ impl Tiering {
     ) -> Result<()> {
         let mut add = |name: &str, value| figures.add(format!("{gigabytes} GB{name}"), value);
         let load = Load::fleet(BROKERS);
-        let one =
-            Load { partitions: 1, producers: 1, segment_bytes: Some(64 << 20), ..load.clone() };
+        let one = Load {
+            partitions: self.partitions,
+            producers: self.partitions,
+            segment_bytes: Some(64 << 20),
+            ..load.clone()
+        };
         let mut archive = traffic::generator(rig, &one, LONG_RETENTION, STOCK_REQUEST_TIMEOUT)?;
         let lasts = Duration::from_secs(self.seconds.div_ceil(3));
-        let rate = |bytes| bytes as f64 / 1e6 / lasts.as_secs_f64();
         traffic::fill(&mut archive, gigabytes.min(1.0))?;
-        add(", replay before tiering, MB/s", rate(replay(archive.shared(), lasts)));
+        add(", replay before tiering, MB/s", replay_rate(archive.shared(), lasts)?);
         let began = Instant::now();
         tier(rig, &archive, Duration::from_secs(2))?;
         let is_uploaded = || {
@@ -141,15 +148,15 @@ impl Tiering {
                 |name: &str, value| add(&format!(" +{} ms, {name}", delay.as_millis()), value);
             store.set_fault(Some(StoreFault::Slow(delay)));
             add("store, MB/s", tokio::runtime::Runtime::new()?.block_on(rate_of(store, lasts))?);
-            let (plan, mut bytes) =
-                (traffic::plan(Pace::PerSecond(self.rate), 2 * lasts.as_secs()), 0);
+            let (plan, mut rate) =
+                (traffic::plan(Pace::PerSecond(self.rate), 2 * lasts.as_secs()), 0.0);
             let (whole, tally) = traffic::measure(rig, &mut fleet, plan, |_| {
                 thread::sleep(lasts);
-                bytes = replay(archive.shared(), lasts);
+                rate = replay_rate(archive.shared(), lasts)?;
                 Ok(())
             })?;
             let (before, during) = tally.seconds.split_at(lasts.as_secs() as usize);
-            add("replay, MB/s", rate(bytes));
+            add("replay, MB/s", rate);
             add("p99 before", Second::sum(before).ack_ms(0.99));
             add("p99 during", Second::sum(during).ack_ms(0.99));
             add("node MB", whole.usage.node_memory_mb);
@@ -157,6 +164,18 @@ impl Tiering {
         store.set_fault(None);
         read_back(archive.shared(), 0).map(drop)
     }
+}
+
+/// The megabytes a second that one consumer reads.
+fn replay_rate(history: &Shared, lasts: Duration) -> Result<f64> {
+    let (layout, began, mut bytes) = (history.admin.layout(&history.topic)?, Instant::now(), 0);
+    while began.elapsed() < lasts {
+        bytes += match history.load.partitions {
+            1 => replay(history, lasts),
+            _ => read_back_from(history, &layout)?,
+        };
+    }
+    Ok(bytes as f64 / 1e6 / began.elapsed().as_secs_f64())
 }
 
 fn tier(rig: &Rig, generator: &Generator, local_retention: Duration) -> Result<()> {
