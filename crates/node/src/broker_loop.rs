@@ -94,6 +94,7 @@ impl BrokerLoop {
                 biased;
                 () = self.events.receive(&mut events) => {}
                 () = alarm.ring_by(next, now) => {}
+                () = self.inspector.knock() => {}
             }
         }
     }

@@ -1,8 +1,9 @@
 //! Lets other threads look at a state machine between two of its steps.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::mailbox::Mailbox;
 
@@ -11,11 +12,11 @@ const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Look<M> = Box<dyn FnOnce(&M) + Send>;
 
-pub struct Inspector<M>(Mailbox<Look<M>>);
+pub struct Inspector<M>(Mailbox<Look<M>>, Arc<Notify>);
 
 impl<M> Inspector<M> {
     pub fn new() -> Self {
-        Self(Mailbox::new())
+        Self(Mailbox::new(), Arc::default())
     }
 
     /// Runs `look` on the state machine's own thread after its next step, which is never far off.
@@ -30,7 +31,13 @@ impl<M> Inspector<M> {
                 drop(sender.send(look(machine)));
             }
         }));
+        self.1.notify_one();
         tokio::time::timeout(INSPECT_TIMEOUT, seen).await.ok()?.ok()
+    }
+
+    /// Returns once an inspection may be waiting for a step.
+    pub async fn knock(&self) {
+        self.1.notified().await;
     }
 
     /// Runs the pending inspections. The state machine's event loop calls this after each step.
@@ -43,6 +50,6 @@ impl<M> Inspector<M> {
 
 impl<M> Clone for Inspector<M> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 }
