@@ -49,8 +49,8 @@ pub const NEW_MIRROR: &str = "/mirrors";
 pub const STORED_TOPICS: &str = "/api/stored-topics";
 /// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and its objects' end.
 pub const STORED_HISTORIES: &str = "/api/stored-histories/{cluster}/{topic}/{partition}";
-/// GET from a broker: a [`CheckedObject`] for the partition's first object that ends after the offset, if any.
-pub const CHECKED_OBJECT: &str = "/api/checked-object/{topic}/{partition}/{offset}";
+/// GET from a broker: [`CheckedObjects`] for the partition's first objects that end after the offset, if any.
+pub const CHECKED_OBJECTS: &str = "/api/checked-objects/{topic}/{partition}/{offset}";
 /// POST the names of mirrored topics to a broker, which then compares its partitions with their source.
 pub const MIRROR_COMPARISON: &str = "/mirror-comparison";
 /// POST an [`Injection`].
@@ -77,11 +77,12 @@ pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckedObject {
+pub struct CheckedObjects {
     pub end: Offset,
+    pub count: u64,
     pub bytes: u64,
-    pub damage: Option<String>,
-    /// With the next, of the object's partition.
+    pub damage: Vec<String>,
+    /// With the next, of their partition.
     pub uploaded_end: Offset,
     pub local_start: Offset,
 }

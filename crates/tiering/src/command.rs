@@ -37,9 +37,10 @@ pub enum Command {
         manifest: ManifestName,
         epoch: LeaderEpoch,
     },
-    /// Lists the oldest objects: at most `most`, perhaps fewer, but one if there is any.
+    /// Lists the oldest objects that end after `from`: at most `most`, perhaps fewer, but one if there is any.
     List {
         manifest: ManifestName,
+        from: Offset,
         most: u32,
     },
     /// Deletes the partition's objects that lie wholly before the start of this committed manifest.

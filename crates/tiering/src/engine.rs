@@ -109,8 +109,8 @@ async fn execute(
         Command::FindEpoch { manifest, epoch } => {
             search::find_epoch(objects, manifest, epoch).await
         }
-        Command::List { manifest, most } => {
-            search::oldest(objects, manifest, most as usize).await.map(Reply::Listed)
+        Command::List { manifest, from, most } => {
+            search::oldest(objects, manifest, from, most as usize).await.map(Reply::Listed)
         }
         Command::Discover { folder, partition } => {
             listing::discover(objects, folder, partition).await.map(Reply::Discovered)

@@ -107,9 +107,10 @@ pub async fn find_epoch(
 pub async fn oldest(
     objects: &Objects,
     manifest: ManifestName,
+    from: Offset,
     most: usize,
 ) -> Result<Vec<ObjectSummary>, Failure> {
-    let (mut listed, mut from) = (Vec::new(), manifest.start);
+    let (mut listed, mut from) = (Vec::new(), manifest.start.max(from));
     while listed.len() < most
         && let Some(entry) = objects.find(manifest, from, |_| true).await?
     {

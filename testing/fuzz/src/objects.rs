@@ -44,7 +44,7 @@ fn run(input: &[u8]) {
         find(TimeQuery::Greatest),
         find(TimeQuery::AtOrAfter(Timestamp::new(2))),
         Command::FindEpoch { manifest, epoch: LeaderEpoch::new(7) },
-        Command::List { manifest, most: 100 },
+        Command::List { manifest, from: Offset::ZERO, most: 100 },
         Command::Verify { manifest, at: start },
         Command::Discover { folder, partition },
         Command::Histories { folder, partition },

@@ -65,7 +65,7 @@ impl Chore for Expiry {
             },
         };
         self.listing = Some(uploaded.clone().into());
-        work.store.call(work.env, Command::List { manifest, most }, task);
+        work.store.call(work.env, Command::List { manifest, from: manifest.start, most }, task);
         Next::Wait
     }
 

@@ -5,19 +5,24 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use futures::future::try_join_all;
 use hawser_access::Rights;
 use hawser_model::metadata::SourceTopicId;
 use hawser_model::{Offset, PartitionId, TopicId};
-use hawser_tiering::{Command, FolderSummary, History, ObjectSummary, Reply, TopicDescription};
+use hawser_tiering::{Command, FolderSummary, History, Reply, TopicDescription};
 
 use super::{Http, Node, Refusal, forbid, refuse};
-use crate::api::{self, CheckedObject, StoredHistory, StoredTopic};
+use crate::api::{self, CheckedObjects, StoredHistory, StoredTopic};
+
+/// One request checks objects at once up to either limit, which leaves the store room for consumers.
+const MOST_CHECKED: u32 = 64;
+const MOST_CHECKED_BYTES: u64 = 64 << 20;
 
 pub fn routes() -> Router<Arc<Http>> {
     Router::new()
         .route(&api::meant_for(api::STORED_TOPICS, "{boot}"), get(topics))
         .route(&api::meant_for(api::STORED_HISTORIES, "{boot}"), get(histories))
-        .route(&api::meant_for(api::CHECKED_OBJECT, "{boot}"), get(check))
+        .route(&api::meant_for(api::CHECKED_OBJECTS, "{boot}"), get(check))
 }
 
 /// The store may hold other clusters' topics, which no ACL covers.
@@ -78,7 +83,7 @@ async fn histories(
 async fn check(
     State(node): Node,
     Path((topic, index, offset, boot)): Path<(u32, u32, u64, String)>,
-) -> Result<Json<Option<CheckedObject>>, Refusal> {
+) -> Result<Json<Option<CheckedObjects>>, Refusal> {
     node.ensure_is(Some(Path(boot)))?;
     let cluster = node.status_collector.own_metadata().await;
     let cluster = cluster.ok_or_else(|| refuse("this broker is not responding"))?;
@@ -91,10 +96,25 @@ async fn check(
     if at >= manifest.end {
         return Ok(Json(None));
     }
-    let reply = node.tiering.ask(Command::Verify { manifest, at }).await.map_err(refuse)?;
-    let Reply::Verified { object: ObjectSummary { end, bytes, .. }, damage } = reply else {
+    let list = Command::List { manifest, from: at, most: MOST_CHECKED };
+    let Reply::Listed(listed) = node.tiering.ask(list).await.map_err(refuse)? else {
         unreachable!("each command has its own reply")
     };
+    let (mut checks, mut end, mut bytes) = (Vec::new(), at, 0);
+    for object in listed {
+        checks.push(node.tiering.ask(Command::Verify { manifest, at: end }));
+        (end, bytes) = (object.end, object.bytes.saturating_add(bytes));
+        if bytes >= MOST_CHECKED_BYTES {
+            break;
+        }
+    }
+    let (count, mut damage) = (checks.len() as u64, Vec::new());
+    for reply in try_join_all(checks).await.map_err(refuse)? {
+        if let Reply::Verified { object, damage: Some(what) } = reply {
+            damage.push(format!("before offset {}, {what}", object.end));
+        }
+    }
     let (uploaded_end, local_start) = (manifest.end, tiered.local_start);
-    Ok(Json(Some(CheckedObject { end, bytes, damage, uploaded_end, local_start })))
+    let checked = CheckedObjects { end, count, bytes, damage, uploaded_end, local_start };
+    Ok(Json(Some(checked).filter(|_| count > 0)))
 }

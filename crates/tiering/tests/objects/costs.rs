@@ -26,7 +26,7 @@ fn forty_thousand_objects_take_a_small_manifest_and_a_few_requests() {
         find(TimeQuery::AtOrAfter(Timestamp::new(middle as i64))),
         find(TimeQuery::Greatest),
         Command::FindEpoch { manifest, epoch: rig.batches[20_000].header.epoch },
-        Command::List { manifest, most: 16 },
+        Command::List { manifest, from: Offset::ZERO, most: 16 },
         Command::Sweep { manifest },
         Command::Write(rig.draft(1).into()),
     ] {

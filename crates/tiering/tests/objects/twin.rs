@@ -43,7 +43,11 @@ fn every_answer_equals_that_of_an_untiered_list() {
 
 fn compare_lists(rig: &mut Rig) {
     let (manifest, uploaded) = (rig.manifest(), rig.uploaded.clone().unwrap());
-    let Ok(Reply::Listed(all)) = rig.run(Command::List { manifest, most: 1000 }) else { panic!() };
+    let Ok(Reply::Listed(all)) =
+        rig.run(Command::List { manifest, from: Offset::ZERO, most: 1000 })
+    else {
+        panic!()
+    };
     assert_eq!(all.iter().map(|it| it.bytes).sum::<u64>(), uploaded.bytes);
     assert!(all.first().is_none_or(|it| it.end > rig.start));
     assert_eq!(all.last().map_or(rig.start, |it| it.end), uploaded.end);

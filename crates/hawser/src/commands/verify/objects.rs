@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_model::{Offset, TopicId};
-use hawser_node::api::{self, CheckedObject};
+use hawser_node::api::{self, CheckedObjects};
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 
 use super::{RETRY_AFTER, TRIES};
@@ -31,12 +31,12 @@ pub fn check(
     let port = brokers.http_port(partition.leader_id).or_else(|_| target.any_http_port())?;
     let (mut objects, mut next, mut end) = (Objects::default(), Offset::ZERO, Offset::MAX);
     while next < end {
-        let path = api::filled(api::CHECKED_OBJECT, &[&topic, &partition.partition_index, &next]);
-        let ask = || target.get::<Option<CheckedObject>>(&port, &path, PATIENCE);
+        let path = api::filled(api::CHECKED_OBJECTS, &[&topic, &partition.partition_index, &next]);
+        let ask = || target.get::<Option<CheckedObjects>>(&port, &path, PATIENCE);
         let mut outcome = ask();
         for _ in 1..TRIES {
             // Retention may have just deleted it, or a bit may have flipped on the way.
-            if matches!(outcome, Err(_) | Ok(Some(CheckedObject { damage: Some(_), .. }))) {
+            if !outcome.as_ref().is_ok_and(|it| it.iter().all(|it| it.damage.is_empty())) {
                 std::thread::sleep(if objects.damage.is_empty() {
                     RETRY_AFTER
                 } else {
@@ -45,12 +45,12 @@ pub fn check(
                 outcome = ask();
             }
         }
-        let Some(object) = outcome? else { break };
-        (next, end) = (object.end, end.min(object.uploaded_end));
-        objects.count += 1;
-        objects.bytes += object.bytes;
-        objects.damage.extend(object.damage.map(|it| format!("before offset {next}, {it}")));
-        objects.local_start = object.local_start;
+        let Some(checked) = outcome? else { break };
+        (next, end) = (checked.end, end.min(checked.uploaded_end));
+        objects.count += checked.count;
+        objects.bytes += checked.bytes;
+        objects.damage.extend(checked.damage);
+        objects.local_start = checked.local_start;
     }
     Ok(objects)
 }
