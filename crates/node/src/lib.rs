@@ -17,7 +17,7 @@
 //! | `handshakes`, `peer-handshakes`, `certificates` | the TLS handshakes of clients and of the peer port, and the reloading of TLS files |
 //! | `jwks` | fetches the keys that sign OAuth tokens |
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
-//! | `tiering` | requests to the object store, if there is one |
+//! | `tiering`, `object-store` | tiered storage's operations, and their requests to the store, if there is one |
 //! | `mirror-*` | a mirror's requests to its source, if the cluster has one |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 

@@ -57,6 +57,13 @@ pub fn event_loop() -> Result<Runtime> {
     build(&mut Builder::new_current_thread())
 }
 
+/// Up to `most` threads that share their tasks.
+pub fn shared_event_loop(name: &str, most: usize) -> Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(pool_size(most)).enable_all();
+    builder.build().context("cannot make an event loop")
+}
+
 /// A thread that runs whatever is spawned on the handle, until the process ends.
 pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)

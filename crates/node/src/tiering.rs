@@ -27,6 +27,9 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::threads;
 
+/// Receiving takes a core for each 1.5 GB/s. On the operations' thread it would hold up every read.
+const MOST_REQUEST_THREADS: usize = 4;
+
 type Recipient = Box<dyn FnOnce(Result<Reply, Failure>) + Send>;
 
 enum Input {
@@ -52,7 +55,8 @@ impl Tiering {
         let location = settings.location()?.filter(|_| config.has_role(Role::Broker));
         let Some(location) = location else { return Ok(Self(None)) };
         let limits = Limits { cache_bytes: settings.cache_bytes, ..Limits::default() };
-        let (inputs, runtime) = (Mailbox::new(), threads::event_loop()?);
+        let (inputs, runtime) =
+            (Mailbox::new(), threads::shared_event_loop("object-store", MOST_REQUEST_THREADS)?);
         let (bucket, thread) = (Arc::new(Bucket::new(location)), runtime.handle().clone());
         let (signer, signing) = (roll::Signer::of(config), Once::new());
         let running =
@@ -162,7 +166,6 @@ async fn serve(
             }
         }
         metrics.object_store_cache_bytes.set(engine.cache_bytes() as i64);
-        tokio::task::yield_now().await;
     }
 }
 
