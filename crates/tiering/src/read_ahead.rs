@@ -87,7 +87,9 @@ impl ReadAhead {
         *long -= ended.iter().filter(|it| it.is_long).count();
 
         if is_long && !objects.port.is_full() {
-            let share = objects.limits.cache_bytes / 2 / (*long).max(2);
+            // A lone run leaves room for the first reads of others.
+            let half = objects.limits.cache_bytes / 2;
+            let share = (half / (*long).max(1)).min(half / 4 * 3);
             let window = share.min(bytes.saturating_mul(GROWTH));
             let task = look_ahead(objects.clone(), self.spawner.clone(), manifest, rest, window);
             spawn(&self.spawner, task);
