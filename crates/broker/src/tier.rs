@@ -161,7 +161,7 @@ impl Tier {
 
     pub fn take_result(&mut self, env: &mut Env, id: u64, result: Result<Reply, Failure>) {
         if let Some(result) = self.store.finish(env, id, result) {
-            self.reads.finish(env, id, result.ok());
+            self.reads.finish(env, &mut self.store, id, result.ok());
         }
     }
 

@@ -6,6 +6,8 @@
 //! next attempt joins it. A failure is only ever reported as "try again", and not before that time is
 //! up, so that no client spins.
 
+mod sequels;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Headers, ReadError};
 use hawser_tiering::{Aborted, Command, Reply};
 
+use self::sequels::Sequels;
 use super::store::Store;
 use crate::disks::Query;
 use crate::env::Env;
@@ -38,6 +41,7 @@ pub struct Reads {
     bytes: u64,
     /// The readers that have no command, and only wait for their time to be up.
     failed: Vec<Reader>,
+    sequels: Sequels,
 }
 
 struct UnderWay {
@@ -86,18 +90,44 @@ impl Reads {
             Query::Headers => HEADERS_READ_BYTES,
         };
         let start = (id, range.start);
+        if let Some((chunk, aborted)) = self.sequels.take(start) {
+            self.read_on(env, store, start, reader.wanted, chunk.range.end);
+            return reader.give(env, &chunk, &aborted);
+        }
         match self.by_start.get(&start).and_then(|it| self.under_way.get_mut(it)) {
             Some(under_way) => under_way.readers.push(reader),
             None => {
                 let command = Command::Read { manifest, range, max_bytes };
-                self.call(env, store, command, (Some(start), max_bytes), reader)
+                self.call(env, store, command, (Some(start), max_bytes), Some(reader))
             }
+        }
+    }
+
+    /// A reader has been given the batches from `start` up to `next`. If it is replaying, this begins its
+    /// next read, so that its next fetch is answered in the step in which it arrives.
+    fn read_on(
+        &mut self,
+        env: &mut Env,
+        store: &mut Store,
+        start @ (id, _): (PartitionId, Offset),
+        wanted: Option<(Query, Offset)>,
+        next: Offset,
+    ) {
+        if let Some((Query::Fetch { max_bytes, .. }, end)) = wanted
+            && let Some(tiered) = env.view.cluster.partition(id).and_then(|it| it.tiered.as_deref())
+            && let range = (next..end.min(tiered.uploaded.end))
+            && !range.is_empty()
+            && self.sequels.expect(start, next, max_bytes.max(LEAST_BYTES), env.view.now())
+            && !self.by_start.contains_key(&(id, next))
+        {
+            let command = Command::Read { manifest: tiered.uploaded.manifest, range, max_bytes };
+            self.call(env, store, command, (Some((id, next)), max_bytes), None);
         }
     }
 
     pub fn search(&mut self, env: &mut Env, store: &mut Store, command: Command, waiter: Waiter) {
         let reader = Reader { waiter, deadline: env.view.now() + SEARCH_WAIT, wanted: None };
-        self.call(env, store, command, (None, 0), reader);
+        self.call(env, store, command, (None, 0), Some(reader));
     }
 
     fn call(
@@ -106,15 +136,15 @@ impl Reads {
         store: &mut Store,
         command: Command,
         (start, max_bytes): (Option<(PartitionId, Offset)>, u32),
-        reader: Reader,
+        reader: Option<Reader>,
     ) {
         if self.bytes >= MOST_BYTES {
-            return self.fail(env.view.now(), [reader]);
+            return self.fail(env.view.now(), reader);
         }
         let (id, bytes) = (store.call_for_readers(env, command), max_bytes.max(LEAST_BYTES).into());
         self.bytes += bytes;
         self.by_start.extend(start.zip(Some(id)));
-        self.under_way.insert(id, UnderWay { start, bytes, readers: vec![reader] });
+        self.under_way.insert(id, UnderWay { start, bytes, readers: Vec::from_iter(reader) });
     }
 
     fn fail(&mut self, now: Instant, readers: impl IntoIterator<Item = Reader>) {
@@ -122,10 +152,16 @@ impl Reads {
         self.failed.extend(readers.into_iter().map(hasten));
     }
 
-    pub fn finish(&mut self, env: &mut Env, id: u64, reply: Option<Reply>) {
+    pub fn finish(&mut self, env: &mut Env, store: &mut Store, id: u64, reply: Option<Reply>) {
         let UnderWay { start, bytes, readers } = self.under_way.remove(&id).expect("it was begun");
         start.and_then(|it| self.by_start.remove(&it));
         self.bytes -= bytes;
+        if let (Some(start), Some(Reply::Read { chunk, aborted })) = (start, &reply) {
+            match readers.first() {
+                Some(reader) => self.read_on(env, store, start, reader.wanted, chunk.range.end),
+                None => self.sequels.keep(start, chunk, aborted),
+            }
+        }
         for reader in readers {
             match &reply {
                 Some(Reply::Read { chunk, aborted }) => reader.give(env, chunk, aborted),
@@ -140,6 +176,7 @@ impl Reads {
 
     pub fn tick(&mut self, env: &mut Env) {
         let now = env.view.now();
+        self.sequels.forget_old(now);
         for readers in
             self.under_way.values_mut().map(|it| &mut it.readers).chain([&mut self.failed])
         {
