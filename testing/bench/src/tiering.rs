@@ -20,6 +20,7 @@ use crate::table::{Table, publish};
 use crate::traffic::{self, LONG_RETENTION, SHORT_RETENTION, STOCK_REQUEST_TIMEOUT};
 
 const BROKERS: u16 = 4;
+const MOVES: u32 = 3;
 const ADDED_DELAY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(600);
 /// The store by itself is read with this many requests at once, of a mebibyte each.
@@ -137,7 +138,7 @@ impl Tiering {
             ", upload, MB/s",
             metric(rig, "hawser_tier_uploaded_bytes") / 1e6 / began.elapsed().as_secs_f64(),
         );
-        for _ in 0..self.turns.max(1) {
+        for _ in 0..MOVES {
             add(", move, s", move_once(&archive)?);
         }
 
