@@ -59,3 +59,22 @@ impl Sequels {
         self.bytes -= old.map(|(_, it)| it.bytes).sum::<usize>();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_replays_are_read_on_within_a_bound_that_time_frees() {
+        let (mut sequels, now) = (Sequels::default(), Instant::default());
+        let fetch_all = |sequels: &mut Sequels, at| {
+            let start = |index| (PartitionId { topic: Default::default(), index }, Offset::new(at));
+            (0..100)
+                .filter(|&it| sequels.expect(start(it), Offset::new(at + 1), 1 << 20, now))
+                .count()
+        };
+        assert_eq!([0, 1, 2, 7].map(|at| fetch_all(&mut sequels, at)), [0, 32, 32, 0]);
+        sequels.forget_old(now + KEPT_FOR);
+        assert_eq!((sequels.bytes, sequels.all.len()), (0, 0));
+    }
+}
