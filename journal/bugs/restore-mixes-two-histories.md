@@ -9,6 +9,9 @@ Fixed. A wrong answer.
 **Fix.** Each head names the one that it was made from. A restore reads all heads, and finds those that none continues. It drops one whose last batch another has too, as a deposed leader leaves it.
 If several are left it lists them, and the operator chooses with `--history`. They cannot be ranked: the abandoned one may be longer, start later, and have later cluster times.
 
+A leader whose controllers had forgotten its uploads searched in the same way, and *deleted* its records before the abandoned start. It now takes the history that adjoins its disk's records and has the start that its disk remembers
+(`controllers_that_forget_their_uploads_take_no_deletion_from_an_abandoned_history`).
+
 A new folder for a cluster that finds the store ahead of it was not built: it cannot tell that from a deposed leader's late upload.
 
 **Cost.** One small read for each object. A late upload whose start is older than its successor's, or whose offsets have expired, also makes the restore ask.

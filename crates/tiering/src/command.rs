@@ -48,18 +48,13 @@ pub enum Command {
     Sweep {
         manifest: ManifestName,
     },
-    /// Finds all that a restore could take for the partition's log.
+    /// Finds each intact manifest that could be the partition's latest, furthest first, by listing the store.
     Histories {
         folder: TopicFolder,
         partition: u32,
     },
     Withheld {
         manifest: ManifestName,
-    },
-    /// Finds the partition's intact manifest that reaches furthest, by listing the store.
-    Discover {
-        folder: TopicFolder,
-        partition: u32,
     },
     /// Deletes all in the folder of a topic that was deleted, or whose tiering was turned off.
     Purge {
@@ -97,7 +92,7 @@ pub struct Withheld {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
-    pub manifest: ManifestName,
+    pub uploaded: Uploaded,
     pub topic: String,
     pub greatest_time: Option<Timestamp>,
 }
@@ -168,7 +163,6 @@ pub enum Reply {
         end: Offset,
     },
     Listed(Vec<ObjectSummary>),
-    Discovered(Option<Uploaded>),
     /// `named_end` is how far any object reaches by its name, whether or not it is intact.
     Histories {
         histories: Vec<History>,

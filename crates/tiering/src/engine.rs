@@ -112,9 +112,6 @@ async fn execute(
         Command::List { manifest, from, most } => {
             search::oldest(objects, manifest, from, most as usize).await.map(Reply::Listed)
         }
-        Command::Discover { folder, partition } => {
-            listing::discover(objects, folder, partition).await.map(Reply::Discovered)
-        }
         Command::Histories { folder, partition } => {
             histories::find(objects, folder, partition).await
         }

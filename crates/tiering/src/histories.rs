@@ -14,9 +14,11 @@ use hawser_model::metadata::{ManifestName, TopicFolder};
 use hawser_protocol::batch::Batch;
 
 use crate::command::{Failure, History, Reply};
+use crate::keys::partition_folder;
 use crate::listing::all_names;
 use crate::objects::Objects;
 use crate::verify::verify;
+use crate::write::uploaded;
 
 const HEADS_AT_ONCE: usize = 64;
 
@@ -25,7 +27,7 @@ pub async fn find(
     folder: TopicFolder,
     partition: u32,
 ) -> Result<Reply, Failure> {
-    let names = all_names(objects, folder, partition).await?;
+    let names = all_names(objects, partition_folder(folder, partition)).await?;
     let named_end = names.last().map_or(Offset::ZERO, |it| it.end);
     let load = async |name| (name, objects.head(name).await);
     let (mut heads, mut links) =
@@ -41,14 +43,15 @@ pub async fn find(
         let mut is_known = continued.remove(&manifest);
         for history in &histories {
             is_known = is_known
-                || unless_damaged(contains(objects, history.manifest, manifest).await)?
+                || unless_damaged(contains(objects, history.uploaded.manifest, manifest).await)?
                     == Some(true);
         }
         if !is_known {
             // A write that failed its check leaves a damaged object.
             let Some(head) = unless_damaged(verify(objects, manifest).await)? else { continue };
             let (topic, greatest_time) = (head.topic.name.clone(), head.greatest_time());
-            histories.push(History { manifest, topic, greatest_time });
+            let uploaded = uploaded(manifest, &head);
+            histories.push(History { uploaded, topic, greatest_time });
         }
         continued.extend(base);
     }

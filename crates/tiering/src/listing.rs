@@ -1,4 +1,4 @@
-//! The operations that list the store: deleting objects, and finding a manifest without a pointer.
+//! The operations that list the store: deleting objects, and finding topics and their objects.
 //!
 //! # Invariant
 //!
@@ -10,16 +10,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use hawser_model::Offset;
-use hawser_model::metadata::{ManifestName, TopicFolder, Uploaded};
+use hawser_model::metadata::{ManifestName, TopicFolder};
 
 use crate::command::{Failure, FolderSummary};
 use crate::keys::{object_key, parse, partition_folder, spare_key, topic_folder};
 use crate::object::Head;
 use crate::objects::Objects;
 use crate::store::{Request, Response};
-use crate::verify::verify;
-use crate::write::uploaded;
 
 /// The most that S3 lists in one request.
 const PAGE_KEYS: usize = 1000;
@@ -84,35 +81,11 @@ pub async fn purge(objects: &Objects, folder: TopicFolder) -> Result<(), Failure
     Ok(())
 }
 
-pub async fn discover(
-    objects: &Objects,
-    folder: TopicFolder,
-    partition: u32,
-) -> Result<Option<Uploaded>, Failure> {
-    let (newest, start) = newest_names(objects, partition_folder(folder, partition)).await?;
-    let mut outcome = Ok(None);
-    for name in newest.into_iter().filter(|it| it.end >= start) {
-        match verify(objects, name).await {
-            Ok(head) => {
-                let mut emptied = head.start;
-                (emptied.offset, emptied.expired_bytes) = (start, head.own.bytes.end);
-                let start = objects.start_at(name, start).await?.unwrap_or(emptied);
-                return Ok(Some(uploaded(name, &head, start)));
-            }
-            // A write that failed its check leaves such an object.
-            Err(failure @ Failure::Corrupt(_)) => outcome = outcome.and(Err(failure)),
-            Err(failure) => return Err(failure),
-        }
-    }
-    outcome
-}
-
 pub async fn all_names(
     objects: &Objects,
-    folder: TopicFolder,
-    partition: u32,
+    folder: String,
 ) -> Result<BTreeSet<ManifestName>, Failure> {
-    let (mut pages, mut all) = (Pages::of(partition_folder(folder, partition)), BTreeSet::new());
+    let (mut pages, mut all) = (Pages::of(folder), BTreeSet::new());
     while let Some(names) = pages.next(objects).await? {
         all.extend(names);
     }
@@ -145,7 +118,7 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
 }
 
 async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head>>, Failure> {
-    for name in newest_names(objects, folder).await?.0 {
+    for name in newest_names(objects, folder).await? {
         match objects.head(name).await {
             Err(Failure::Corrupt(_)) => {}
             outcome => return outcome.map(Some),
@@ -154,16 +127,11 @@ async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head
     Ok(None)
 }
 
-/// A page of a partition's names, newest first, and the latest start of any. Every name's start was
-/// committed, so what lies before it may have been swept.
-async fn newest_names(
-    objects: &Objects,
-    folder: String,
-) -> Result<(Vec<ManifestName>, Offset), Failure> {
-    let (mut pages, mut newest, mut start) = (Pages::of(folder), Vec::new(), Offset::ZERO);
+/// A page of a partition's names, newest first.
+async fn newest_names(objects: &Objects, folder: String) -> Result<Vec<ManifestName>, Failure> {
+    let (mut pages, mut newest) = (Pages::of(folder), Vec::new());
     while let Some(names) = pages.next(objects).await? {
-        start = names.iter().map(|it| it.start).fold(start, Offset::max);
         newest = names.into_iter().rev().chain(newest).take(PAGE_KEYS).collect();
     }
-    Ok((newest, start))
+    Ok(newest)
 }

@@ -83,7 +83,7 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     }
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
-    Ok(uploaded(name, &head, head.start))
+    Ok(uploaded(name, &head))
 }
 
 /// Asks the store and not the cache, so that nothing is uploaded to a store that lacks the history, such
@@ -99,7 +99,8 @@ async fn base_head(
     }
 }
 
-pub fn uploaded(manifest: ManifestName, head: &Head, start: Start) -> Uploaded {
+pub fn uploaded(manifest: ManifestName, head: &Head) -> Uploaded {
+    let start = head.start;
     Uploaded {
         manifest,
         start: start.offset,

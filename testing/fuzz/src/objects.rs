@@ -46,7 +46,6 @@ fn run(input: &[u8]) {
         Command::FindEpoch { manifest, epoch: LeaderEpoch::new(7) },
         Command::List { manifest, from: Offset::ZERO, most: 100 },
         Command::Verify { manifest, at: start },
-        Command::Discover { folder, partition },
         Command::Histories { folder, partition },
         Command::Topics,
         write(folder, Some(manifest), Offset::new(end.get() / 2), None),

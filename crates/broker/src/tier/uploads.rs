@@ -75,7 +75,7 @@ impl Chore for Upload {
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
         if is_ahead_of_metadata(led, log) {
-            let command = Command::Discover { folder: led.folder, partition: led.id.index };
+            let command = Command::Histories { folder: led.folder, partition: led.id.index };
             work.store.call(work.env, command, task);
             return Next::Wait;
         }
@@ -125,9 +125,11 @@ impl Chore for Upload {
                 }
                 written
             }
-            Ok(Reply::Discovered(found)) => {
+            Ok(Reply::Histories { histories, .. }) => {
                 let log = &hosted.replica.log;
-                let Some(later) = found.filter(|it| is_later(led, log, it)) else {
+                let found =
+                    histories.into_iter().map(|it| it.uploaded).filter(|it| is_later(led, log, it));
+                let Some(later) = found.min_by_key(|it| distance(led, log, it)) else {
                     if is_ahead_of_metadata(led, log) {
                         work.store.note_failure(work.env.view, describe_lack(led, log));
                     }
@@ -217,6 +219,14 @@ fn is_later(led: Led, log: &Log, found: &Uploaded) -> bool {
     let last = log.batch_ending_at(found.end).filter(|_| found.end <= log.committed());
     let is_own = found.end <= log.start() || last.is_some_and(|it| it.epoch == found.last_epoch);
     is_own && led.uploaded().is_none_or(|it| (found.end, found.start) > (it.end, it.start))
+}
+
+/// Of several histories, the log's own is the one that adjoins the disk's records, and knows of the same
+/// deletions. An abandoned one's later start would delete records.
+fn distance(led: Led, log: &Log, found: &Uploaded) -> (bool, bool, u64, u64) {
+    let (start, end) = (led.partition.start.offset.get(), log.start().get());
+    let (own_start, own_end) = (found.start.get(), found.end.get());
+    (own_end < end, own_start > start, own_start.abs_diff(start), own_end.abs_diff(end))
 }
 
 /// It may be the wrong store, so nothing is given up because a list lacks it.

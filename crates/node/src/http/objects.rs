@@ -72,8 +72,8 @@ async fn histories(
     admit(&node, boot, &rights)?;
     let folder = SourceTopicId((cluster, topic)).into();
     let (histories, named_end) = node.tiering.histories(folder, partition).await.map_err(refuse)?;
-    let told = |History { manifest, topic, greatest_time }| StoredHistory {
-        manifest,
+    let told = |History { uploaded, topic, greatest_time }| StoredHistory {
+        manifest: uploaded.manifest,
         topic,
         greatest_time,
     };

@@ -125,7 +125,7 @@ async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option
     }
     let (histories, _) = worker.home.tiering.histories(folder, index).await?;
     ensure!(histories.len() < 2, "partition {index} now has several histories; restore it anew");
-    Ok(histories.first().map(|it| it.manifest))
+    Ok(histories.first().map(|it| it.uploaded.manifest))
 }
 
 /// A copy has no list of the transactions that a loss has torn, so it must not have their records.

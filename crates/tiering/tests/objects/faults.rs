@@ -40,9 +40,7 @@ fn a_write_that_the_store_drops_cuts_or_changes_fails_and_is_never_discovered() 
             Ok(Response::Done)
         });
         assert!(matches!(outcome, Err(Failure::Corrupt(_))), "{outcome:?}");
-        let discovered = rig.run(Command::Discover { folder: FOLDER, partition: 1 });
-        assert_eq!(discovered, Ok(Reply::Discovered(rig.uploaded.clone())));
-        assert_eq!(rig.histories(), [rig.manifest()]);
+        assert_eq!(rig.discover(), rig.uploaded.as_slice());
     }
 }
 

@@ -120,9 +120,13 @@ impl Rig {
     }
 
     pub fn histories(&mut self) -> Vec<ManifestName> {
+        self.discover().iter().map(|it| it.manifest).collect()
+    }
+
+    pub fn discover(&mut self) -> Vec<Uploaded> {
         let reply = self.run(Command::Histories { folder: self.folder, partition: 1 });
         let Ok(Reply::Histories { histories, .. }) = reply else { panic!("{reply:?}") };
-        histories.iter().map(|it| it.manifest).collect()
+        histories.into_iter().map(|it| it.uploaded).collect()
     }
 
     pub fn sweep(&mut self) {

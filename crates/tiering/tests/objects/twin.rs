@@ -2,13 +2,12 @@
 
 use std::cmp::Reverse;
 
-use hawser_model::metadata::Uploaded;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 use hawser_storage::{TimeMatch, TimeQuery};
 use hawser_tiering::{Command, Limits, Reply};
 use rand::Rng;
 
-use crate::rig::{FOLDER, Rig, SMALL};
+use crate::rig::{Rig, SMALL};
 
 #[test]
 fn every_answer_equals_that_of_an_untiered_list() {
@@ -60,11 +59,7 @@ fn compare_lists(rig: &mut Rig) {
         assert_eq!(uploaded.first_epoch, first.header.epoch);
         assert_eq!(uploaded.last_epoch, rig.batches.last().unwrap().header.epoch);
     }
-    let discovered = rig.run(Command::Discover { folder: FOLDER, partition: 1 });
-    // A write that changed nothing leaves two manifests that list the same.
-    let Ok(Reply::Discovered(Some(discovered))) = discovered else { panic!("{discovered:?}") };
-    assert_eq!(Uploaded { manifest, ..discovered }, uploaded);
-    assert_eq!(rig.histories(), [manifest]);
+    assert_eq!(rig.discover(), [uploaded]);
 }
 
 fn compare_searches(rig: &mut Rig) {

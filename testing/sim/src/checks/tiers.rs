@@ -128,7 +128,7 @@ impl Checks {
             Ok(Reply::Read { .. }) => "tier: read",
             Ok(Reply::FoundTime(_)) => "tier: searched by time",
             Ok(Reply::FoundEpoch { .. }) => "tier: searched by epoch",
-            Ok(Reply::Discovered(_)) => "tier: looked for a later manifest",
+            Ok(Reply::Histories { .. }) => "tier: looked for a later manifest",
             Ok(_) => return,
             Err(Failure::Corrupt(_)) => "tier: found corruption",
             Err(_) => "tier: a command failed",

@@ -66,8 +66,10 @@ pub fn add_tiered(replicas: &mut [Event], store: &Path) -> Result<usize> {
         else {
             continue;
         };
-        let found = ask(Tier::Discover { folder, partition: *index as u32 })?;
-        let Reply::Discovered(Some(uploaded)) = found else { continue };
+        let found = ask(Tier::Histories { folder, partition: *index as u32 })?;
+        let Reply::Histories { histories, .. } = found else { bail!("no list of histories") };
+        let found = histories.into_iter().map(|it| it.uploaded);
+        let Some(uploaded) = found.max_by_key(|it| (it.start, it.end)) else { continue };
         let mut range = uploaded.start..uploaded.end.min(Offset::new(log.start as u64));
         let mut older = Log { start: range.start.to_wire(), ..Log::default() };
         while !range.is_empty() {

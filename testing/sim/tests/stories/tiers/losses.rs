@@ -170,8 +170,24 @@ fn a_restore_finds_all_that_was_uploaded_after_every_node_went_back() {
     let folder = sim.cluster().folder_of(scans.topic).unwrap();
     let found = ask_store(&mut sim, Command::Histories { folder, partition: scans.index });
     let Reply::Histories { histories, .. } = found else { panic!("{found:?}") };
-    let offsets = histories.iter().map(|it| it.manifest.start.get()..it.manifest.end.get());
+    let offsets = histories.iter().map(|it| it.uploaded.start.get()..it.uploaded.end.get());
     assert_eq!(Vec::from_iter(offsets), [10..40, 30..30]);
+}
+
+#[test]
+fn controllers_that_forget_their_uploads_take_no_deletion_from_an_abandoned_history() {
+    let (mut sim, scans) = go_on_from_an_older_image();
+    let backups = back_up_controllers(&mut sim);
+    sim.write(&Parcel::plain(scans, "forgotten"));
+    offload(&mut sim, scans, 41);
+
+    sim.kill(A, Blackout);
+    restore_controllers(&mut sim, &backups);
+    drop_metadata_copies(&mut sim);
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    assert_eq!((sim.start_offset(scans), uploaded_end(&sim, scans)), (10, 41));
+    assert_eq!(sim.consume(scans).len(), 31);
 }
 
 fn ask_store(sim: &mut Sim, command: Command) -> Reply {
