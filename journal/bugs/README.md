@@ -462,6 +462,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
+- [A move did not end while producers were archived more often than their state could be sent](archiving-restarts-a-jump-for-ever.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
 - [A controller on a full file system stops once it has used up the space that it set aside](controller-outgrows-its-ballast.md)
 - [A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`](closure-kills-aiokafka.md)

@@ -19,6 +19,8 @@ const SEARCHED_PER_SENT: usize = 16;
 /// A follower applies a delta all at once. Beyond this many full pieces that would take too long,
 /// so it is sent the whole state instead.
 const MOST_PIECES_OF_CHANGES: usize = 64;
+/// A piece of this many times the usual size holds the largest table.
+const MOST_PIECE_GROWTH: usize = 32;
 
 /// The leader's side of a transfer.
 #[derive(Debug)]
@@ -83,8 +85,11 @@ impl Transfer {
     }
 
     /// Lets a restarted transfer go on from the pages that `earlier` has sent, which never change.
+    /// If archiving has overtaken that one, the pieces double, since it may overtake this one too.
     pub fn after(self, earlier: Self) -> Self {
-        Self { pages_sent: earlier.pages_sent, page: earlier.page, ..self }
+        let piece_entries = (earlier.piece_entries << u8::from(earlier.changed.has_lapsed()))
+            .min(self.piece_entries * MOST_PIECE_GROWTH);
+        Self { piece_entries, pages_sent: earlier.pages_sent, page: earlier.page, ..self }
     }
 
     /// The page that must be read before this transfer can go on.

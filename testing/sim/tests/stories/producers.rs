@@ -216,3 +216,25 @@ fn a_leader_that_is_deposed_after_appending_never_says_not_written() {
     assert!(maybe.contains(&sim.receipt(&pending)));
     assert_eq!(sim.consume(scans), ["written"]);
 }
+
+/// See `journal/bugs/archiving-restarts-a-jump-for-ever.md`.
+#[test]
+fn a_move_ends_although_producers_are_archived_more_often_than_their_state_can_be_sent() {
+    let mut setup = short_memory(4);
+    (setup.broker.piece_entries, setup.broker.producer_memory_bytes) = (2, 1);
+    let (mut sim, scans, _) = three_replicas_in(setup);
+    let write_as_a_newcomer = |sim: &mut Sim| {
+        let parcel = sim.sender(scans).pack("scan");
+        sim.write(&parcel);
+    };
+    (0..100).for_each(|_| write_as_a_newcomer(&mut sim));
+
+    reassign(&mut sim, scans, [A, B, D]);
+
+    let deadline = sim.now() + seconds(20);
+    while brokers_of(&sim, scans) != [A, B, D] {
+        assert!(sim.now() < deadline, "the move does not end");
+        write_as_a_newcomer(&mut sim);
+    }
+    sim.audit();
+}
