@@ -494,8 +494,14 @@ impl Checks {
                 let is_released = |it: &Replica| !is_kept(it) && after.replica(it.id).is_some();
                 let has_released = leads && before.holders().any(is_released);
                 assert!(!has_released, "a stand-in has released a holder: {}", change());
+                // The same change may drop a holder whose disk has just opened with commits missing.
+                let has_last_commit = |it: &&Replica| {
+                    self.durable_log(it.disk, it.id).is_none_or(|log| log.end() >= committed)
+                };
+                let keeps_holders = before.holders().any(is_kept)
+                    && before.holders().filter(has_last_commit).all(is_kept);
                 assert!(
-                    was_holder || end >= Some(committed) && before.holders().all(is_kept),
+                    was_holder || end >= Some(committed) && keeps_holders,
                     "a stand-in lacks the last commit, or has replaced a holder: {}",
                     change()
                 );
