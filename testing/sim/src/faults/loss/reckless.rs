@@ -182,7 +182,9 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
     let Some(Bay::Data(owner, _)) = dead else { return };
     let losses = Vec::from_iter(sim.cluster().brokers().map(|broker| {
         let bays = broker.disks.keys().map(|&disk| sim.bay_of(broker.id, disk));
-        bays.filter(|&bay| bay.is_none() || bay == dead).count()
+        let lost = bays.filter(|&bay| bay.is_none() || bay == dead).count();
+        // One whose disks have yet to be listed looks just like one that was emptied since.
+        if broker.disks.is_empty() { usize::MAX } else { lost }
     }));
     if losses.iter().any(|&it| it > 1)
         && 2 * losses.iter().filter(|&&it| it > 0).count() >= losses.len()
