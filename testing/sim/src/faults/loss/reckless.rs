@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{ControllerState, Position};
+use hawser_model::metadata::{ControllerState, Disk, DiskState, Position};
 use hawser_protocol::peer::admin::Recovery;
 use tracing::info;
 
@@ -183,8 +183,9 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
     let losses = Vec::from_iter(sim.cluster().brokers().map(|broker| {
         let bays = broker.disks.keys().map(|&disk| sim.bay_of(broker.id, disk));
         let lost = bays.filter(|&bay| bay.is_none() || bay == dead).count();
-        // One whose disks have yet to be listed looks just like one that was emptied since.
-        if broker.disks.is_empty() { usize::MAX } else { lost }
+        // One that is listed with no working disk looks just like one that was emptied since.
+        let is_spent = |it: &Disk| matches!(it.state, DiskState::Failed | DiskState::Replaced);
+        if broker.disks.values().all(is_spent) { usize::MAX } else { lost }
     }));
     if losses.iter().any(|&it| it > 1)
         && 2 * losses.iter().filter(|&&it| it > 0).count() >= losses.len()
