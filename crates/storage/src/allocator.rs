@@ -34,6 +34,10 @@ const OVERRUN_BYTES: u64 = 8 << 20;
 const CHECKPOINT_BYTES_PER_ITEM: u64 = 192;
 /// A batch takes its size in the journal, and up to as much in each of the reserve's two shares.
 const BYTES_PER_BYTE_OF_CREDIT: u64 = 3;
+/// A disk that fills again within so many ticks stays full for as many, unless this many journal files
+/// are freed. Its leaders move each time that it fills, and it takes no more by resuming more often.
+const HOVERING_TICKS: u32 = 20;
+const AMPLE_FILES: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -57,6 +61,9 @@ pub struct Allocator {
     live_bytes: u64,
     available_bytes: u64,
     is_full: bool,
+    /// The ticks for which it would still count as hovering, and until it may resume with little space.
+    probation_ticks: u32,
+    resting_ticks: u32,
     /// Whether a job has lacked space since the last tick.
     was_refused: bool,
     /// What the broker was last told.
@@ -132,8 +139,19 @@ impl Allocator {
 
     /// Ends being full if there is space to spare again, and no job has lacked any for a whole tick.
     pub fn tick(&mut self, may_resume: bool) {
-        let has_space = self.spare_bytes() >= self.least_free_bytes();
-        self.is_full &= take(&mut self.was_refused) || !has_space || !may_resume;
+        if self.is_full && take(&mut self.probation_ticks) > 0 {
+            self.resting_ticks = HOVERING_TICKS;
+        }
+        self.probation_ticks = self.probation_ticks.saturating_sub(1);
+        self.resting_ticks = self.resting_ticks.saturating_sub(1);
+        let needed_bytes = match self.resting_ticks {
+            0 => self.least_free_bytes(),
+            _ => AMPLE_FILES * self.file_bytes,
+        };
+        let has_space = !take(&mut self.was_refused) && self.spare_bytes() >= needed_bytes;
+        if self.is_full && has_space && may_resume {
+            (self.is_full, self.probation_ticks) = (false, HOVERING_TICKS);
+        }
     }
 
     pub fn was_refused(&self) -> bool {

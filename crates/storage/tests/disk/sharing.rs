@@ -27,7 +27,8 @@ impl Disks {
                 }
                 until_idle(|queue| disks.work(queue));
             }
-            disks.pass_ticks(10);
+            // Long enough for a disk that hovers at full to resume.
+            disks.pass_ticks(30);
         }
         assert!(disks.0.iter().map(|it| it.1).sum::<u64>() * write_bytes > CAPACITY_BYTES / 2);
         disks.assert_all(Rig::is_all_durable);

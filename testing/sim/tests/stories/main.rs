@@ -17,6 +17,7 @@ mod empty_aborts;
 mod forgery;
 mod groups;
 mod histories;
+mod hovering;
 mod in_sync;
 mod kafka_python;
 mod kafkajs;
