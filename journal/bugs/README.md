@@ -461,6 +461,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
+- [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
+- [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [A move did not end while producers were archived more often than their state could be sent](archiving-restarts-a-jump-for-ever.md)
 - [A move does not end if the full disks that it keeps have no space for a batch that they were fed](move-waits-behind-a-batch-that-does-not-fit.md)
@@ -496,12 +498,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
-- [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)

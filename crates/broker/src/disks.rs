@@ -72,7 +72,7 @@ pub enum Query {
         request: RequestId,
         disk_bytes: u32,
     },
-    Headers,
+    Headers(Priority),
     Time(TimeQuery),
 }
 
@@ -265,7 +265,9 @@ impl Disks {
             Query::Batches { max_bytes, priority } => {
                 Command::Read { id: reads.begin(waiter), replica_id, range, max_bytes, priority }
             }
-            Query::Headers => Command::ReadHeaders { id: reads.begin(waiter), replica_id, range },
+            Query::Headers(priority) => {
+                Command::ReadHeaders { id: reads.begin(waiter), replica_id, range, priority }
+            }
             Query::Time(query) => {
                 Command::FindTime { id: reads.begin(waiter), replica_id, range, query }
             }

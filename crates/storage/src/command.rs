@@ -57,8 +57,8 @@ pub enum Command {
     /// Searches the range by timestamp, for Kafka's ListOffsets request.
     FindTime { id: ReadId, replica_id: ReplicaId, range: Range<Offset>, query: TimeQuery },
     /// Verifies the first few megabytes of the range, and returns their batch headers. It skips
-    /// gaps, and has lower priority than clients' reads.
-    ReadHeaders { id: ReadId, replica_id: ReplicaId, range: Range<Offset> },
+    /// gaps.
+    ReadHeaders { id: ReadId, replica_id: ReplicaId, range: Range<Offset>, priority: Priority },
     /// Reads a page whose [`Change::SavePage`] is durable.
     ReadPage { id: ReadId, replica_id: ReplicaId, number: u32 },
     /// Stores a backfilled chunk directly in a segment. Any part of the chunk that is not missing

@@ -88,8 +88,8 @@ impl Machine {
                 self.reads.add(Read::new(id, replica_id, range, wanted));
             }
             Command::Fetch { parts, max_bytes } => self.reads.add_fetch(parts, max_bytes),
-            Command::ReadHeaders { id, replica_id, range } => {
-                self.reads.add(Read::new(id, replica_id, range, Wanted::Headers));
+            Command::ReadHeaders { id, replica_id, range, priority } => {
+                self.reads.add(Read::new(id, replica_id, range, Wanted::Headers(priority)));
             }
             Command::ReadPage { id, replica_id, number } => {
                 self.reads.pages.push_back(PageRead::new(id, replica_id, number));

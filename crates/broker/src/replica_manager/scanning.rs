@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use hawser_model::{Offset, ReplicaId};
 use hawser_replication::LocalReplica;
+use hawser_storage::Priority;
 
 use crate::disks::{Disks, Query};
 use crate::env::Env;
@@ -43,7 +44,7 @@ pub fn scan_if_due(env: &mut Env, disks: &mut Disks, hosted: &mut Hosted) {
     if let Some(range) = unscanned.or(unsearched).filter(|_| !hosted.is_scanning) {
         hosted.is_scanning = true;
         let task = ReplicaTask::Scan { replica_id, from: range.start, is_for_scan };
-        disks.read(env, Some(hosted), range, Query::Headers, task.into());
+        disks.read(env, Some(hosted), range, Query::Headers(Priority::Bulk), task.into());
     }
 }
 

@@ -28,6 +28,7 @@ use hawser_protocol::kafka::produce::{self, PartitionData, PartitionResult, Refu
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_replication::RetrySearch;
+use hawser_storage::Priority;
 
 use self::decision::decide;
 use self::refusals::{Origin, Refusals};
@@ -332,7 +333,7 @@ impl Producers {
                 if may_be_new {
                     self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
                 }
-                cx.read(place, replica_id, range, Query::Headers);
+                cx.read(place, replica_id, range, Query::Headers(Priority::Client));
                 return Ok(Stage::Searching(batch, search));
             }
             Continue(Decision::Refuse(code)) => return Err(code),

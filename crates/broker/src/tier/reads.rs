@@ -87,7 +87,7 @@ impl Reads {
                 return self.search(env, store, command, reader.waiter);
             }
             Query::Fetch { max_bytes, .. } | Query::Batches { max_bytes, .. } => max_bytes,
-            Query::Headers => HEADERS_READ_BYTES,
+            Query::Headers(_) => HEADERS_READ_BYTES,
         };
         let start = (id, range.start);
         if let Some((chunk, aborted)) = self.sequels.take(start) {
@@ -206,7 +206,7 @@ impl Reader {
                 Outcome::ReadRemote((cut(max_bytes), aborted.to_vec()).into())
             }
             Query::Batches { max_bytes, .. } => Outcome::Read(cut(max_bytes)),
-            Query::Headers => Outcome::ReadHeaders(Headers {
+            Query::Headers(_) => Outcome::ReadHeaders(Headers {
                 headers: within.map(|it| it.header).collect(),
                 end: chunk.range.end.min(end),
             }),

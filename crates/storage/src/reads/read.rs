@@ -47,7 +47,7 @@ pub struct Read {
 #[derive(Clone, Copy)]
 pub enum Wanted {
     Batches { max_bytes: u32, priority: Priority },
-    Headers,
+    Headers(Priority),
 }
 
 /// Where earlier reads ended, since that is where the next ones are likely to begin.
@@ -80,15 +80,14 @@ impl Read {
 
     pub(super) fn priority(&self) -> Priority {
         match self.wanted {
-            Wanted::Batches { priority, .. } => priority,
-            Wanted::Headers => Priority::Bulk,
+            Wanted::Batches { priority, .. } | Wanted::Headers(priority) => priority,
         }
     }
 
     pub(super) fn max_bytes(&self) -> u64 {
         match self.wanted {
             Wanted::Batches { max_bytes, .. } => max_bytes.into(),
-            Wanted::Headers => BYTES_PER_READ_OF_HEADERS,
+            Wanted::Headers(_) => BYTES_PER_READ_OF_HEADERS,
         }
     }
 
@@ -121,7 +120,7 @@ impl Read {
     ) -> Option<Walk> {
         let end = match self.wanted {
             Wanted::Batches { .. } => self.range.end.max(self.range.start + 1),
-            Wanted::Headers => self.range.end,
+            Wanted::Headers(_) => self.range.end,
         };
         // What has replaced the journal's batches may have been compacted, unlike those that it has.
         if self.has_progressed() && !self.may_share(catalog) {
@@ -165,7 +164,7 @@ impl Read {
                 let result = Some(chunk).filter(|_| has_progressed).ok_or(ReadError::Missing);
                 Completion::Read { id, result: log.and(result) }
             }
-            Wanted::Headers => {
+            Wanted::Headers(_) => {
                 let result = log.map(|log| {
                     let end = match has_progressed {
                         true => self.reached,

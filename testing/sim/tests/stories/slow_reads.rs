@@ -222,3 +222,44 @@ fn a_new_leader_gives_retries_of_the_last_five_batches_their_append_times_withou
         sim.drive(disk).pace = pace;
     });
 }
+
+#[test]
+fn the_search_for_a_retry_does_not_wait_behind_repairs_on_slow_disks() {
+    let mut setup = Setup { disks_per_broker: 1, ..short_memory(4) };
+    setup.controller.repair_grace = seconds(1);
+    setup.broker.stall_timeout = seconds(10);
+    let mut sim = Sim::with(setup);
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    let sent = [(); 12].map(|()| truck.pack("scan"));
+    let mut van = sim.sender(scans);
+    for scan in &sent {
+        sim.write(scan);
+        write_history(&mut sim, &mut van, 40);
+    }
+    let others =
+        [(); 46].map(|()| sim.create_partition_with([A, D], &[("min.insync.replicas", "1")]));
+    for number in 0..100 {
+        let pending =
+            others.map(|it| sim.send(A, &Parcel::plain(it, &format!("{it} {number:.<1000}"))));
+        sim.run_until(|_| pending.iter().all(Pending::is_answered));
+    }
+    for node in [A, B, C] {
+        let disk = sim.disk_holding(scans, node);
+        sim.drive(disk).pace = Pace::Slow(millis(800));
+    }
+    sim.pause(D);
+    sim.run_until(|sim| others.iter().all(|&it| sim.partition(it).moving.is_some()));
+
+    let request = requests::produce(&[(&sim.target(scans), &sent[4].batch)], millis(1500));
+    let retry = |_: &usize| {
+        let pending = sim.begin(A, &request, 9);
+        sim.run_for(seconds(2));
+        pending.is_answered() && sim.receipt(&pending) == Ok(4 * 41)
+    };
+    let unanswered = (0..30).find(retry).unwrap_or(30);
+
+    assert_eq!(sim.leader(scans), Some(A));
+    assert!(others.iter().any(|&it| sim.partition(it).moving.is_some()), "the repairs are over");
+    assert!(unanswered <= 5, "the producer was held up for {} s", 2 * unanswered);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::{Offset, Retention};
 use hawser_storage::fs::{Access, BLOCK_BYTES, Damage, FileSystem};
-use hawser_storage::{Change, Command, CompactionOrder, ReadId};
+use hawser_storage::{Change, Command, CompactionOrder, Priority, ReadId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -51,7 +51,8 @@ impl World {
     fn ask_for_headers(&mut self, work_queues: &WorkQueues) {
         let Some((replica_id, log, range)) = self.pick() else { return };
         let id = ReadId(self.random.random());
-        let command = Command::ReadHeaders { id, replica_id, range };
+        let priority = [Priority::Client, Priority::Bulk][id.0 as usize % 2];
+        let command = Command::ReadHeaders { id, replica_id, range, priority };
         self.questions.insert(id, (command.clone(), log));
         work_queues.disk.submit(command);
     }
