@@ -30,6 +30,7 @@ pub use entry::Entry;
 pub use groups::Groups;
 pub use listing::Cursor;
 pub use machine::{Machine, partition_for};
+pub use pattern::{BadPattern, Pattern};
 pub use record::{Record, Unreadable};
 pub use settings::Settings;
 pub use transactions::Transactions;

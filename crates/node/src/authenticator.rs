@@ -7,9 +7,9 @@
 //! hashed on a thread that serves connections, nor on more than a few cores at once. No client
 //! learns whether its password was right before the [`LoginThrottle`] allows it.
 
-mod jwks;
+pub mod jwks;
 mod throttle;
-mod tokens;
+pub mod tokens;
 
 use std::fmt::Display;
 use std::net::IpAddr;

@@ -62,6 +62,7 @@ mod tls;
 mod usage;
 mod workers;
 
+pub use authenticator::{jwks, tokens};
 pub use disks::folders::CONTROLLER_FOLDER;
 pub use node::run;
 pub use preflight::check;

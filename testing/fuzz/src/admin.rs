@@ -1,5 +1,6 @@
 //! The JSON bodies of the HTTP interface.
 
+use hawser_format::{FeatureLevel, Format, Reader};
 use hawser_node::api::{DiskToOpen, Injection};
 use hawser_protocol::peer::admin::Request;
 
@@ -9,7 +10,7 @@ use crate::{MIB, Target, join, split};
 pub const HTTP_BODY: Target = Target {
     name: "http-body",
     run: decode,
-    seeds: || REQUESTS.iter().chain(OTHER_BODIES).map(|body| body.as_bytes().to_vec()).collect(),
+    seeds: || REQUESTS.iter().chain(OTHER_BODIES).map(|&it| it.into()).chain(samples()).collect(),
     max_heap_bytes: MIB,
 };
 
@@ -64,7 +65,18 @@ fn serve(input: &[u8]) -> Option<Cluster> {
 }
 
 fn pairs() -> Vec<Vec<u8>> {
-    REQUESTS.windows(2).map(|pair| join(&[pair[0].into(), pair[1].into()])).collect()
+    REQUESTS
+        .windows(2)
+        .map(|pair| join(&[pair[0].into(), pair[1].into()]))
+        .chain(samples().windows(2).map(join))
+        .collect()
+}
+
+/// They have every field and variant, also of requests that are added later.
+fn samples() -> Vec<Vec<u8>> {
+    let encoded = hawser_golden::samples(Request::SHAPE, FeatureLevel::NEWEST);
+    let decode = |it: &Vec<u8>| Request::read(&mut Reader::new(it)).expect("a sample decodes");
+    encoded.iter().filter_map(|it| serde_json::to_vec(&decode(it)).ok()).collect()
 }
 
 #[cfg(test)]

@@ -11,14 +11,18 @@ mod batches;
 mod cluster;
 mod conversation;
 mod coordinators;
+mod credentials;
 mod disk;
 mod golden;
 #[cfg(test)]
 mod hostile;
 mod logins;
+mod migration;
 mod mirrors;
 mod objects;
+mod patterns;
 mod peers;
+mod pieces;
 mod requests;
 mod stored;
 
@@ -37,6 +41,9 @@ pub const TARGETS: &[Target] = &[
     mirrors::COPIED_BATCHES,
     mirrors::SOURCE_ANSWER,
     logins::SASL,
+    credentials::TOKEN,
+    credentials::KEY_FILE,
+    patterns::PATTERN,
     admin::HTTP_BODY,
     peers::PEER_MESSAGE,
     peers::QUORUM_MESSAGE,
@@ -44,6 +51,9 @@ pub const TARGETS: &[Target] = &[
     stored::CONTROLLER_METADATA,
     stored::PRODUCER_STATE,
     disk::BROKER_DISK,
+    disk::MENDED_DISK,
+    migration::OLD_DISK,
+    migration::OLD_CONTROLLER_LOG,
     objects::TIERED_OBJECTS,
     coordinators::COORDINATOR_RECORDS,
     conversation::SERVED_REQUESTS,

@@ -37,6 +37,7 @@ fn begin(mechanism: Mechanism, message: &[u8]) -> Option<Step> {
 
 fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = vec![b"admin\0admin\0password".to_vec()];
+    seeds.push(b"n,a=ann=2C,\x01host=a\x01auth=Bearer a.b.c\x01\x01".to_vec());
     for hash in ScramHash::ALL {
         let client = Client::new(hash, "admin", &[3; 32]);
         let greeting = client.greeting();

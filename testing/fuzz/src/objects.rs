@@ -10,7 +10,7 @@ use hawser_tiering::{Command, Limits, MemoryStore, NewObject, Reply, Tiering, Wr
 use crate::batches::sample;
 use crate::{MIB, Target, join, split};
 
-/// A partition's objects, oldest first.
+/// A partition's objects, oldest first, and the keys of other objects.
 pub const TIERED_OBJECTS: Target =
     Target { name: "tiered-objects", run, seeds, max_heap_bytes: 256 * MIB };
 
@@ -22,6 +22,8 @@ fn run(input: &[u8]) {
         if let Some((name, bytes)) = hawser_tiering::reseal(object, &names) {
             store.objects.insert(object_key(name), bytes);
             names.push(name);
+        } else if let Ok(key) = str::from_utf8(object) {
+            store.objects.entry(key.into()).or_default();
         }
     }
     let Some(&manifest) = names.last() else { return };
@@ -92,7 +94,8 @@ fn seeds() -> Vec<Vec<u8>> {
             tiering.complete(write(folder, base, Offset::ZERO, Some(object)), |it| store.apply(it));
         let Ok(Reply::Written(uploaded)) = written else { panic!("{written:?}") };
         base = Some(uploaded.manifest);
-        join(&Vec::from_iter(store.objects.values().map(|it| it.to_vec())))
+        let key = object_key(uploaded.manifest).into_bytes();
+        join(&Vec::from_iter(store.objects.values().map(|it| it.to_vec()).chain([key])))
     });
     seeds.into()
 }

@@ -53,15 +53,20 @@ fn open_file(contents: &[u8]) -> bool {
 }
 
 fn open_log(writes: &[&[u8]]) -> bool {
+    open_file(&log_file(FeatureLevel::OLDEST.get() as u8, writes))
+}
+
+pub fn log_file(level: u8, writes: &[&[u8]]) -> Vec<u8> {
     const MAX_FRAMES: usize = 16;
-    let label = encode(&Label { cluster: String::new(), node: NodeId::new(1) });
+    let mut label = encode(&Label { cluster: String::new(), node: NodeId::new(1) });
+    label[0] = level;
     let mut contents = Vec::new();
     for body in [&label[..]].iter().chain(writes).take(MAX_FRAMES) {
         let covered = [&(body.len() as u32).to_le_bytes(), *body].concat();
         contents.extend(crc_fast::crc32_iscsi(&covered).to_le_bytes().iter().chain(&covered));
         contents.resize(contents.len().next_multiple_of(BLOCK_BYTES), 0);
     }
-    open_file(&contents)
+    contents
 }
 
 fn logs() -> Vec<Vec<u8>> {
@@ -74,11 +79,11 @@ fn logs() -> Vec<Vec<u8>> {
     logs
 }
 
-fn as_entry(data: &[u8]) -> Vec<u8> {
+pub fn as_entry(data: &[u8]) -> Vec<u8> {
     encode(&Write { snapshot: None, hard_state: HardState::default(), entries: vec![item(data)] })
 }
 
-fn as_snapshot(data: &[u8]) -> Vec<u8> {
+pub fn as_snapshot(data: &[u8]) -> Vec<u8> {
     encode(&Write { snapshot: Some(item(data)), hard_state: HardState::default(), entries: vec![] })
 }
 

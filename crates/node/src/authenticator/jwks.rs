@@ -29,7 +29,7 @@ const LEAST_INTERVAL: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_BYTES: usize = 1 << 20;
 
-pub struct Jwks {
+pub(super) struct Jwks {
     latest: watch::Receiver<Fetched>,
     wanted: Arc<Notify>,
 }
@@ -42,10 +42,10 @@ struct Fetched {
     has_failed: bool,
 }
 
-struct Key {
+pub struct Key {
     id: Option<String>,
     algorithms: Vec<Algorithm>,
-    public: DecodingKey,
+    pub public: DecodingKey,
 }
 
 impl Jwks {
@@ -130,7 +130,7 @@ async fn download(client: &Client, url: &Url) -> Result<Vec<u8>> {
 }
 
 /// Keys of other kinds and for other uses are passed over, as RFC 7517 asks.
-fn parse(document: &[u8]) -> Result<Vec<Key>> {
+pub fn parse(document: &[u8]) -> Result<Vec<Key>> {
     #[derive(Deserialize)]
     struct Document {
         keys: Vec<serde_json::Value>,
