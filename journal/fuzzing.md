@@ -28,3 +28,25 @@ Release builds check for overflow, so a number that decodes can still stop a bro
 The wrong guess was that libFuzzer would find such numbers quickly, given a dictionary of them. It took 1.6 million executions to find one of the two
 overflows. Writing each extreme number at each position of each seed found both in 38,088, in under a second, so that is now a normal test. The same sweep over
 `served-requests` (71,550 inputs, 38 s on three threads) and `served-admin` (1,110) was run once by hand, and found nothing.
+
+## The decoders added since `5c5b1b09`
+
+On 2027-01-08 all 23 targets ran for 60 s each, on one core of a busy machine. None failed, which says little after so short a time.
+
+| decoder | target | inputs |
+|---|---|---|
+| The checkpoint, frames, end marks and indexes of level 4 | `broker-disk` | 38,789 |
+| Outlines, and `cluster.metadata` | `mended-disk`, new | 33,137 |
+| The migration: checkpoints, journals, outlines, segments and producer state of levels 2 and 3, and its own plan | `old-disk`, new | 174,085, in 150 s |
+| The migration: the controllers' log and the metadata | `old-controller-log`, new | 508,144 |
+| Tiered objects, and now their keys | `tiered-objects` | 253,190 |
+| A mirror's batches, and its source's Fetch and Metadata responses | `copied-batches`, `source-answer` | 789,464 and 1,083,919 |
+| OAUTHBEARER's message | `sasl`, which had no seed for it | 1,169,688 |
+| JWT and JWKS | `token`, new | 831,586 |
+| PKCS#12, encrypted PKCS#8, DER, PEM and X.509 | `key-file`, new | 703,712 |
+| RE2's syntax | `pattern`, new | 163,821 |
+| DescribeQuorum, DescribeTopicPartitions, ListConfigResources | `kafka-request`, `served-requests` | 944,464 and 4,745 |
+| Admin requests of mirrors, tiering and settings | `http-body`, `served-admin`, now seeded from the schema | 847,156 and 19,725 |
+| New messages and records of the metadata | `peer-message`, `controller-metadata` | 736,551 and 459,410 |
+
+A source's other responses are decoded by the `kafka-protocol` crate, and have no target.

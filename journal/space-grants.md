@@ -30,6 +30,11 @@ how much of the reserve and the free space together a write must leave. So no jo
 - **That a lock could guard the reserve.** The model test runs one queue within another's I/O, and hung at once. The threads may now race, as two disks on one file system must anyway.
 - **That a tick is soon enough to refill the reserve.** Another program then gets what each removal frees. Refilled within the removal's job, the disk sorts its whole journal although that program takes every free byte after every job.
 
+## The size of the code
+
+The redesign aimed at fewer kinds of file and fewer lines than `5c5b1b09` had. There are 10 kinds against 11, but 17,414 lines against 13,833, without tests (13,340 against 10,589 without comments and blank lines).
+Sweeps, the pacer, holes and compaction's keys, which were built for speed, are over half of that growth. A search for repeated lines found only the forwarding of file-system calls, and a search for unused functions found none.
+
 ## A checkpoint that outgrows the reserve
 
 A checkpoint takes about 200 bytes for each gap, and gaps can be [found after the disk has filled](bugs/gaps-keep-a-disk-full.md). No journal file was freed without a checkpoint. Only the last option was built.
