@@ -44,7 +44,7 @@ use self::reader::Reader;
 pub use self::replay::{ensure_expired, read_back, read_back_as_group, read_back_from, replay};
 use self::routes::Routes;
 pub use self::socket::Socket;
-pub use self::straggler::Straggler;
+pub use self::straggler::{LongWaits, Straggler};
 pub use self::tally::{Second, Tally};
 use self::worker::Worker;
 use crate::admin::{Admin, persist};

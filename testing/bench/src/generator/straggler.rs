@@ -1,4 +1,4 @@
-//! The story of the event that waited longest.
+//! The stories of the events that waited longest.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +7,9 @@ use kafka_protocol::error::ResponseError;
 use kafka_protocol::messages::BrokerId;
 use serde::{Deserialize, Serialize};
 
-use super::Micros;
+use super::{Micros, SECOND};
+
+pub const LONG_WAIT: Micros = SECOND;
 
 /// One of a lane's batches was refused, or got no answer.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +34,26 @@ pub struct Straggler {
     pub last_attempt: Micros,
     /// What befell its lane's batches while it waited, and how often.
     pub setbacks: BTreeMap<String, u32>,
+}
+
+/// Of the waits over [`LONG_WAIT`], the longest by the second in which it began and by the broker that ended it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LongWaits(BTreeMap<u64, BTreeMap<i32, Straggler>>);
+
+impl LongWaits {
+    pub fn stories(self) -> impl Iterator<Item = Straggler> {
+        self.0.into_values().flat_map(BTreeMap::into_values)
+    }
+}
+
+impl Extend<Straggler> for LongWaits {
+    fn extend<I: IntoIterator<Item = Straggler>>(&mut self, stories: I) {
+        for story in stories.into_iter().filter(|it| it.wait > LONG_WAIT) {
+            let kept =
+                self.0.entry(story.due / SECOND).or_default().entry(story.broker).or_default();
+            *kept = std::mem::take(kept).slower(story);
+        }
+    }
 }
 
 impl Setback {

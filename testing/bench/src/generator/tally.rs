@@ -11,7 +11,7 @@ use std::ops::Range;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::straggler::{Setback, Straggler};
+use super::straggler::{LONG_WAIT, LongWaits, Setback, Straggler};
 use super::{Micros, SECOND};
 
 const SIGNIFICANT_DIGITS: u8 = 2;
@@ -29,6 +29,7 @@ pub struct Tally {
     pub acknowledged: u64,
     pub worst_stall: Micros,
     pub slowest: Straggler,
+    pub long_waits: LongWaits,
     /// Batches that had to be sent again, by reason.
     pub retries: BTreeMap<String, u64>,
 }
@@ -59,6 +60,7 @@ impl Tally {
             acknowledged: 0,
             worst_stall: 0,
             slowest: Straggler::default(),
+            long_waits: LongWaits::default(),
             retries: BTreeMap::new(),
         }
     }
@@ -100,10 +102,12 @@ impl Tally {
         }
     }
 
-    /// Asks for the story of an event only if none has waited as long.
+    /// Asks for the story of an event only if it has waited long, or none has waited as long.
     pub fn note_wait(&mut self, due: Micros, now: Micros, story: impl FnOnce() -> Straggler) {
-        if now - due > self.slowest.wait && self.window.contains(&due) {
-            self.slowest = Straggler { wait: now - due, due: due - self.window.start, ..story() };
+        if now - due > self.slowest.wait.min(LONG_WAIT) && self.window.contains(&due) {
+            let story = Straggler { wait: now - due, due: due - self.window.start, ..story() };
+            self.long_waits.extend([story.clone()]);
+            self.slowest = std::mem::take(&mut self.slowest).slower(story);
         }
     }
 
@@ -118,6 +122,7 @@ impl Tally {
         self.acknowledged += other.acknowledged;
         self.worst_stall = self.worst_stall.max(other.worst_stall);
         self.slowest = self.slowest.slower(other.slowest);
+        self.long_waits.extend(other.long_waits.stories());
         for (reason, count) in other.retries {
             *self.retries.entry(reason).or_default() += count;
         }
@@ -200,6 +205,24 @@ impl Waits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_second_keeps_its_longest_long_wait_at_each_broker() {
+        let tally = |waits: &[(Micros, Micros, i32)]| {
+            let mut tally = Tally::new(0..10 * SECOND);
+            for &(due_ms, wait_ms, broker) in waits {
+                let story = || Straggler { broker, ..Straggler::default() };
+                tally.note_wait(due_ms * 1000, (due_ms + wait_ms) * 1000, story);
+            }
+            tally
+        };
+        let ours = tally(&[(0, 900, 3), (100, 5000, 1), (200, 1500, 2), (7000, 1100, 1)]);
+        let theirs = serde_json::to_string(&tally(&[(300, 2000, 1), (400, 1600, 2)])).unwrap();
+        let both = ours.merge(serde_json::from_str(&theirs).unwrap());
+        let kept = Vec::from_iter(both.long_waits.stories().map(|it| (it.wait / 1000, it.broker)));
+        assert_eq!(kept, [(5000, 1), (1600, 2), (1100, 1)]);
+        assert_eq!(both.slowest.wait, 5 * SECOND);
+    }
 
     #[test]
     fn unanswered_events_are_infinitely_late_and_the_lead_in_does_not_count() {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::counters::{Counters, Rates};
 use super::order::Order;
 use super::overseer::Course;
-use crate::generator::{Second, Straggler, Tally};
+use crate::generator::{LongWaits, Second, Straggler, Tally};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
@@ -21,6 +21,7 @@ pub struct Seen {
     pub seconds: Vec<Second>,
     acknowledged: u64,
     requests: u64,
+    pub long_waits: LongWaits,
     /// These four are the worst of any part.
     slowest: Straggler,
     stall_ms: f64,
@@ -80,6 +81,7 @@ impl Seen {
             generator_lag_p99_ms: tally.lag.recorded_milliseconds(0.99),
             late_s: late.as_secs_f64(),
             slowest: tally.slowest,
+            long_waits: tally.long_waits,
             seconds: tally.seconds,
             retries: tally.retries,
             course,
@@ -95,6 +97,7 @@ impl Seen {
         self.acknowledged += other.acknowledged;
         self.requests += other.requests;
         self.slowest = self.slowest.slower(other.slowest);
+        self.long_waits.extend(other.long_waits.stories());
         self.stall_ms = self.stall_ms.max(other.stall_ms);
         self.generator_lag_p99_ms = self.generator_lag_p99_ms.max(other.generator_lag_p99_ms);
         self.late_s = self.late_s.max(other.late_s);

@@ -31,7 +31,10 @@ impl Sum {
             }
         }
         for seen in &orders {
-            plot::draw_all(&curves(seen), out, &format!("{}-{}", self.name, seen.name))?;
+            let name = format!("{}-{}", self.name, seen.name);
+            plot::draw_all(&curves(seen), out, &name)?;
+            let stories = seen.long_waits.clone().stories().map(|it| format!("{it}\n"));
+            fs::write(out.join(format!("{name}-long-waits.txt")), String::from_iter(stories))?;
         }
         let figures = Vec::from_iter(orders.iter().map(Seen::figures));
         figures.iter().for_each(|it| eprintln!("{}: {}", it.name, it.slowest));
