@@ -22,8 +22,6 @@ use crate::load::{Load, LoadName};
 use crate::team::Team;
 use crate::traffic;
 
-/// Short enough for a producer to get over a silent broker soon.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough to outlast a restart of everything, so that a stall is measured and not cut short.
 const GRACE: Duration = Duration::from_secs(60);
 
@@ -45,6 +43,9 @@ pub struct Part {
     at_random: bool,
     #[arg(long, default_value_t = 120)]
     retention_seconds: u64,
+    /// How long a producer waits for an answer before it reconnects. Stock clients wait 30.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    request_timeout_seconds: u64,
     /// As for `scale`.
     #[arg(long)]
     spread: Option<u32>,
@@ -59,7 +60,8 @@ impl Part {
         let load = super::spread_out(load, self.spread);
         let topic = self.create_topic(&admin, &load, &brokers)?;
         say(&());
-        let mut generator = Generator::new(admin, topic, load, REQUEST_TIMEOUT, Team::alone())?;
+        let timeout = Duration::from_secs(self.request_timeout_seconds);
+        let mut generator = Generator::new(admin, topic, load, timeout, Team::alone())?;
         for line in std::io::stdin().lines() {
             say(&self.carry_out(&mut generator, &serde_json::from_str(&line?)?)?);
         }
