@@ -128,6 +128,19 @@ impl Directory {
     }
 }
 
+/// How long the calling thread has waited for a core so far. Zero where the kernel does not tell.
+pub fn processor_wait() -> Duration {
+    thread_local! {
+        static STATISTICS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok();
+    }
+    let nanoseconds = STATISTICS.with(|file| {
+        let mut line = [0; 80];
+        let size = file.as_ref()?.read_at(&mut line, 0).ok()?;
+        str::from_utf8(&line[..size]).ok()?.split(' ').nth(1)?.parse().ok()
+    });
+    Duration::from_nanos(nanoseconds.unwrap_or(0))
+}
+
 impl FileSystem for RealFileSystem {
     fn lock(&self) -> io::Result<Claim> {
         let directory = Directory::open(&self.path)?;
@@ -196,15 +209,7 @@ impl FileSystem for RealFileSystem {
     }
 
     fn processor_wait(&self) -> Duration {
-        thread_local! {
-            static STATISTICS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok();
-        }
-        let nanoseconds = STATISTICS.with(|file| {
-            let mut line = [0; 80];
-            let size = file.as_ref()?.read_at(&mut line, 0).ok()?;
-            str::from_utf8(&line[..size]).ok()?.split(' ').nth(1)?.parse().ok()
-        });
-        Duration::from_nanos(nanoseconds.unwrap_or(0))
+        processor_wait()
     }
 
     fn space(&self) -> io::Result<Space> {
