@@ -1,6 +1,7 @@
 //! The broker's event loop: it steps the state machine with the events that have arrived, and
 //! carries out the effects that come back.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use hawser_broker::{Broker, Effect, Event};
@@ -52,6 +53,7 @@ impl BrokerLoop {
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
         let mut configs = crate::dynamic::Watch::default();
+        let mut last_step = clock::now().instant;
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
@@ -61,7 +63,7 @@ impl BrokerLoop {
             for abandoned in listings.set_aside(&mut events, |it| self.answers.account_of(it)) {
                 self.answers.put(abandoned, Response::Silence);
             }
-            metadata.ration(&mut events);
+            metadata.ration(&mut events, now.instant - replace(&mut last_step, now.instant));
             let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));
             let next = broker.step(now, due, &mut effects);
             let next = listings.next_due().map_or(next, |due| due.min(next));
