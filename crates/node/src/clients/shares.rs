@@ -7,8 +7,8 @@
 //! from getting a large answer.
 
 use std::hash::{BuildHasher, Hash, RandomState};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
 use hawser_broker::admission::{Account, Client};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -26,7 +26,8 @@ const MOST_BUDGET_PARTS: usize = BUDGET_PARTS as usize * 3 / 4;
 
 pub struct Shares {
     hasher: RandomState,
-    shares: Vec<Arc<Share>>,
+    /// Each is made when its first client comes.
+    shares: Vec<OnceLock<Arc<Share>>>,
 }
 
 pub struct Share {
@@ -43,12 +44,13 @@ pub struct Share {
 
 impl Shares {
     pub fn new() -> Self {
-        let share = |number| Arc::new(Share { client: Client(number), ..Share::default() });
-        Self { hasher: RandomState::new(), shares: (0..SHARES).map(share).collect() }
+        Self { hasher: RandomState::new(), shares: vec![OnceLock::new(); SHARES.into()] }
     }
 
     pub fn of(&self, client: impl Hash) -> Arc<Share> {
-        Arc::clone(&self.shares[self.hasher.hash_one(client) as usize % self.shares.len()])
+        let number = self.hasher.hash_one(client) as u16 % SHARES;
+        let new = || Arc::new(Share { client: Client(number), ..Share::default() });
+        Arc::clone(self.shares[usize::from(number)].get_or_init(new))
     }
 }
 
