@@ -5,6 +5,7 @@
 mod output;
 
 mod commands;
+mod memory;
 mod remote;
 mod show;
 
@@ -13,10 +14,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
-
-/// Much that one thread allocates another frees, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let code = commands::run(Command::parse()).unwrap_or_else(|error| {

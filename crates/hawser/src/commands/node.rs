@@ -40,16 +40,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     }
     let thread = std::thread::Builder::new().name("memory".to_owned());
     thread
-        .spawn(give_back_memory)
+        .spawn(crate::memory::give_back)
         .context("cannot start a thread; raise the limit on processes")?;
     hawser_node::run(&config)
-}
-
-/// The allocator returns freed memory to the system only while it is busy. So an idle node would keep all
-/// that it needed to start, which is several times what it uses.
-fn give_back_memory() {
-    loop {
-        std::thread::sleep(std::time::Duration::from_secs(4));
-        mimalloc::collect(true);
-    }
 }
