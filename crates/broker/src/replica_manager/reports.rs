@@ -36,7 +36,7 @@ const SIZE_SLICES: usize = 80;
 pub struct Reports {
     new_proposals: Vec<Proposal>,
     proposing: BTreeSet<ReplicaId>,
-    /// The leaders whose proposal only adds to the ISR, and waits until fewer are `proposing`.
+    /// The leaders whose proposal takes nothing from the ISR, and waits until fewer are `proposing`.
     joins: VecDeque<ReplicaId>,
     /// The replicas whose partition has no leader.
     offline: BTreeSet<ReplicaId>,
@@ -61,11 +61,15 @@ impl Reports {
     }
 
     pub fn propose(&mut self, env: &mut Env, replica_id: ReplicaId, proposal: Proposal) {
-        let is_join = proposal.keeps_holders && !proposal.ends_move && !proposal.join.is_empty();
+        let partition = env.view.cluster.partition(proposal.partition);
+        // A dead broker can cause thousands at once that only ask for a review. They take turns too.
+        let keeps_all = partition.is_some_and(|it| it.in_sync().count() == proposal.keep.len());
+        let is_join = proposal.keeps_holders
+            && !proposal.ends_move
+            && (keeps_all || !proposal.join.is_empty());
         // Its last proposal is settled. A join that is refused again and again must not keep its turn.
         let has_had_a_turn = self.proposing.remove(&replica_id);
         if is_join && (self.proposing.len() >= most_joins(env.view) || !self.joins.is_empty()) {
-            let partition = env.view.cluster.partition(proposal.partition);
             return match has_had_a_turn || partition.is_some_and(|it| it.meets_min_isr()) {
                 true => self.joins.push_back(replica_id),
                 false => self.joins.push_front(replica_id),

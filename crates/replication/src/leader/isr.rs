@@ -70,7 +70,7 @@ impl Leader {
         {
             let followers = self.peers.iter().filter(|peer| peer.is_in_sync());
             (followers.map(|peer| peer.replica.id).collect(), Vec::new())
-        } else if releases || ends_move || !join.is_empty() {
+        } else if releases || ends_move || !join.is_empty() || self.awaits_failover(log, cluster) {
             self.bar_late_followers(timeout, now);
             let staying = self.peers.iter().filter(|peer| peer.stays(timeout, now));
             (staying.map(|peer| peer.replica.id).chain([self.replica_id]).collect(), join)
@@ -128,6 +128,13 @@ impl Leader {
         followers().any(|peer| peer.lag.is_late(timeout, now))
             && followers().all(|peer| peer.lag.current(now) > timeout / 2)
             && followers().count() > 1
+    }
+
+    /// Whether a record waits for a follower that is fenced, but still in the ISR, as in a large failover
+    /// that has not come to this partition. Any proposal has the controller review it out of turn.
+    fn awaits_failover(&self, log: &Log, cluster: &Cluster) -> bool {
+        log.committed() < log.end()
+            && self.peers.iter().any(|peer| peer.is_in_sync() && !cluster.is_up(peer.replica.node))
     }
 
     /// Whether the holders outside the ISR stand in the way of anything. Until they do, they have

@@ -266,3 +266,23 @@ fn joins_that_are_refused_again_and_again_hold_up_no_other() {
 
     assert_eq!(sim.state(billing, B), Some(InSync));
 }
+
+#[test]
+fn a_write_to_an_idle_partition_does_not_wait_for_its_turn_in_a_large_failover() {
+    let mut setup = Setup { disks_per_broker: 1, ..Setup::default() };
+    setup.controller.slice_partitions = 1;
+    let mut sim = Sim::with(setup);
+    let idle = [(); 100].map(|()| sim.create_partition([A, B, C]));
+    let scans = sim.create_partition([A, B, C]);
+    let mut truck = sim.sender(scans);
+    sim.run_for(seconds(3));
+
+    sim.kill(C, Crash);
+    sim.run_until(|sim| !sim.cluster().is_up(C));
+    sim.write(&truck.pack("urgent"));
+
+    let waiting = idle.into_iter().filter(|&it| sim.state(it, C) == Some(InSync)).count();
+    assert!(waiting > 75, "the write waited until only {waiting} partitions were left");
+    sim.run_until(|sim| idle.iter().all(|&it| sim.state(it, C) != Some(InSync)));
+    assert_eq!(sim.consume(scans), ["urgent"]);
+}
