@@ -10,6 +10,9 @@ use std::sync::Arc;
 
 use hawser_model::metadata::{self, Change, Cluster, Partition, Record};
 use hawser_model::{NodeId, PartitionId, ReplicaId};
+use hawser_replication::prefetch;
+
+use crate::replicas::PREFETCHED;
 
 /// The parts of this broker that a metadata update affects.
 #[derive(Default)]
@@ -111,11 +114,24 @@ pub fn apply_snapshot(
 pub fn apply_changes(own: NodeId, cluster: &mut Cluster, changes: &[Arc<Change>]) -> Affected {
     let (applied, mut affected) = (cluster.position.index, Affected::default());
     for change in changes.iter().filter(|change| change.position.index > applied) {
-        for record in &change.records {
-            affected.note(own, cluster, record);
-            cluster.apply(record);
+        for records in change.records.chunks(PREFETCHED) {
+            prefetch_partitions(cluster, records);
+            for record in records {
+                affected.note(own, cluster, record);
+                cluster.apply(record);
+            }
         }
         cluster.reach(change.position);
     }
     affected
+}
+
+/// Every broker applies every record of a failover, and has few of those partitions in its cache.
+fn prefetch_partitions(cluster: &Cluster, records: &[Record]) {
+    let versions = records.iter().flat_map(|record| match record {
+        Record::Partition(id, new) => [cluster.partition(*id), Some(new)],
+        _ => [None, None],
+    });
+    versions.clone().flatten().for_each(prefetch);
+    versions.flatten().for_each(|it| prefetch(&it.replicas[..]));
 }
