@@ -48,6 +48,8 @@ struct Settling<'a> {
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Settled {
+    /// A small step settles no replica of most shards, whose lists then stay out of the cache.
+    is_used: bool,
     writes: BTreeMap<DiskSlot, Staged>,
     fed: Fed,
     /// With each follower's leader.
@@ -92,7 +94,8 @@ impl ReplicaManager {
         let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
         self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
 
-        for settled in &mut self.settled {
+        for settled in self.settled.iter_mut().filter(|it| it.is_used) {
+            settled.is_used = false;
             for (&slot, staged) in settled.writes.iter_mut().filter(|it| !it.1.is_empty()) {
                 self.disks.get_mut(slot).writes().stage_all(staged);
             }
@@ -125,6 +128,7 @@ impl ReplicaManager {
 
 impl Settling<'_> {
     fn settle(&self, hosted: &mut Hosted, out: &mut Settled) {
+        out.is_used = true;
         let mut needs_watching = self.settle_role(hosted, out);
         self.settle_log(hosted, out);
         if has_chores(hosted, self.now) {
