@@ -353,7 +353,8 @@ impl Active {
         }
         self.state_machine.note_time(quorum.image());
         let is_applied = |index| self.publisher.have_all_applied(committed, index);
-        let takes_idle = self.pacing.has_room(now.instant, is_applied);
+        let is_for_leaders = self.state_machine.pending().is_replacing_leaders();
+        let takes_idle = self.pacing.has_room(now.instant, is_for_leaders, is_applied);
         let decisions = self.state_machine.finish_step(now, takes_idle);
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());

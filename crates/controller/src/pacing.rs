@@ -8,6 +8,9 @@ use hawser_model::Instant;
 
 /// How many slices may be on their way to the brokers.
 const SLICES_IN_FLIGHT: usize = 4;
+/// A leader asks for its partition's failover when a write waits for it. Nobody can ask for one whose
+/// leader is dead, so those go faster.
+const SLICES_OF_LEADERS_IN_FLIGHT: usize = 16;
 /// A broker that is paused, and not fenced yet, must not hold everything up.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 
@@ -28,9 +31,32 @@ impl Pacing {
         }
     }
 
-    pub fn has_room(&mut self, now: Instant, is_applied: impl Fn(u64) -> bool) -> bool {
+    pub fn has_room(
+        &mut self,
+        now: Instant,
+        is_for_leaders: bool,
+        is_applied: impl Fn(u64) -> bool,
+    ) -> bool {
         let has_arrived = |it: &mut (u64, Instant)| now - it.1 >= LONGEST_WAIT || is_applied(it.0);
         while self.in_flight.pop_front_if(has_arrived).is_some() {}
-        self.in_flight.len() < SLICES_IN_FLIGHT
+        self.in_flight.len()
+            < if is_for_leaders { SLICES_OF_LEADERS_IN_FLIGHT } else { SLICES_IN_FLIGHT }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_leaders_may_run_further_ahead_of_the_brokers_but_not_without_limit() {
+        let slices = [false, true].map(|is_for_leaders| {
+            let (mut pacing, now) = (Pacing::default(), Instant::default());
+            (1..100).find(|&index| {
+                pacing.note_proposed(now, index, 250, 250);
+                !pacing.has_room(now, is_for_leaders, |_| false)
+            })
+        });
+        assert_eq!(slices, [Some(4), Some(16)]);
     }
 }

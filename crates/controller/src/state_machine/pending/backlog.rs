@@ -48,7 +48,7 @@ enum Urgency {
 enum Sweep {
     /// For the partitions without a leader that works.
     Leaders,
-    /// These can wait. If one is written after all, its leader drops a dead follower by itself.
+    /// These can wait. If one is written after all, its leader asks for the review.
     Followers,
 }
 
@@ -122,6 +122,10 @@ impl PendingImage {
     pub fn has_slice_due(&self, takes_idle: bool) -> bool {
         self.backlog.urgent.first().is_some_and(|it| takes_idle || it.0 < Urgency::Electing)
             || takes_idle && !self.backlog.sweeps.is_empty()
+    }
+
+    pub fn is_replacing_leaders(&self) -> bool {
+        self.backlog.sweeps.keys().next().is_some_and(|it| it.0 == Sweep::Leaders)
     }
 
     /// Whether the metadata may still list a former process of this broker as a leader.
