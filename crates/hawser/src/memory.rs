@@ -1,8 +1,8 @@
 //! The process's allocator, and when it gives memory back.
 //!
 //! The allocator keeps freed memory for a few seconds, and meanwhile cuts it into pages for any of a
-//! node's dozens of threads. Most of those pages stay nearly empty, yet resident for good. So a quiet
-//! node gives large blocks back at once. A busy one would pay too much for faulting them in again.
+//! node's dozens of threads. Their first pages stay nearly empty for good, yet are wholly resident if
+//! they were cut from a used buffer. So a node that has just started gives large blocks back at once.
 
 use std::time::Duration;
 
@@ -12,22 +12,20 @@ use mimalloc::sys::mi_option_arena_purge_immediate_size as PURGED_AT_ONCE;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-const REVIEWS_PER_COLLECTION: u32 = 8;
-/// A node that uses less is quiet.
-const BUSY_CORES: f64 = 0.25;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const REVIEWS_PER_COLLECTION: u32 = 16;
+/// Once a node has used this much CPU it keeps large blocks too, since faulting them in slows reads.
+const START_TIME: Duration = Duration::from_secs(1);
 const LARGE_BLOCK_KIB: std::ffi::c_long = 128;
 
 /// Runs for as long as a node does.
 pub fn give_back() {
     let usual = mimalloc::option_get(PURGED_AT_ONCE);
-    let (mut used, mut is_busy) = (Duration::ZERO, false);
     loop {
         for _ in 0..REVIEWS_PER_COLLECTION {
-            mimalloc::option_set(PURGED_AT_ONCE, if is_busy { usual } else { LARGE_BLOCK_KIB });
+            let is_starting = hawser_node::processor_time() < START_TIME;
+            mimalloc::option_set(PURGED_AT_ONCE, if is_starting { LARGE_BLOCK_KIB } else { usual });
             std::thread::sleep(REVIEW_INTERVAL);
-            let before = std::mem::replace(&mut used, hawser_node::processor_time());
-            is_busy = (used - before).div_duration_f64(REVIEW_INTERVAL) > BUSY_CORES;
         }
         // The allocator returns freed memory to the system only while it is in use. So an idle node
         // would keep all that it needed to start, which is several times what it uses.
