@@ -473,6 +473,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
+- [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 
 ## Not fixed: no bug, or beyond any cure
 
@@ -504,4 +505,3 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
-- [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
