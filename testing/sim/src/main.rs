@@ -9,10 +9,6 @@ use clap::{Args, Parser};
 use hawser_sim::{Campaign, LongMove, log};
 use tracing::Level;
 
-/// The system's allocator took an eighth of a campaign's time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A broken promise can be very long. A replay prints all of it.
 const REASON_CHARACTERS: usize = 500;
 
