@@ -90,7 +90,8 @@ impl Trial {
             let rng = StdRng::seed_from_u64(setup.moves.unwrap_or_default());
             recorder.runtime().spawn(store::interrupt(folder, rng, pen.clone(), desk.clone()));
         }
-        let second_site = (setup.variety == Variety::Mirrored).then(|| {
+        let is_mirrored = matches!(setup.variety, Variety::Mirrored | Variety::TieredMirrored);
+        let second_site = is_mirrored.then(|| {
             let (source, seed) = (nemesis.cluster().bootstrap(), setup.moves.unwrap_or_default());
             SecondSite::start(source, setup.shape(dir)?, dir, seed, pen.clone())
         });

@@ -52,6 +52,8 @@ pub enum Variety {
     Tiered,
     /// A second site mirrors the load of `compacting`, under faults of its own
     Mirrored,
+    /// A second site mirrors the load of `tiered`, and tiers its copies to the same store
+    TieredMirrored,
     /// Default settings, and enough bytes that journal files fill up. Takes gigabytes
     Heavy,
 }
@@ -65,7 +67,9 @@ impl Variety {
             | Self::Secure
             | Self::Careless
             | Self::Heavy => Vec::new(),
-            Self::Sorting | Self::Changing | Self::Tiered => SORTING.to_vec(),
+            Self::Sorting | Self::Changing | Self::Tiered | Self::TieredMirrored => {
+                SORTING.to_vec()
+            }
             Self::Unsorted => UNSORTED.to_vec(),
             Self::Crowded => CROWDED.to_vec(),
             Self::Expiring => EXPIRING.to_vec(),
@@ -110,7 +114,7 @@ impl Variety {
             Self::Secure => Load { compresses: true, idles: true, ..load },
             Self::Expiring => Load { expires_quickly: true, careless: true, ..load },
             Self::Careless => Load { careless: true, short_sessions: true, ..load },
-            Self::Tiered => Load { tiers: true, compresses: true, ..load },
+            Self::Tiered | Self::TieredMirrored => Load { tiers: true, compresses: true, ..load },
             _ => load,
         }
     }
