@@ -69,4 +69,45 @@ Later changes were timed on three cores of a busy machine, with 50 ms added, in 
 
 Signing each upload's body took 0.7 s of CPU for each GB, by `perf`. It is off, since the upload is read back.
 
+## What bounds a replay
+
+A consumer waits for each fetch. One that takes 4 MiB of one partition gets 750 to 1,150 MB/s from an idle cluster's *disks*, so it cannot have 80% of a
+store that gives 3,000. Each fetch from the store also took two steps of the broker, which rests between steps while a fleet writes. And by `perf`, the
+one tiering thread took 0.86 s for each GB.
+
+`hawser-bench tiering --turns 0 --seconds 9 --warm-up 5` on a quiet EPYC, with `--gigabytes 1`, or `--gigabytes 3 --partitions 32`. Disks and MinIO were in memory.
+Brokers, fleet, consumer and MinIO shared the cores given, and two or three trials ran at once. Rates are in MB/s, and p99 is before:during, in ms, over 3 s each.
+
+| build, partitions, cores | added | replay | store | writers' p99 |
+|---|---|---|---|---|
+| before, 1, 10 | 0 | 503, 412, 522 | 2309, 1806, 2204 | 19:28, 31:32, 29:33 |
+| | 50 ms | 313, 399, 436 | 1122, 1096, 1149 | 23:50, 26:32, 18:34 |
+| threads for requests (`a5a6df1f`) and 96 MiB ahead (`870f1272`), 1, 10 | 0 | 464, 400, 531 | 1989, 1695, 2075 | 28:74, 30:73, 29:45 |
+| | 50 ms | 315, 366, 415 | 1113, 1096, 1144 | 135:83, 247:122, 124:74 |
+| and the next fetch kept ready (`e289f7cc`), 1, 16 | 0 | 398, 660, 629 | 3195, 4016, 3683 | 26:43, 18:30, 22:31 |
+| | 50 ms | 481, 606, 632 | 1152, 1158, 1165 | 29:33, 20:30, 20:24 |
+| the same with 20 GB, for 1 s, 1, 10 | 0 and 50 ms | 647 and 559 | 2269 and 1021 | 33:46 and 13:34 |
+| before, 32, 16 | 0 and 50 ms | 900 and 919 | 3920 and 1171 | 14:82 and 14:83 |
+| all three changes, 32, 16 | 0 | 918, 1419, 1010 | 2830, 3556, 3362 | 14:196, 14:77, 14:93 |
+| | 50 ms | 946, 1329, 995 | 1139, 1175, 1153 | 14:111, 13:95, 13:80 |
+
+**A wrong guess:** the tiering thread was taken for the bottleneck. For one partition, more threads and a wider window gained nothing by themselves, and the p99 of
+their trials was worse, even before a replay, which is unexplained. They stay because one thread caps a broker at 1.2 GB/s, but no trial has shown that gain.
+The ready fetch gains about a half at 50 ms, though its three runs had more cores.
+
+80% is met only with many partitions and 50 ms. The writers' p99 is **missed**, and not traced. The suspects are the shared cores, and responses
+of 4 to 8 MiB that the broker's own thread writes between two steps.
+
+| other targets, in the same call | runs | |
+|---|---|---|
+| cores, untiered and tiered (`--gigabytes 0 --seconds 12 --warm-up 15`, 12 cores) | 4.56, 5.11, 4.40 and 5.63, 4.91, 4.88 | 9.6% more on average: at the limit, and within the noise |
+| p99 in ms, the same | 24, 42, 39 and 32, 24, 24 | met on average, but not in the first pair. MinIO no longer shared the brokers' device, and uploads are now spread |
+| moving a replica, 1 GB and 20 GB | 0.01 to 0.02 s in nine moves, and 0.02, 0.01, 0.02 s | met |
+| a node's memory, 1 GB and 20 GB | 591, 579, 603 MB and 542 MB | met |
+
+`hawser verify` waited for an idle broker's next tick at each object. It now wakes the broker, and checks up to 64 at once.
+200 small objects in 50 partitions took 10.06, 10.23 and 10.16 s, and take 0.42, 0.36 and 0.36 s.
+
+## Fuzzing
+
 The fuzzer ran 942,581 inputs of `tiered-objects` and found nothing.

@@ -113,7 +113,7 @@ pub fn run(Arguments { target, topic, name, set, accept_loss, history }: Argumen
     }
     if !lifted.is_empty() {
         eprintln!(
-            "The store last knew of {}, which now limits only the disks.",
+            "The store last knew of {}, which may be stale and was not restored.",
             escape_line(&show::list(lifted))
         );
     }
