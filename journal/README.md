@@ -49,6 +49,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [A shortage is not a disk's fault](shortages.md)
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
+- [The simulator cannot be made several times faster cheaply](simulator-speed.md)
 - [A second reading of the rewritten tests](rewritten-tests.md)
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
 - [The torture checker's own account of what may be gone](torture-lifetimes.md)
