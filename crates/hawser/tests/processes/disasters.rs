@@ -98,15 +98,16 @@ fn a_disk_can_be_opened_while_the_controllers_wait_for_it() -> Result<()> {
         fs::write(disk, "")?;
     }
     start(&mut cluster, &[[1, 2, 3], CONTROLLERS].concat())?;
-    wait_for_advice(&cluster, &format!("status --http {}", cluster.node(3).http), "broker 3")?;
 
+    // No broker has kept running, so either disk may have the last copy of a change.
     for disk in &disks {
+        wait_for_advice(&cluster, &format!("status --http {}", cluster.node(3).http), "broker 3")?;
         fs::remove_file(disk)?;
         fs::rename(disk.with_extension("unmounted"), disk)?;
         say(&cluster, &format!("disk open --broker 3 {}", disk.display()))?;
-        cluster.wait_until_ready(3)?;
     }
 
+    cluster.wait_until_ready(3)?;
     assert_served(cluster)
 }
 
