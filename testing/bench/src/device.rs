@@ -5,6 +5,7 @@
 //! No cap outlives its loop device, whose number others will reuse. A shell waits on a pipe that
 //! only we hold open, and lifts the caps when it closes, even if that is because we were killed.
 
+use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -54,7 +55,13 @@ impl Device {
 
     /// Moves the calling thread into a sandbox.
     pub fn mount(self, folders: &[PathBuf]) -> Result<CappedVolumes> {
-        let volumes = Volumes::mount_roomy(&Sandbox::enter()?, folders.to_vec())?;
+        thread_local! {
+            /// A sandbox has a network of its own, so two clusters must share one to reach each other.
+            static ENTERED: Cell<Option<Sandbox>> = const { Cell::new(None) };
+        }
+        let sandbox = ENTERED.take().map_or_else(Sandbox::enter, Ok)?;
+        let volumes = Volumes::mount_roomy(&sandbox, folders.to_vec())?;
+        ENTERED.set(Some(sandbox));
         // Kafka would take it for a partition.
         folders.iter().try_for_each(|it| fs::remove_dir(it.join("lost+found")))?;
         let devices: Vec<_> = folders.iter().map(|it| number_under(it)).collect::<Result<_>>()?;

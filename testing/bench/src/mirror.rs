@@ -1,13 +1,16 @@
 //! The mirror benchmark: how fast history is copied, how far the copy trails a live fleet, and how long
 //! the promotion takes. Every event is then read back from the copy.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use hawser_harness::{Cluster, wait_until};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::client::produce_request;
 use kafka_protocol::messages::TopicName;
 use serde::Serialize;
 
@@ -18,14 +21,17 @@ use crate::rig::{Rig, RigOptions, System};
 use crate::table::{Table, number, publish};
 use crate::traffic::{self, LONG_RETENTION, STOCK_REQUEST_TIMEOUT};
 use crate::usage::Meter;
-use crate::wire::Connection;
+use crate::wire::{Connection, ensure_success};
 
 const BROKERS: u16 = 3;
 const MOST_PARTITIONS_PER_TOPIC: u32 = 10_000;
+/// Kafka keeps a file open for each replica, so it is given as many brokers as that takes.
+const MOST_REPLICAS_PER_KAFKA_BROKER: u32 = 15_000;
 const PROBED_PARTITIONS: u32 = 12;
 /// Long enough that the mirror loses sight of its source.
 const PAUSE: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
+const WRITE_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Args)]
 pub struct Mirror {
@@ -39,6 +45,12 @@ pub struct Mirror {
     rate: f64,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// How often each source is copied, each time to a new cluster. A round takes about half a minute.
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
+    /// Another build of `hawser`, which also copies the source in each round.
+    #[arg(long, value_name = "BINARY")]
+    against: Option<PathBuf>,
     /// Its systems are the sources.
     #[command(flatten)]
     rig: RigOptions,
@@ -47,10 +59,13 @@ pub struct Mirror {
 #[derive(Debug, Serialize)]
 struct Outcome {
     source: System,
+    is_other_build: bool,
     /// A consumer for each broker, all at once.
     consumer_megabytes_per_second: f64,
     /// From `mirror create` until `mirror status` has succeeded.
     history_megabytes_per_second: f64,
+    /// Of a client that writes to the copy's cluster meanwhile.
+    write_p99_ms: f64,
     /// From when a partition's end is seen at the source until the copy has committed as much.
     median_lag_ms: f64,
     worst_lag_ms: f64,
@@ -63,12 +78,13 @@ struct Outcome {
 
 impl Mirror {
     pub fn run(&self, out: &Path) -> Result<()> {
-        let trials = self.rig.systems.iter().map(|&system| self.trial(system));
-        let outcomes: Vec<_> = trials.collect::<Result<_>>()?;
+        let sources = self.rig.systems.iter().map(|&system| self.rounds_from(system));
+        let outcomes = Vec::from_iter(sources.collect::<Result<Vec<_>>>()?.into_iter().flatten());
         let mut table = Table::new([
             "source",
             "consumer, MB/s",
             "history, MB/s",
+            "writes' p99, ms",
             "lag, ms",
             "worst",
             "cores",
@@ -77,52 +93,93 @@ impl Mirror {
         ]);
         for it in &outcomes {
             let rates = [it.consumer_megabytes_per_second, it.history_megabytes_per_second];
-            let figures = rates.into_iter().chain([it.median_lag_ms, it.worst_lag_ms]).map(number);
+            let figures = rates
+                .into_iter()
+                .chain([it.write_p99_ms, it.median_lag_ms, it.worst_lag_ms])
+                .map(number);
             let small = [it.cores, it.comparison_seconds, it.promotion_seconds]
                 .map(|it| format!("{it:.2}"));
-            table.push([it.source.to_string()].into_iter().chain(figures).chain(small));
+            let source =
+                format!("{}{}", it.source, if it.is_other_build { ", other build" } else { "" });
+            table.push([source].into_iter().chain(figures).chain(small));
         }
         publish(out, "mirror", &table, &outcomes)
     }
 
-    fn trial(&self, source: System) -> Result<Outcome> {
+    fn rounds_from(&self, source: System) -> Result<Vec<Outcome>> {
         let (fleet, count) =
             (Load::fleet(BROKERS), self.partitions.div_ceil(MOST_PARTITIONS_PER_TOPIC));
         let (partitions, producers) = (self.partitions / count, fleet.producers / count);
         let partitions_per_producer = partitions.div_ceil(producers);
         let load =
             Load { partitions, producers, partitions_per_producer, ..fleet.with_stock_segments() };
-        let dirs = (self.rig.scratch()?, self.rig.scratch()?);
-        let old = Rig::start(source, &load, &self.rig, dirs.0.path())?;
+        let brokers = match source {
+            System::Kafka | System::KafkaSynced => {
+                (3 * self.partitions).div_ceil(MOST_REPLICAS_PER_KAFKA_BROKER).try_into()?
+            }
+            _ => BROKERS,
+        };
+        let dir = self.rig.scratch()?;
+        let old = Rig::start(
+            source,
+            &Load { brokers: brokers.max(BROKERS), ..load.clone() },
+            &self.rig,
+            dir.path(),
+        )?;
+        eprintln!("{source}: writing {} GB to {} partitions", self.gigabytes, self.partitions);
         let topics = (0..count)
             .map(|_| traffic::generator(&old, &load, LONG_RETENTION, STOCK_REQUEST_TIMEOUT));
         let mut topics: Vec<_> = topics.collect::<Result<_>>()?;
         topics
             .iter_mut()
             .try_for_each(|it| traffic::fill(it, self.gigabytes / f64::from(count)))?;
-        let new = Rig::start(System::Hawser, &load, &self.rig, dirs.1.path())?;
-        let (copy, clusters) =
-            (new.hawser().context("it is Hawser")?, [&old, &new].map(Rig::bootstrap));
+        let builds =
+            Vec::from_iter(self.against.iter().map(Some).chain([None])).repeat(self.rounds);
+        let rounds = builds.into_iter().map(|binary| {
+            let mut options = self.rig.clone();
+            options.binary = binary.cloned();
+            let outcome = self.round(&old, &mut topics, &load, &options)?;
+            eprintln!("{}", serde_json::to_string(&outcome)?);
+            Ok(outcome)
+        });
+        let outcomes = rounds.collect::<Result<_>>()?;
+        old.finish().map(|()| outcomes)
+    }
 
-        let (megabytes, reading) = timed(|| read_back(&topics, &clusters[0]))?;
+    fn round(
+        &self,
+        old: &Rig,
+        topics: &mut [Generator],
+        load: &Load,
+        options: &RigOptions,
+    ) -> Result<Outcome> {
+        let dir = options.scratch()?;
+        let new = Rig::start(System::Hawser, load, options, dir.path())?;
+        let (copy, clusters) =
+            (new.hawser().context("it is Hawser")?, [old, &new].map(Rig::bootstrap));
+
+        let (megabytes, reading) = timed(|| read_back(topics, &clusters[0]))?;
         let catch_up = || command(copy, &["status", "old", "--wait=10m"]);
         let create = || command(copy, &["create", "old", "--from", &clusters[0]]);
-        let ((), copying) = timed(|| create().and_then(|()| catch_up()))?;
+        let (((), copying), write_p99_ms) =
+            write_beside(&clusters[1], || timed(|| create().and_then(|()| catch_up())))?;
         let meter = Meter::start(new.pids().into_iter().map(|(_, pid)| pid));
-        let mut lags = self.lags(&mut topics, &clusters)?;
+        let mut lags = self.lags(topics, &clusters)?;
         let cores = meter.read().cluster_cores;
         command(copy, &["pause", "old"])?;
         thread::sleep(PAUSE);
         let resume = || command(copy, &["resume", "old"]).and_then(|()| catch_up());
         let ((), comparison_seconds) = timed(resume)?;
         let ((), promotion_seconds) = timed(|| command(copy, &["promote", "old", "--wait=15s"]))?;
-        read_back(&topics, &clusters[1])?;
+        read_back(topics, &clusters[1])?;
         lags.sort_by(f64::total_cmp);
-        new.finish().and(old.finish())?;
+        new.finish()?;
         Ok(Outcome {
-            source,
+            source: old.system,
+            is_other_build: options.binary.is_some(),
             consumer_megabytes_per_second: megabytes / reading,
             history_megabytes_per_second: megabytes / copying,
+            write_p99_ms,
             median_lag_ms: lags[lags.len() / 2],
             worst_lag_ms: lags[lags.len() - 1],
             cores,
@@ -144,6 +201,33 @@ impl Mirror {
         });
         Ok(lags?.concat())
     }
+}
+
+/// Writes one record after another while `act` runs. Also returns their 99th percentile, in milliseconds.
+fn write_beside<T: Send>(
+    bootstrap: &str,
+    act: impl FnOnce() -> Result<T> + Send,
+) -> Result<(T, f64)> {
+    let admin = Admin::new(bootstrap)?;
+    let topic = admin.create_topic("own", 1, &[])?;
+    let layout = persist(|| admin.layout(&topic))?;
+    let mut leader =
+        Connection::open(layout.brokers[&layout.partitions[0].leader_id], STOCK_REQUEST_TIMEOUT)?;
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(b"own")).finish();
+    let mut write = || {
+        let answer = leader.call(&produce_request(&topic, [(0, &batch)]))?;
+        ensure_success(answer.responses[0].partition_responses[0].error_code)
+    };
+    persist(&mut write)?;
+    thread::scope(|scope| {
+        let (acting, mut latencies) = (scope.spawn(act), Vec::new());
+        while latencies.is_empty() || !acting.is_finished() {
+            latencies.push(1000.0 * timed(&mut write).context("a write beside the copying")?.1);
+            thread::sleep(WRITE_PAUSE);
+        }
+        latencies.sort_by(f64::total_cmp);
+        Ok((acting.join().expect("a command panicked")?, latencies[latencies.len() * 99 / 100]))
+    })
 }
 
 /// Takes the busiest partitions in turn. Returns their lags in milliseconds.

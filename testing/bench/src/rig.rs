@@ -79,6 +79,9 @@ pub struct RigOptions {
     pub settings: Vec<String>,
     #[arg(skip)]
     pub environment: Vec<(&'static str, String)>,
+    /// Another build of `hawser` to run.
+    #[arg(skip)]
+    pub binary: Option<PathBuf>,
 }
 
 pub struct Rig {
@@ -283,6 +286,7 @@ fn hawser_shape(load: &Load, options: &RigOptions, dir: &Path) -> Result<Builder
         .disks(load.disks)
         .controllers(CONTROLLERS)
         .dir(dir);
+    let builder = options.binary.iter().fold(builder, Builder::binary);
     let builder = options.environment.iter().fold(builder, |it, (name, value)| it.env(name, value));
     with_settings(builder, &options.settings)
 }
