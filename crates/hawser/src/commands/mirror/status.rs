@@ -20,6 +20,8 @@ pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const MOST_LAG: Duration = Duration::from_secs(10);
 /// Each broker of a source that does not answer costs a survey ten seconds or more.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A look asks both clusters about every partition, which slows the copying. So while records are missing, it is rare.
+const PAUSE_PER_LOOK: u32 = 10;
 
 #[derive(Serialize)]
 struct Status<'a> {
@@ -121,6 +123,7 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
             before = Some((survey, at));
             anyhow::Ok(look)
         };
+        let looked_at = Instant::now();
         match look() {
             Ok(look) => (reports, progress) = (look.reports, look.progress),
             Err(why) if why.is::<Unknown>() => return Err(why),
@@ -132,13 +135,29 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
         if progress.caught_up || !progress.faults.is_empty() || began.elapsed() >= wait {
             break;
         }
-        std::thread::sleep(ASK_AGAIN_AFTER);
+        let pause = (looked_at.elapsed() * PAUSE_PER_LOOK).min(MOST_LAG / 2);
+        await_records(
+            target,
+            name,
+            Instant::now() + pause.min(wait.saturating_sub(began.elapsed())),
+        );
     }
     if state_of(&reports) == Some(MirrorState::Promoted) {
         progress = Progress { caught_up: true, ..Progress::default() };
     }
     target.print(&status(name, &reports, &progress), describe);
     Ok(if progress.caught_up { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Waits until the brokers know of no record that they lack, or else until the deadline.
+fn await_records(target: &Target, name: &str, deadline: Instant) {
+    let is_behind = |reports: Vec<Report>| reports.iter().any(|it| it.lag.records > 0);
+    loop {
+        std::thread::sleep(ASK_AGAIN_AFTER);
+        if Instant::now() >= deadline || !reports(target, name).is_ok_and(is_behind) {
+            return;
+        }
+    }
 }
 
 pub fn list(target: &Target) -> Result<()> {
