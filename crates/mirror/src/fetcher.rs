@@ -207,9 +207,9 @@ impl Fetcher {
         }
     }
 
-    /// Takes the broker's answer about a run that was appended.
+    /// Takes the broker's answer about a run that was appended. A refusal voids whatever later fetches have shown.
     pub fn take_receipt(&mut self, key: Key, log: Option<CopiedLog>) {
-        let Some(it) = self.partitions.get_mut(&key).filter(|it| it.is_fetching) else { return };
+        let Some(it) = self.partitions.get_mut(&key) else { return };
         match log {
             Some(log) => it.log.start = log.start,
             // What the source had then was not copied after all.

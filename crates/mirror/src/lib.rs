@@ -6,6 +6,7 @@
 //! | module | decides |
 //! |---|---|
 //! | [`fetcher`] | what to fetch from one of the source's brokers, and when a partition must halt |
+//! | [`window`] | how much of that may wait for its commit |
 //! | [`trust`] | when a copy must be compared with its source |
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
@@ -23,3 +24,4 @@ pub mod progress;
 pub mod survey;
 pub mod topics;
 pub mod trust;
+pub mod window;

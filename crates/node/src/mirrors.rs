@@ -37,7 +37,7 @@ use hawser_broker::Event;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::progress::Lags;
 use hawser_model::metadata::{Cluster, MirrorState, Source};
-use hawser_model::{Map, NodeId};
+use hawser_model::{Map, NodeId, Timestamp};
 use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -52,6 +52,9 @@ use crate::tiering::Tiering;
 use crate::tls::pem_files;
 
 const MOST_QUESTIONS: usize = 8;
+
+/// The broker's answer to a call, and when it was given.
+type Awaited = oneshot::Receiver<(Answer, Timestamp)>;
 
 pub struct Mirrors {
     home: Arc<Home>,
@@ -70,7 +73,7 @@ pub struct Home {
     helpers: Handle,
     tiering: Tiering,
     next_id: AtomicU64,
-    waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
+    waiting: Mutex<Map<u64, oneshot::Sender<(Answer, Timestamp)>>>,
 }
 
 impl Mirrors {
@@ -113,7 +116,7 @@ impl Mirrors {
 
     pub fn answer(&self, id: u64, answer: Answer) {
         // The thread that asked may have ended.
-        _ = self.home.waiting.lock().remove(&id).map(|asker| asker.send(answer));
+        _ = self.home.waiting.lock().remove(&id).map(|asker| asker.send((answer, worker::now())));
     }
 
     /// This looks at every mirrored partition, so call it only on demand.
@@ -124,7 +127,7 @@ impl Mirrors {
 }
 
 impl Home {
-    fn call(&self, call: Call) -> oneshot::Receiver<Answer> {
+    fn call(&self, call: Call) -> Awaited {
         let (id, (asker, answer)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, asker);

@@ -106,11 +106,11 @@ fn answer(input: &[u8]) {
         .into(),
     );
     fetcher.take_location(key, CopiedLog::default(), &Map::default(), now);
-    fetcher.fetch_request();
+    fetcher.fetch_request(1 << 20);
     for (_, run) in fetcher.take_fetched(fetched, "old", (now, now)) {
         check(&run.batches);
     }
-    _ = (fetcher.fetch_request(), fetcher.lags().count());
+    _ = (fetcher.fetch_request(1 << 20), fetcher.lags().count());
 }
 
 fn batch_seeds() -> Vec<Vec<u8>> {

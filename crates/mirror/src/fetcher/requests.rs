@@ -27,9 +27,6 @@ use crate::survey::is_hawser;
 
 const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
-/// One fetch is appended while the next is on its way, so this also bounds what the mirror puts in front
-/// of clients' writes.
-const FETCH_BYTES: usize = 8 << 20;
 /// A Hawser source sets a partition's whole limit aside while it reads from disk. So each partition asks for
 /// little until it has shown that it has more, or a fetch would bring only one partition's history.
 const LEAST_PARTITION_BYTES: usize = 128 << 10;
@@ -122,7 +119,7 @@ impl Fetcher {
     }
 
     /// `None` if no partition is ready to be fetched.
-    pub fn fetch_request(&mut self) -> Option<FetchRequest> {
+    pub fn fetch_request(&mut self, max_bytes: usize) -> Option<FetchRequest> {
         let (id, epoch) = self.session;
         let mut keys = std::mem::take(&mut self.advanced);
         if epoch == 0 {
@@ -136,7 +133,7 @@ impl Fetcher {
                 .with_current_leader_epoch(it.task.source_epoch.to_wire())
                 .with_fetch_offset(it.fetch_offset().to_wire())
                 .with_partition_max_bytes(
-                    it.appetite.clamp(LEAST_PARTITION_BYTES, FETCH_BYTES) as i32
+                    it.appetite.max(LEAST_PARTITION_BYTES).min(max_bytes) as i32
                 )
         });
         let topics = Vec::from_iter(topics.map(|((id, _), rows)| {
@@ -147,7 +144,7 @@ impl Fetcher {
             if topics.is_empty() && epoch == 0 { return None } else { epoch % i32::MAX + 1 };
         let request = FetchRequest::default().with_session_id(id).with_session_epoch(epoch);
         let request = request.with_max_wait_ms(FETCH_WAIT_MS).with_min_bytes(1);
-        Some(request.with_max_bytes(FETCH_BYTES as i32).with_topics(topics))
+        Some(request.with_max_bytes(max_bytes as i32).with_topics(topics))
     }
 
     /// Takes the answer of the cluster `source` to the fetch that was sent at `sent_at`, and returns what

@@ -77,7 +77,7 @@ impl Rig {
 
     fn confirm(&mut self, epoch: i32, end: i64) {
         assert!(
-            self.fetcher.fetch_request().is_none(),
+            self.fetcher.fetch_request(1 << 20).is_none(),
             "nothing is fetched before it is confirmed"
         );
         let asked = &self.fetcher.epochs_request().unwrap().topics[0].partitions[0];
@@ -92,7 +92,7 @@ impl Rig {
     fn answer(&mut self, row: Option<PartitionData>) -> (Option<i64>, Option<Run>) {
         let asked = self
             .fetcher
-            .fetch_request()
+            .fetch_request(1 << 20)
             .unwrap()
             .topics
             .first()
@@ -147,7 +147,7 @@ fn a_source_whose_epoch_ends_too_soon_or_never_was_has_been_truncated() {
         let mut rig = Rig::new(5, copy());
         rig.confirm(epoch, end);
         assert_eq!(rig.halt(), agreed.map(|it| HaltCause::Truncated(Offset::new(it))));
-        assert_eq!(rig.fetcher.fetch_request().is_some(), agreed.is_none());
+        assert_eq!(rig.fetcher.fetch_request(1 << 20).is_some(), agreed.is_none());
     }
 }
 

@@ -137,7 +137,7 @@ impl Comparing<'_> {
             return Ok(());
         }
         let answer = self.worker.home.call(Call::Read { wanted, max_bytes: self.share() });
-        let Ok(Answer::Excerpts(excerpts)) = answer.blocking_recv() else {
+        let Ok((Answer::Excerpts(excerpts), _)) = answer.blocking_recv() else {
             bail!("this broker has stopped")
         };
         for (key, excerpt) in keys.iter().zip(excerpts) {

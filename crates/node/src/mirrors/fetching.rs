@@ -2,24 +2,26 @@
 //!
 //! # Invariant
 //!
-//! A fetcher has at most one fetch being committed and one on its way. So a mirror goes no faster than this
+//! A fetcher has at most its [`Window`] being committed, and one fetch on its way. So a mirror goes no faster than this
 //! cluster commits, and holds little memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use hawser_mirror::calls::{Answer, Call, CopiedLog};
+use hawser_mirror::calls::{Answer, Call, CopiedLog, Run};
 use hawser_mirror::fetcher::{Fetcher, Key};
 use hawser_mirror::survey::isolation_at;
 use hawser_mirror::topics::{self, Selector};
+use hawser_mirror::window::Window;
 use hawser_model::metadata::Cluster;
 use hawser_model::{Offset, Set, Timestamp};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::admin::MirrorChange;
-use tokio::sync::oneshot;
 
+use super::Awaited;
 use super::worker::{Tasks, Worker, now};
 use crate::client::Remote;
 
@@ -86,7 +88,7 @@ fn reassign(
                     source,
                     address,
                     fetcher: Fetcher::default(),
-                    committing: None,
+                    committing: Committing::default(),
                     closed_since: None,
                 }
                 .run(&orders)
@@ -106,7 +108,7 @@ struct Fetching<'a> {
     source: Remote,
     address: String,
     fetcher: Fetcher,
-    committing: Option<(Vec<Key>, oneshot::Receiver<Answer>)>,
+    committing: Committing,
     /// Since when some partition has taken no copies.
     closed_since: Option<Timestamp>,
 }
@@ -147,11 +149,8 @@ impl Fetching<'_> {
         let (keys, led): (Vec<_>, Vec<_>) = fetcher.to_locate(now()).into_iter().unzip();
         if !keys.is_empty() {
             // A late refusal of an earlier run must not count against the new location.
-            committing
-                .take()
-                .map(|(keys, answer)| take_receipts(fetcher, keys, answer))
-                .transpose()?;
-            let logs = logs(worker.home.call(Call::Locate(led.clone())))?;
+            committing.wait(fetcher, None)?;
+            let (logs, _) = logs(worker.home.call(Call::Locate(led.clone())))?;
             for (led, log) in led.into_iter().zip(&logs) {
                 if log.is_some_and(|it| it.end == Offset::ZERO) {
                     worker.trust.lock().find_empty(led, now());
@@ -178,24 +177,22 @@ impl Fetching<'_> {
         if let Some(request) = fetcher.starts_request() {
             fetcher.take_starts(source.call_at(address, &request, Remote::LIST_OFFSETS_VERSION)?);
         }
-        let Some(request) = fetcher.fetch_request() else {
+        let Some(request) = fetcher.fetch_request(committing.window.fetch_bytes()) else {
             sleep(IDLE_PAUSE);
             return Ok(());
         };
         let (request, sent_at) =
             (request.with_isolation_level(isolation_at(source.cluster())), now());
         let answer = source.call_at(address, &request, Remote::FETCH_VERSION)?;
-        committing.take().map(|(keys, answer)| take_receipts(fetcher, keys, answer)).transpose()?;
         let runs = fetcher.take_fetched(answer, source.cluster(), (sent_at, now()));
         for (_, run) in runs.iter().filter(|(_, run)| run.has_holes) {
             worker.trust.lock().doubt(run.led.partition, now());
         }
-        let (keys, runs): (Vec<_>, _) = runs.into_iter().unzip();
-        if keys.is_empty() {
+        let is_idle = runs.is_empty();
+        committing.append(worker, fetcher, runs)?;
+        if is_idle {
             // A source that answers at once with nothing must not be asked without a pause.
             sleep(IDLE_PAUSE.saturating_sub(now() - sent_at));
-        } else {
-            *committing = Some((keys, worker.home.call(Call::Append(runs))));
         }
         Ok(())
     }
@@ -213,16 +210,59 @@ impl Fetching<'_> {
     }
 }
 
-fn take_receipts(
-    fetcher: &mut Fetcher,
-    keys: Vec<Key>,
-    answer: oneshot::Receiver<Answer>,
-) -> Result<()> {
-    keys.into_iter().zip(logs(answer)?).for_each(|(key, log)| fetcher.take_receipt(key, log));
-    Ok(())
+/// The fetches that have been appended, and whose receipts have yet to be taken.
+#[derive(Default)]
+struct Committing {
+    window: Window,
+    appends: VecDeque<Append>,
 }
 
-fn logs(answer: oneshot::Receiver<Answer>) -> Result<Vec<Option<CopiedLog>>> {
-    let Ok(Answer::Logs(logs)) = answer.blocking_recv() else { bail!("this broker has stopped") };
-    Ok(logs)
+struct Append {
+    keys: Vec<Key>,
+    bytes: usize,
+    sent_at: Timestamp,
+    answer: Awaited,
+}
+
+impl Committing {
+    /// If an earlier run of a partition is refused, so is this one, which then does not continue the log.
+    fn append(
+        &mut self,
+        worker: &Worker,
+        fetcher: &mut Fetcher,
+        runs: Vec<(Key, Run)>,
+    ) -> Result<()> {
+        let (keys, runs): (Vec<_>, Vec<Run>) = runs.into_iter().unzip();
+        let bytes = runs.iter().flat_map(|it| &it.batches).map(Batch::size).sum();
+        self.wait(fetcher, Some(bytes))?;
+        if !keys.is_empty() {
+            let answer = worker.home.call(Call::Append(runs));
+            self.appends.push_back(Append { keys, bytes, sent_at: now(), answer });
+        }
+        Ok(())
+    }
+
+    /// Takes receipts until the window has room for so many bytes, or else all.
+    fn wait(&mut self, fetcher: &mut Fetcher, room: Option<usize>) -> Result<()> {
+        while let waiting = self.appends.iter().map(|it| it.bytes).sum()
+            && let has_room = room.is_some_and(|it| self.window.admits(waiting, it))
+            && let Some(oldest) = self.appends.pop_front_if(|it| !has_room || !it.answer.is_empty())
+        {
+            let Append { keys, bytes, sent_at, answer } = oldest;
+            let (logs, answered_at) = logs(answer)?;
+            // A refusal says nothing about how long a commit takes.
+            if bytes > 0 && logs.iter().any(Option::is_some) {
+                self.window.learn(bytes, answered_at - sent_at);
+            }
+            keys.into_iter().zip(logs).for_each(|(key, log)| fetcher.take_receipt(key, log));
+        }
+        Ok(())
+    }
+}
+
+fn logs(answer: Awaited) -> Result<(Vec<Option<CopiedLog>>, Timestamp)> {
+    let Ok((Answer::Logs(logs), at)) = answer.blocking_recv() else {
+        bail!("this broker has stopped")
+    };
+    Ok((logs, at))
 }

@@ -80,7 +80,8 @@ fn store(worker: &Worker, cluster: &Cluster, offsets: Offsets) -> Result<()> {
             rest.next_if(|_| count < OFFSETS_AT_ONCE).inspect(|(_, it)| count += it.len())
         }));
         let names = Vec::from_iter(call.iter().map(|(group, _)| group.clone()));
-        let Ok(Answer::Groups(answers)) = worker.home.call(Call::CopyOffsets(call)).blocking_recv()
+        let Ok((Answer::Groups(answers), _)) =
+            worker.home.call(Call::CopyOffsets(call)).blocking_recv()
         else {
             bail!("this broker has stopped")
         };

@@ -91,7 +91,9 @@ fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
 }
 
 fn ask(worker: &Worker, call: Call) -> Vec<Option<Range<Offset>>> {
-    let Ok(Answer::Logs(logs)) = worker.home.call(call).blocking_recv() else { return Vec::new() };
+    let Ok((Answer::Logs(logs), _)) = worker.home.call(call).blocking_recv() else {
+        return Vec::new();
+    };
     let offsets = |log: CopiedLog| (!log.has_loss).then_some(log.start..log.end);
     logs.into_iter().map(|it| it.and_then(offsets)).collect()
 }
