@@ -24,7 +24,8 @@ use crate::usage::Meter;
 use crate::wire::{Connection, ensure_success};
 
 const BROKERS: u16 = 3;
-const MOST_PARTITIONS_PER_TOPIC: u32 = 10_000;
+/// Kafka refuses to create 10,000 at once.
+const MOST_PARTITIONS_PER_TOPIC: u32 = 5000;
 /// Kafka keeps a file open for each replica, so it is given as many brokers as that takes.
 const MOST_REPLICAS_PER_KAFKA_BROKER: u32 = 15_000;
 const PROBED_PARTITIONS: u32 = 12;
@@ -111,21 +112,22 @@ impl Mirror {
             (Load::fleet(BROKERS), self.partitions.div_ceil(MOST_PARTITIONS_PER_TOPIC));
         let (partitions, producers) = (self.partitions / count, fleet.producers / count);
         let partitions_per_producer = partitions.div_ceil(producers);
-        let load =
-            Load { partitions, producers, partitions_per_producer, ..fleet.with_stock_segments() };
-        let brokers = match source {
-            System::Kafka | System::KafkaSynced => {
-                (3 * self.partitions).div_ceil(MOST_REPLICAS_PER_KAFKA_BROKER).try_into()?
-            }
-            _ => BROKERS,
+        let consumers = fleet.consumers.div_ceil(count);
+        let load = Load {
+            partitions,
+            producers,
+            consumers,
+            partitions_per_producer,
+            ..fleet.with_stock_segments()
         };
+        let mut shape = load.clone();
+        if matches!(source, System::Kafka | System::KafkaSynced) {
+            let needed = (3 * self.partitions).div_ceil(MOST_REPLICAS_PER_KAFKA_BROKER);
+            // With several disks it takes minutes to create 20,000 partitions.
+            (shape.brokers, shape.disks) = (BROKERS.max(needed.try_into()?), 1);
+        }
         let dir = self.rig.scratch()?;
-        let old = Rig::start(
-            source,
-            &Load { brokers: brokers.max(BROKERS), ..load.clone() },
-            &self.rig,
-            dir.path(),
-        )?;
+        let old = Rig::start(source, &shape, &self.rig, dir.path())?;
         eprintln!("{source}: writing {} GB to {} partitions", self.gigabytes, self.partitions);
         let topics = (0..count)
             .map(|_| traffic::generator(&old, &load, LONG_RETENTION, STOCK_REQUEST_TIMEOUT));
