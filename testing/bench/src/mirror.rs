@@ -123,7 +123,7 @@ impl Mirror {
         let mut shape = load.clone();
         if matches!(source, System::Kafka | System::KafkaSynced) {
             let needed = (3 * self.partitions).div_ceil(MOST_REPLICAS_PER_KAFKA_BROKER);
-            // With several disks it takes minutes to create 20,000 partitions.
+            // With several disks it takes longer to create many partitions.
             (shape.brokers, shape.disks) = (BROKERS.max(needed.try_into()?), 1);
         }
         let dir = self.rig.scratch()?;

@@ -86,9 +86,23 @@ impl Connection {
     }
 
     pub fn call<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
-        let answer = self.exchange(request, version);
+        self.send(request, version).and_then(|()| self.receive::<C>(version))
+    }
+
+    /// The first half of a call. The second must follow before any other.
+    pub(super) fn send<C: Call>(&mut self, request: &C, version: i16) -> Result<()> {
+        let sent = self.write_request(request, version);
+        self.explain(sent)
+    }
+
+    pub(super) fn receive<C: Call>(&mut self, version: i16) -> Result<C::Response> {
+        let answer = self.read_response::<C>(version);
         self.has_answered |= answer.is_ok();
-        answer.with_context(|| {
+        self.explain(answer)
+    }
+
+    fn explain<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.with_context(|| {
             let (address, prefix) = (&self.address, self.options.prefix);
             let hint = format!(" (does it need {prefix}user, or {prefix}tls-ca?)");
             format!(
@@ -120,11 +134,14 @@ impl Connection {
         answer.results.pop().context("the broker described nothing")
     }
 
-    fn exchange<C: Call>(&mut self, request: &C, version: i16) -> Result<C::Response> {
+    fn write_request<C: Call>(&mut self, request: &C, version: i16) -> Result<()> {
         let mut buffer = BytesMut::new();
         client::encode_request(request, version, 0, &mut buffer)?;
         self.socket.write_all(&buffer.split())?;
-        self.socket.flush()?;
+        Ok(self.socket.flush()?)
+    }
+
+    fn read_response<C: Call>(&mut self, version: i16) -> Result<C::Response> {
         let is_of_rights = CHANGES_OF_RIGHTS.iter().any(|&key| key as i16 == C::KEY);
         let deadline = Instant::now() + if is_of_rights { 2 * LEASE } else { Duration::ZERO };
         let mut length = [0; 4];
@@ -191,8 +208,7 @@ mod tests {
         let socket = Box::new(Continued(true));
         let (address, options) = (String::new(), Options::OWN_CLUSTER);
         let mut connection = Connection { address, socket, has_answered: false, options };
-        let ended =
-            connection.exchange(&DescribeConfigsRequest::default(), DESCRIBE_CONFIGS_VERSION);
+        let ended = connection.read_response::<DescribeConfigsRequest>(DESCRIBE_CONFIGS_VERSION);
         assert_eq!(ended.unwrap_err().to_string(), "it closed the connection");
     }
 }

@@ -145,13 +145,35 @@ impl Remote {
         request: &C,
         version: i16,
     ) -> Result<C::Response> {
-        let mut connection = match self.open.remove(address) {
-            Some(connection) => connection,
-            None => connect(address, &self.credentials, Some(&self.cluster))?.0,
-        };
+        let mut connection = self.take_connection(address)?;
         let answer = connection.call(request, version)?;
         self.open.insert(address.to_owned(), connection);
         Ok(answer)
+    }
+
+    /// The brokers work on their requests at the same time. Those that fail are left out.
+    fn call_each<C: Call>(
+        &mut self,
+        requests: &BTreeMap<NodeId, C>,
+        version: i16,
+    ) -> BTreeMap<NodeId, C::Response> {
+        let asked = Vec::from_iter(requests.iter().filter_map(|(broker, request)| {
+            let mut connection = self.take_connection(&self.addresses.get(broker)?.clone()).ok()?;
+            connection.send(request, version).ok().map(|()| (*broker, connection))
+        }));
+        let answers = asked.into_iter().filter_map(|(broker, mut connection)| {
+            let answer = connection.receive::<C>(version).ok()?;
+            self.open.insert(connection.address().to_owned(), connection);
+            Some((broker, answer))
+        });
+        answers.collect()
+    }
+
+    fn take_connection(&mut self, address: &str) -> Result<Connection> {
+        match self.open.remove(address) {
+            Some(connection) => Ok(connection),
+            None => Ok(connect(address, &self.credentials, Some(&self.cluster))?.0),
+        }
     }
 }
 

@@ -82,7 +82,9 @@ pub fn when_caught_up(
             }
             Err(_) => {}
         }
-        std::thread::sleep(ASK_AGAIN_AFTER);
+        // No earlier look could end the wait, and one that is under way would delay the one that can.
+        let rest = quiet.as_ref().and_then(|(_, since)| QUIET.checked_sub(since.elapsed()));
+        std::thread::sleep(rest.unwrap_or(ASK_AGAIN_AFTER));
     };
     let lifted = choice.lifted(&look.reports[0], false)?;
     let mut promotion = promote(target, name, &look.reports, &look.source, &[], lifted)?;

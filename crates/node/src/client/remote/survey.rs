@@ -126,28 +126,26 @@ impl Remote {
                 asked.entry(leader).or_default().entry(name).or_default().push(row);
             }
         }
-        let mut found = [const { Offsets::new() }; N];
-        for (leader, topics) in asked {
+        let mut requests = BTreeMap::from_iter(asked.into_iter().map(|(leader, topics)| {
             let topics = topics.into_iter().map(|(name, rows)| {
                 ListOffsetsTopic::default()
                     .with_name(TopicName(name.to_owned().into()))
                     .with_partitions(rows)
             });
-            let mut request = ListOffsetsRequest::default()
-                .with_replica_id(BrokerId(-1))
-                .with_topics(topics.collect());
-            // The high watermark first, so that only an open transaction keeps the last stable offset below it.
-            for (isolation, found) in (0..).zip(&mut found) {
-                request.isolation_level = isolation;
-                let Ok(answer) = self.call(leader, &request, Self::LIST_OFFSETS_VERSION) else {
-                    break;
-                };
-                for topic in answer.topics {
-                    let rows = topic.partitions.iter().filter(|it| it.error_code == 0);
-                    let rows = rows
-                        .filter_map(|it| Some((it.partition_index, Offset::from_wire(it.offset)?)));
-                    found.entry(topic.name.to_string()).or_default().extend(rows);
-                }
+            let request = ListOffsetsRequest::default().with_replica_id(BrokerId(-1));
+            (leader, request.with_topics(topics.collect()))
+        }));
+        let mut found = [const { Offsets::new() }; N];
+        // The high watermark first, so that only an open transaction keeps the last stable offset below it.
+        for (isolation, found) in (0..).zip(&mut found) {
+            requests.values_mut().for_each(|it| it.isolation_level = isolation);
+            let answers = self.call_each(&requests, Self::LIST_OFFSETS_VERSION);
+            requests.retain(|leader, _| answers.contains_key(leader));
+            for topic in answers.into_values().flat_map(|it| it.topics) {
+                let rows = topic.partitions.iter().filter(|it| it.error_code == 0);
+                let rows =
+                    rows.filter_map(|it| Some((it.partition_index, Offset::from_wire(it.offset)?)));
+                found.entry(topic.name.to_string()).or_default().extend(rows);
             }
         }
         found
