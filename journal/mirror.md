@@ -60,17 +60,34 @@ The check of the last batch stays. It stops most diverged copies before they tak
 
 ## Speed
 
-`hawser-bench mirror --data /dev/shm`, with three brokers on each side, all on one machine of 32 cores. Three runs each; every event was read back from the copy.
+    hawser-bench mirror --data /dev/shm/m --seconds 3 --rounds 3 --systems hawser --gigabytes 3      # and kafka
+    hawser-bench mirror --data /dev/shm/m --seconds 3 --rounds 3 --systems hawser --gigabytes 1.5 --rate 50000 --partitions 20000
 
-| source | consumer, MB/s | history, MB/s | median lag, ms | worst lag, ms | promotion, s |
-|---|---|---|---|---|---|
-| Kafka, 400 partitions, 3 GB, 100,000 events/s | 1,965; 2,332; 1,904 | 361; 810; 724 | 2; 4; 13 | 47; 66; 56 | 2.1; 2.2; 2.3 |
-| Hawser, the same | 1,510; 1,726; 1,520 | 394; 440; 418 | 12; 12; 18 | 51; 58; 60 | 2.3; 2.0; 1.9 |
-| Hawser, 20,000 partitions, 1 GB, 50,000 events/s | 911; 775; 790 | 234; 227; 217 | 17; 24; 28 | 111; 166; 199 | 2.4; 2.7; 3.5 |
+Both clusters were on one quiet machine of 32 cores, with three brokers each, or four for Kafka's 20,000 partitions. Each round copies the same source, which the live load makes longer, to a new cluster.
+Every event was read back from the copy. The host's other tenants disturbed the last row.
 
-The history's time runs from `create` to a successful `status`, so it includes creating the topics. The lag is that of the twelve busiest partitions. The consumer's rate is the roofline.
+| source | consumer, MB/s | history, MB/s | a client's p99 meanwhile, ms | median lag, ms | worst lag, ms | comparison, s | promotion, s |
+|---|---|---|---|---|---|---|---|
+| Hawser, before the changes below | 1,545; 2,064; 2,204 | 288; 545; 588 | 136; 54; 52 | 12; 11; 11 | 53; 48; 48 | 3.6; 4.6; 4.8 | 2.0; 2.2; 2.2 |
+| Hawser, in turns with that | 1,876; 2,047 | 744; 844 | 116; 129 | 13; 12 | 51; 48 | 4.5; 4.6 | 2.0; 1.9 |
+| Kafka | 2,266; 2,303; 2,280 | 949; 994; 1,009 | 115; 141; 103 | 3; 2; 2 | 39; 81; 42 | 3.6; 3.9; 4.1 | 2.0; 2.0; 1.9 |
+| Hawser, 20,000 partitions | 778; 1,662; 1,808 | 490; 544; 623 | 106; 158; 128 | 4; 2; 15 | 96; 123; 181 | 4.3; 4.6; 5.1 | 2.5; 2.3; 2.2 |
+| Kafka, 20,000 partitions | 1,767; 2,104; 1,926 | 436; 592; 539 | 139; 116; 120 | 10; 6; 7 | 268; 88; 154 | 5.2; 4.8; 5.1 | 2.5; 2.5; 2.5 |
 
-Those runs asked for 4 MiB of each partition, which a Hawser source sets aside whole, so a fetch brought one partition's history. Each partition's share now follows what it last brought. That has not been measured.
+The second row's third round was cut off by its time limit. The history's time runs from `create` to a successful `status`, so it includes creating the topics. The lag is that of each topic's twelve busiest partitions.
+The consumer's rate is the roofline, though the copy also writes three replicas. The targets are 500 MB/s, 1 s and 5 s; the first round over 20,000 partitions missed the first, from either source.
+
+The benchmark had seemed to hang. It did not: it takes three sources by default, needs about 50 s for each, printed nothing meanwhile, and had been given 40 s.
+An error that had not been captured is still unknown. Two were met since: the kernel killed a broker when 1 GB of history in memory outgrew a limit of 16 GB, and `--device` put the two clusters on separate networks.
+
+| change | why | gain |
+|---|---|---|
+| A window for each fetcher, from 1 to 32 MiB, which shrinks when a commit takes over 100 ms | Two clusters of one size place leaders alike, so each broker had one fetcher, with one commit of 8 MiB at a time | The first two rows, together with the changes below. **A client's p99 on fast disks is twice** that of the old build's better two rounds |
+| `status --wait` surveys rarely while records are missing | It asked both clusters for every offset five times a second | Not timed by itself |
+| A survey asks all brokers at once, and `promote` sleeps out the quiet time | From Kafka's 20,000 partitions a promotion took 6.4 s, on four busy cores | Not timed by itself |
+
+On cloud volumes (`--device cloud --gigabytes 0.5`, four busy cores) the device is the limit: 108, 109 and 111 MB/s before, and 112, 106 and 108 after. A client's p99 went from 140, 292 and 283 ms to 180, 164 and 167.
+More fetchers for each of the source's brokers were rejected by argument: they would cost connections and sessions while idle, and yield less.
 
 ## Hazards
 
@@ -96,4 +113,4 @@ Eleven ways in which other mirrors have gone wrong, and the test of each. The to
 2. **The way back without copying everything.**
 3. **The simulator** has no mirror.
 
-Known limits: a mirror yields to clients only by waiting for its own commits. A full disk stops a copy's log start too. An ACL that the source drops goes here too, even if it had also been made by hand.
+Known limits: a mirror yields to clients only once commits take 100 ms. A full disk stops a copy's log start too. An ACL that the source drops goes here too, even if it had also been made by hand.
