@@ -64,7 +64,7 @@ The check of the last batch stays. It stops most diverged copies before they tak
     hawser-bench mirror --data /dev/shm/m --seconds 3 --rounds 3 --systems hawser --gigabytes 1.5 --rate 50000 --partitions 20000
 
 Both clusters were on one quiet machine of 32 cores, with three brokers each, or four for Kafka's 20,000 partitions. Each round copies the same source, which the live load makes longer, to a new cluster.
-Every event was read back from the copy. The host's other tenants disturbed the last row.
+Every event was read back from the copy. The window then began at 2 MiB. The host's other tenants disturbed the last row.
 
 | source | consumer, MB/s | history, MB/s | a client's p99 meanwhile, ms | median lag, ms | worst lag, ms | comparison, s | promotion, s |
 |---|---|---|---|---|---|---|---|

@@ -20,7 +20,7 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: 2 * LEAST_BYTES, quickest: Duration::MAX }
+        Self { bytes: LEAST_BYTES, quickest: Duration::MAX }
     }
 }
 
