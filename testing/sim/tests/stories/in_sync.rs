@@ -282,7 +282,7 @@ fn a_write_to_an_idle_partition_does_not_wait_for_its_turn_in_a_large_failover()
     sim.write(&truck.pack("urgent"));
 
     let waiting = idle.into_iter().filter(|&it| sim.state(it, C) == Some(InSync)).count();
-    assert!(waiting > 75, "the write waited until only {waiting} partitions were left");
+    assert!(waiting > 90, "the write waited until only {waiting} partitions were left");
     sim.run_until(|sim| idle.iter().all(|&it| sim.state(it, C) != Some(InSync)));
     assert_eq!(sim.consume(scans), ["urgent"]);
 }
