@@ -114,9 +114,11 @@ impl Command {
             | Self::ReadHeaders { .. }
             | Self::ReadPage { .. }
             | Self::FindTime { .. } => Some(WorkQueue::Reads),
-            Self::Fill { .. } | Self::Replace { .. } | Self::Mend { .. } | Self::Compact { .. } => {
-                Some(WorkQueue::Maintenance)
-            }
+            Self::Fill { .. }
+            | Self::Replace { .. }
+            | Self::Mend { .. }
+            | Self::Compact { .. }
+            | Self::Retain { compaction: Some(_), .. } => Some(WorkQueue::Maintenance),
             Self::Metadata(_) => Some(WorkQueue::Metadata),
             Self::SetTime(_)
             | Self::SetLeaderGaps { .. }

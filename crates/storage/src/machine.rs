@@ -140,7 +140,7 @@ impl Machine {
             }
             Command::Retain { replica_id, retention, compaction } => {
                 self.catalog.policies.insert(replica_id, Policy { retention, compaction });
-                self.maintenance.retainer.note_new_policy(replica_id);
+                self.maintenance.retainer.note_new_policy(&self.catalog, replica_id, out);
             }
         }
     }
@@ -239,13 +239,11 @@ impl Machine {
         }
         self.allocator.note_job(available_bytes, had_space);
         match job {
-            Job::Journal(job) if had_space => self.commits.finish(
-                job,
-                &mut self.catalog,
-                &mut self.pacer,
-                (began.instant, took),
-                out,
-            ),
+            Job::Journal(job) if had_space => {
+                let (catalog, pacer, earlier) = (&mut self.catalog, &mut self.pacer, out.len());
+                self.commits.finish(job, catalog, pacer, (began.instant, took), out);
+                out.extend(self.maintenance.free_space.usage_after(&out[earlier..], catalog));
+            }
             Job::Journal(job) => self.commits.put_off(job),
             Job::Metadata(job) => self.catalog.metadata_file.finish(job, had_space, out),
             Job::Maintenance(job) => self.maintain(began, out, |maintenance, pacer, cx| {

@@ -69,7 +69,7 @@ pub struct Maintenance {
     /// The tasks that have run out of free space since the last tick.
     resting: Vec<Task>,
     was_tick_last: bool,
-    free_space: FreeSpace,
+    pub free_space: FreeSpace,
     pub retainer: Retainer,
     pub fills: Fills,
     pub compactor: Compactor,

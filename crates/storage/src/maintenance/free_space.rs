@@ -8,6 +8,7 @@
 use hawser_model::{Offset, ReplicaId};
 
 use super::context::Context;
+use crate::catalog::Catalog;
 use crate::command::Completion;
 use crate::commits::Serial;
 use crate::fs::Space;
@@ -57,6 +58,17 @@ impl FreeSpace {
                 }
             });
         }
+    }
+
+    /// The new sizes of the replicas whose compaction is among these answers, ahead of the next tick.
+    pub fn usage_after(&self, answers: &[Completion], catalog: &Catalog) -> Option<Completion> {
+        let replicas = Vec::from_iter(answers.iter().filter_map(|answer| {
+            let Completion::Compacted { replica_id, .. } = answer else { return None };
+            Some((*replica_id, catalog.logs().get(replica_id)?.history.bytes()))
+        }));
+        let (Space { total_bytes, free_bytes }, journal_bytes) =
+            self.reported.filter(|_| !replicas.is_empty())?;
+        Some(Completion::Usage { replicas, total_bytes, free_bytes, journal_bytes })
     }
 
     pub fn report_usage(

@@ -48,9 +48,19 @@ pub struct Retainer {
 }
 
 impl Retainer {
-    /// Schedules a check of the replica for the next tick.
-    pub fn note_new_policy(&mut self, replica_id: ReplicaId) {
+    /// Says at once if the replica is worth compacting now, and schedules a check for the next tick.
+    pub fn note_new_policy(
+        &mut self,
+        catalog: &Catalog,
+        replica_id: ReplicaId,
+        out: &mut Vec<Completion>,
+    ) {
         self.schedule(replica_id, AT_ONCE);
+        if let Some(now) = self.now.filter(|_| catalog.policy(replica_id).compaction.is_some())
+            && let Some(Verdict::Now(compactable)) = self.judge(catalog, replica_id, now).pop()
+        {
+            out.push(compactable);
+        }
     }
 
     pub fn set_leader_gaps(&mut self, replica_id: ReplicaId, gaps: LeaderGaps) {
@@ -124,6 +134,7 @@ impl Retainer {
         }
     }
 
+    /// The verdict on expiry, and then any on compaction.
     fn judge(&mut self, catalog: &Catalog, replica_id: ReplicaId, now: ClusterNow) -> Vec<Verdict> {
         let Some(log) = catalog.logs().get(&replica_id) else { return Vec::new() };
         let written_by = self.written_by.get(&replica_id).copied();

@@ -112,6 +112,25 @@ fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
 }
 
 #[test]
+fn a_compacted_logs_size_is_reported_without_waiting_for_a_tick() {
+    let (mut rig, end) = holding(&long_log());
+    let last_size = |rig: &mut Rig| {
+        let sizes = rig.take(|it| match it {
+            Completion::Usage { replicas, .. } => replicas.first().map(|&(_, bytes)| bytes),
+            _ => None,
+        });
+        *sizes.last().unwrap()
+    };
+    rig.pass(Duration::from_secs(1));
+    let before = last_size(&mut rig);
+
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
+    rig.run();
+
+    assert!(last_size(&mut rig) < before / 10);
+}
+
+#[test]
 fn a_purge_keeps_the_last_record_though_it_is_a_tombstone() {
     let cases: [(&[&str], &[&str]); 3] = [
         (&["a=1", "b=1", "a", "b"], &["b"]),

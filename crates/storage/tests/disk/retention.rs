@@ -254,6 +254,25 @@ fn nothing_beyond_a_gap_is_found_worth_compacting() {
 }
 
 #[test]
+fn a_log_is_found_worth_compacting_as_soon_as_its_policy_changes() {
+    let retention = Retention { segment_age: SECOND, ..FOR_EVER };
+    let (mut rig, age) = (retaining(retention), Duration::ZERO);
+    let compaction =
+        Compaction { min_age: age, max_age: SECOND, tombstone_age: age, dirty_thousandths: 0 };
+    append_at(&mut rig, 0, 0, 0);
+    rig.pass(5 * SECOND);
+
+    rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction: Some(compaction) });
+    rig.run();
+
+    let goals = rig.take(|it| match it {
+        Completion::Compactable { before, .. } => Some(before.get()),
+        _ => None,
+    });
+    assert_eq!(goals, [1]);
+}
+
+#[test]
 fn retention_by_size_keeps_at_least_that_size() {
     let mut rig = retaining(Retention { bytes: Some(10_000), segment_bytes: 3000, ..FOR_EVER });
     rig.append(0..100);
