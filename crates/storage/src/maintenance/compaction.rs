@@ -33,7 +33,6 @@ use crate::command::{Compacted, CompactionOrder, Completion};
 use crate::commits::{Request, Serial};
 use crate::files::Files;
 use crate::frame::Key;
-use crate::fs::Access;
 use crate::name::Name;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
@@ -202,7 +201,7 @@ impl Compactor {
             _ => {
                 let walk = Walk::plan(log, replica_id, pass.next..pass.stop(), cx.piece_bytes);
                 let Some(mut walk) = walk else { return self.abandon(cx) };
-                (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
+                (walk.reads_ahead, walk.cursor) = (true, pass.cursor);
                 Step::Read(Some(Box::new(walk)))
             }
         };
