@@ -33,6 +33,7 @@ use crate::command::{Compacted, CompactionOrder, Completion};
 use crate::commits::{Request, Serial};
 use crate::files::Files;
 use crate::frame::Key;
+use crate::fs::Access;
 use crate::name::Name;
 use crate::pacer::Cost;
 use crate::policy::SegmentLimits;
@@ -422,6 +423,7 @@ impl Pass {
             self.replica_id,
             segment,
             &self.kept[..count],
+            Access::Direct,
         )?;
         self.kept.drain(..count);
         let written_bytes = grown.sorted.bytes - segment.sorted.bytes;

@@ -81,7 +81,7 @@ pub enum Job {
     /// Brings a piece of a journal file into the page cache, unless the file `is_cached` already.
     Read { file: JournalId, bytes: Range<u64>, end: u64, is_cached: bool },
     /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
-    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
+    Copy { segment: Segment, walk: Box<Walk>, access: Access, sorted: Sorted },
 }
 
 impl Sorter {
@@ -265,7 +265,10 @@ impl Pass {
             {
                 walk.purpose = Purpose::Sorting(self.before);
                 let walk = Box::new(walk);
-                return Some(Job::Copy { segment, walk, sorted: segment.sorted });
+                // Consumers that lag are likely to read what has just been sorted, but only a leader's.
+                let is_read = !cx.commits.uncached.contains(replica_id);
+                let access = if is_read { Access::Buffered } else { Access::Direct };
+                return Some(Job::Copy { segment, walk, access, sorted: segment.sorted });
             }
             // Nothing of the segment is left to copy.
             let sorted = Sorted { end: segment.end, ..segment.sorted };
@@ -288,10 +291,16 @@ impl Job {
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
             }
-            Self::Copy { segment, walk, sorted } => {
+            Self::Copy { segment, walk, access, sorted } => {
                 let batches = walk.collect(files)?;
-                let grown =
-                    segment_file::append(&files.folder, grant, walk.replica_id, segment, &batches)?;
+                let grown = segment_file::append(
+                    &files.folder,
+                    grant,
+                    walk.replica_id,
+                    segment,
+                    &batches,
+                    *access,
+                )?;
                 *sorted = Sorted { end: walk.range.start, ..grown };
                 Ok(Cost::of_write(walk.bytes))
             }
