@@ -21,7 +21,7 @@ use crate::checkpoint::CheckpointFiles;
 use crate::command::SavedMetadata;
 use crate::folder::{Folder, Label};
 use crate::frame::Key;
-use crate::fs::{Access, BLOCK, FileSystem};
+use crate::fs::{BLOCK, FileSystem};
 use crate::journal::{OpenFile, Size, Uncached};
 pub use crate::name::{CHECKPOINT_FILES, FileId, JournalId};
 use crate::opening::Owner;
@@ -91,14 +91,8 @@ impl Import {
         batches: &[Batch],
         end: Offset,
     ) -> io::Result<Segment> {
-        segment.sorted = segment_file::append(
-            &self.folder,
-            Grant::RECOVERY,
-            replica_id,
-            &segment,
-            batches,
-            Access::Direct,
-        )?;
+        segment.sorted =
+            segment_file::append(&self.folder, Grant::RECOVERY, replica_id, &segment, batches)?;
         batches.iter().for_each(|batch| segment.note(&batch.header, batch.size() as u64));
         Ok(segment.ending_at(end))
     }

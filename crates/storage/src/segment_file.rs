@@ -21,24 +21,23 @@ use crate::fs::{Access, BLOCK, BLOCK_BYTES, File};
 use crate::name::Name;
 use crate::record::Entry;
 use crate::reserve::Grant;
-use crate::segment::{Segment, Sorted};
+use crate::segment::{Origin, Segment, Sorted};
 
 const LEAST_DIRECT_BYTES: u64 = 256 << 10;
 
-/// Writes and fsyncs batches at the end of the file, and returns its new state. With direct `access` they
-/// do not stay in the page cache.
+/// Writes and fsyncs batches at the end of the file, and returns its new state.
 pub fn append(
     folder: &Folder,
     grant: Grant,
     replica_id: ReplicaId,
     segment: &Segment,
     batches: &[Batch],
-    access: Access,
 ) -> io::Result<Sorted> {
     let (name, position) = (segment.name(replica_id), segment.sorted.bytes);
     let (frames, sorted) = encode(folder.salt(name), segment, batches);
     if !frames.is_empty() {
-        let is_cached = access == Access::Buffered;
+        // Consumers that lag are likely to read what has just been sorted, but not old history.
+        let is_cached = segment.origin == Origin::Append;
         let write = |file: &dyn File| match is_cached {
             true => file.write_at(position, &frames),
             false => write_past_cache(folder, (name, file), position, &frames, LEAST_DIRECT_BYTES),

@@ -25,7 +25,7 @@ use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES};
 use crate::catalog::{Catalog, Corruption, Log, Lost, Site, Source};
 use crate::files::Files;
 use crate::frame::{Frame, Scanner, Step, Stretch};
-use crate::fs::{Access, File};
+use crate::fs::Access;
 use crate::journal::Run;
 use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::record::Entry;
@@ -43,8 +43,6 @@ pub struct Walk {
     pub range: Range<Offset>,
     /// How segments' files are read, and those of the journal's large runs that are not cached.
     pub access: Access,
-    /// Whether the kernel is asked to read as much again, for the next walk.
-    pub reads_ahead: bool,
     /// The walk stops before exceeding this many bytes, but goes through at least one batch.
     max_bytes: u64,
     /// Batches with no record this late are passed over.
@@ -124,7 +122,6 @@ impl Walk {
             sources,
             range,
             access: Access::Buffered,
-            reads_ahead: false,
             max_bytes,
             earliest: BEFORE_ALL_TIME,
             purpose: Purpose::Reading,
@@ -256,11 +253,6 @@ impl Walker<'_> {
         let flow = self.walk_stretch(&mut scanner, &mut rest, end, Site::Segment(segment.id))?;
         let (low, offset) = (rest.bytes.start, rest.offsets.start);
         self.walk.cursor = Some(Cursor { low, high: low, offset, ..cursor });
-        let ahead = low..bytes.min(low + self.bytes_ahead());
-        if let Some(file) = scanner.file.filter(|it| !ahead.is_empty() && !is_cached(&**it, &ahead))
-        {
-            file.prefetch(ahead);
-        }
         if flow.is_continue() {
             self.pass(end); // Compaction may have left no batch for the last offsets.
         }
@@ -418,15 +410,17 @@ impl Walker<'_> {
             return Ok(scanner);
         };
         let is_large = |run: &Run| run.bytes() >= self.files.options.large_run_bytes;
-        let is_cached = |run: &Run| is_cached(&**file, &run.stretch.bytes);
+        // A page that is looked for is then read, so one says too little.
+        let is_cached = |run: &Run| {
+            (1..4).all(|n| file.is_cached(run.stretch.bytes.start + n * run.bytes() / 4))
+        };
         if let Some(first) = runs.first().filter(|it| is_large(it))
             && self.walk.access == Access::Direct
         {
             return if is_cached(first) { Ok(scanner) } else { open(Access::Direct) };
         }
         for run @ Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
-            if bytes >= self.walk.bytes_left() + self.bytes_ahead() || stretch.offsets.start >= end
-            {
+            if bytes >= self.walk.bytes_left() || stretch.offsets.start >= end {
                 break;
             } else if !(is_large(run) && is_cached(run)) {
                 file.prefetch(stretch.bytes.clone());
@@ -434,11 +428,6 @@ impl Walker<'_> {
             bytes += run.bytes();
         }
         Ok(scanner)
-    }
-
-    /// What the next walk will read, with the frames' headers.
-    fn bytes_ahead(&self) -> u64 {
-        if self.walk.reads_ahead { self.walk.max_bytes + self.walk.max_bytes / 8 } else { 0 }
     }
 
     /// The replica's runs in one journal file. `None` while the file's index is being rebuilt.
@@ -578,9 +567,4 @@ impl Walker<'_> {
     fn next(&self) -> Offset {
         self.walk.range.start
     }
-}
-
-/// A page that is looked for is then read, so one says too little.
-fn is_cached(file: &dyn File, bytes: &Range<u64>) -> bool {
-    (1..4).all(|n| file.is_cached(bytes.start + n * (bytes.end - bytes.start) / 4))
 }

@@ -34,10 +34,6 @@ impl Uncached {
         _ = if is_cached { replicas.remove(&replica_id) } else { replicas.insert(replica_id) };
     }
 
-    pub fn contains(&self, replica_id: ReplicaId) -> bool {
-        self.replicas.contains(&replica_id)
-    }
-
     /// The whole blocks of a group commit that need not be cached, in order.
     pub(super) fn blocks(&self, records: &[Record], mut frames: &[Range<u64>]) -> Vec<Range<u64>> {
         let mut found = Vec::<Range<u64>>::new();

@@ -202,7 +202,7 @@ impl Compactor {
             _ => {
                 let walk = Walk::plan(log, replica_id, pass.next..pass.stop(), cx.piece_bytes);
                 let Some(mut walk) = walk else { return self.abandon(cx) };
-                (walk.reads_ahead, walk.cursor) = (true, pass.cursor);
+                (walk.access, walk.cursor) = (Access::Direct, pass.cursor);
                 Step::Read(Some(Box::new(walk)))
             }
         };
@@ -423,7 +423,6 @@ impl Pass {
             self.replica_id,
             segment,
             &self.kept[..count],
-            Access::Direct,
         )?;
         self.kept.drain(..count);
         let written_bytes = grown.sorted.bytes - segment.sorted.bytes;

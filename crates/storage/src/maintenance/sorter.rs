@@ -81,7 +81,7 @@ pub enum Job {
     /// Brings a piece of a journal file into the page cache, unless the file `is_cached` already.
     Read { file: JournalId, bytes: Range<u64>, end: u64, is_cached: bool },
     /// Appends the walk's batches to the segment's file. Afterwards `sorted` describes that file.
-    Copy { segment: Segment, walk: Box<Walk>, access: Access, sorted: Sorted },
+    Copy { segment: Segment, walk: Box<Walk>, sorted: Sorted },
 }
 
 impl Sorter {
@@ -265,10 +265,7 @@ impl Pass {
             {
                 walk.purpose = Purpose::Sorting(self.before);
                 let walk = Box::new(walk);
-                // Consumers that lag are likely to read what has just been sorted, but only a leader's.
-                let is_read = !cx.commits.uncached.contains(replica_id);
-                let access = if is_read { Access::Buffered } else { Access::Direct };
-                return Some(Job::Copy { segment, walk, access, sorted: segment.sorted });
+                return Some(Job::Copy { segment, walk, sorted: segment.sorted });
             }
             // Nothing of the segment is left to copy.
             let sorted = Sorted { end: segment.end, ..segment.sorted };
@@ -291,16 +288,10 @@ impl Job {
                 }
                 Ok(Cost::of_read(scanner.bytes(bytes.clone())?.len() as u64))
             }
-            Self::Copy { segment, walk, access, sorted } => {
+            Self::Copy { segment, walk, sorted } => {
                 let batches = walk.collect(files)?;
-                let grown = segment_file::append(
-                    &files.folder,
-                    grant,
-                    walk.replica_id,
-                    segment,
-                    &batches,
-                    *access,
-                )?;
+                let grown =
+                    segment_file::append(&files.folder, grant, walk.replica_id, segment, &batches)?;
                 *sorted = Sorted { end: walk.range.start, ..grown };
                 Ok(Cost::of_write(walk.bytes))
             }

@@ -142,7 +142,6 @@ impl Read {
         }
         (walk.cursor, walk.bytes) = (self.cursor, self.bytes);
         walk.access = if self.is_for_client() { Access::Buffered } else { Access::Direct };
-        walk.reads_ahead = self.is_for_client() && self.is_sequel;
         Some(walk)
     }
 

@@ -119,13 +119,6 @@ impl Keys {
         self.superseded.contains(offset.get())
     }
 
-    /// Whether any record at these offsets is superseded.
-    pub fn supersedes_any(&self, offsets: Range<Offset>) -> bool {
-        let mut superseded = self.superseded.iter();
-        superseded.advance_to(offsets.start.get());
-        superseded.next().is_some_and(|first| first < offsets.end.get())
-    }
-
     /// The first offset from this one on that is not a superseded record's.
     pub fn next_not_superseded(&self, from: Offset) -> Offset {
         let mut superseded = self.superseded.iter();

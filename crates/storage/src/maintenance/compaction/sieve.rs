@@ -30,8 +30,6 @@ pub struct Sieve {
     purge_before: Offset,
     /// The offset of the last record that [`Self::note_keys`] has seen.
     last_record: Option<Offset>,
-    /// Whether [`Self::note_keys`] has seen a tombstone.
-    has_noted_tombstone: bool,
     pub open: OpenTransactions,
     /// Whether a tombstone or marker has been kept that a later pass could purge.
     pub has_tombstones: bool,
@@ -60,7 +58,6 @@ impl Sieve {
             noted_from: order.dirty.start,
             purge_before: order.purge_before,
             last_record: None,
-            has_noted_tombstone: false,
             open: OpenTransactions::default(),
             has_tombstones: false,
             decoded_bytes: 0,
@@ -76,7 +73,6 @@ impl Sieve {
         let keys = records.iter().filter_map(|record| {
             self.decoded_bytes += record.encoded.len();
             self.last_record = self.last_record.max(Some(record.offset));
-            self.has_noted_tombstone |= record.value.is_none();
             Some((record.key.filter(|_| is_noted)?, record.offset))
         });
         self.keys.note(keys, most_keys);
@@ -119,9 +115,6 @@ impl Sieve {
 
     fn sift_records(&mut self, batch: &Batch, is_last: bool) -> Option<Batch> {
         let is_aborted = self.is_aborted(batch);
-        if !is_aborted && self.stays_whole(batch) {
-            return Some(batch.clone());
-        }
         let mut is_empty = true;
         let sifted = batch.retain(|record| {
             self.decoded_bytes += record.encoded.len();
@@ -134,14 +127,6 @@ impl Sieve {
             // A batch that cannot be decoded is kept whole, unless it was aborted.
             Err(_) => (is_last || !is_aborted).then(|| batch.clone()),
         }
-    }
-
-    /// Whether all its records are known to be kept, so that it need not be decoded again.
-    fn stays_whole(&self, batch: &Batch) -> bool {
-        batch.header.base >= self.noted_from.max(self.purge_before)
-            && (self.has_tombstones || !self.has_noted_tombstone)
-            && !batch.is_empty()
-            && !self.keys.supersedes_any(batch.header.base..batch.header.end())
     }
 
     /// A record without a key is from before the topic was compacted, and nothing replaces it.
