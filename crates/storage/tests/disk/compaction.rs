@@ -2,6 +2,7 @@
 
 mod leaps;
 mod many_keys;
+mod sizes;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -109,25 +110,6 @@ fn only_each_keys_last_record_is_left_and_nothing_beyond_the_order_counts() {
         assert_eq!(done, Some(Compacted { before: Offset::new(6), has_tombstones: true }));
         assert_eq!(contents(&mut rig, end), ["b=1", "a=3", "c", "b=2"]);
     }
-}
-
-#[test]
-fn a_compacted_logs_size_is_reported_without_waiting_for_a_tick() {
-    let (mut rig, end) = holding(&long_log());
-    let last_size = |rig: &mut Rig| {
-        let sizes = rig.take(|it| match it {
-            Completion::Usage { replicas, .. } => replicas.first().map(|&(_, bytes)| bytes),
-            _ => None,
-        });
-        *sizes.last().unwrap()
-    };
-    rig.pass(Duration::from_secs(1));
-    let before = last_size(&mut rig);
-
-    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..end, 0) });
-    rig.run();
-
-    assert!(last_size(&mut rig) < before / 10);
 }
 
 #[test]
