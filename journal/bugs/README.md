@@ -500,6 +500,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
+- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)

@@ -100,6 +100,14 @@ fn distant_replicas_are_not_taken_for_overload() {
     assert!(Rig::flooded(50e6, 220 * MS).run_for(Duration::from_secs(5)) > 0.95);
 }
 
+/// Open: `journal/bugs/slow-commits-starve-busy-producers.md`.
+#[test]
+#[should_panic(expected = "of what it can take")]
+fn commits_that_are_slow_whatever_the_window_do_not_cost_throughput() {
+    let used = Rig::flooded(50e6, 400 * MS).run_for(Duration::from_secs(5));
+    assert!(used > 0.8, "the cluster gets {used:.2} of what it can take");
+}
+
 #[test]
 fn a_connection_that_asks_for_much_in_small_writes_is_not_light() {
     let (mut rig, mut busy) = (Rig::flooded(10e6, 5 * MS), Account::default());
