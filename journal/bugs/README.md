@@ -505,4 +505,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
+- [Of five controllers, a salvage can race an election, and the metadata forks](salvage-races-an-election.md)
 - [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)

@@ -49,6 +49,14 @@ impl Sim {
         Some(latest.machine.overview()?.status)
     }
 
+    /// A running controller whose metadata goes beyond this index, whether or not it has published that.
+    pub fn controller_beyond(&self, index: u64) -> Option<NodeId> {
+        self.nodes().find(|node| {
+            let role = self.nodes[node].process.as_ref().and_then(|it| it.controller.as_ref());
+            role.is_some_and(|it| it.machine.cluster().position.index > index)
+        })
+    }
+
     /// Those that a running controller's log names as missing.
     pub fn awaited_controllers(&self) -> BTreeSet<NodeId> {
         let roles = self.nodes.values().filter_map(|it| it.process.as_ref()?.controller.as_ref());

@@ -124,3 +124,39 @@ fn one_command_gives_up_a_cluster_that_emptied_controllers_founded_with_an_empti
     sim.write(&Parcel::plain(scans, "after"));
     assert_eq!(sim.consume(scans), ["before", "after"]);
 }
+
+/// See `journal/bugs/salvage-races-an-election.md`.
+#[test]
+#[should_panic = "another history"]
+fn a_salvage_that_an_election_has_overtaken_is_given_up() {
+    (0..6).for_each(overtake_a_salvage);
+}
+
+/// Whether the salvage or the election gets the later term is drawn, and each restart draws afresh.
+fn overtake_a_salvage(restarts: usize) {
+    let mut sim = Sim::with(Setup { controllers: 5, ..Setup::default() });
+    for _ in 0..restarts {
+        sim.kill(A, Blackout);
+        start_all(&mut sim);
+        sim.run_for(seconds(5));
+    }
+    sim.create_partition([A, B, C]);
+    sim.run_for(seconds(3));
+    lose(&mut sim, &CONTROLLERS);
+    let is_among_emptied = |it: &Packet| [it.from, it.to].iter().all(|it| CONTROLLERS.contains(it));
+    let apart = sim.lose(is_among_emptied);
+    sim.lose(move |it| is_among_emptied(it) && [it.from, it.to].contains(&CONTROLLERS[2]));
+    start_all(&mut sim);
+    let last = sim.cluster().position.index;
+    sim.run_until(|sim| sim.controller_beyond(last + 1000).is_some());
+    let salvager = sim.controller_beyond(last + 1000).unwrap();
+    sim.lose(move |it| [it.from, it.to].contains(&salvager));
+    sim.clear(apart);
+    assert!(carries_on(&mut sim));
+    let billing = create_billing(&mut sim);
+
+    sim.clear_all();
+
+    sim.run_for(seconds(20));
+    assert_whole(&mut sim, billing);
+}
