@@ -363,6 +363,10 @@ impl Broker {
 /// The controller's side of the step.
 impl Broker {
     fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
+        if matches!(message, FromController::Changes { .. }) && !self.replicas.is_settled() {
+            // A leader that is about to step down first sends its last batches.
+            self.settle();
+        }
         let Shared { view, out, controller } = &mut self.shared;
         let (own, own_boot) = (view.config.id, view.config.boot);
         let logs = view.cluster.metadata_log_id().zip(message.metadata_log_id());

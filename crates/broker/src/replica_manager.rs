@@ -12,6 +12,7 @@ mod agenda;
 mod assigning;
 mod chores;
 mod disk_events;
+mod hand_overs;
 mod mending;
 mod paging;
 mod passed_over;
@@ -54,6 +55,8 @@ use crate::view::View;
 use crate::waiter::{InDoubt, Outcome, ReplicaTask, Waiter};
 use crate::workers::Workers;
 use agenda::Agenda;
+pub use hand_overs::LONGEST_WAIT as LONGEST_HAND_OVER;
+use hand_overs::Succession;
 use passed_over::PassedOver;
 use reports::Reports;
 use settling::Settled;
@@ -69,6 +72,7 @@ pub struct ReplicaManager {
     /// The replicas that wait for a later step to be reconciled with the metadata.
     unreconciled: VecDeque<(PartitionId, ReplicaId)>,
     pub has_more_to_attach: bool,
+    successions: BTreeMap<ReplicaId, Succession>,
     passed_over: PassedOver,
     disks: Disks,
     feeds: Feeds,
@@ -256,6 +260,10 @@ impl ReplicaManager {
     pub fn take_pull(&mut self, env: &mut Env, from: NodeId, pull: Pull) {
         if self.feeds.take_pull(env, &mut self.replicas, from, pull) {
             self.confirmations.recheck();
+            let successors = self.ended_successions();
+            if !successors.is_empty() {
+                self.take_metadata(env, successors);
+            }
         }
     }
 

@@ -42,6 +42,7 @@ pub struct Hosted {
     pub replica: LocalReplica,
     pub slot: DiskSlot,
     pub waits: CommitWaits,
+    /// For a replica that does not lead: when it was last assigned its role.
     pub leading_since: Instant,
     /// The replica's size on disk.
     pub bytes: u64,

@@ -6,8 +6,9 @@
 //! metadata has never known is *set aside*: its files are left as they are, and it is taken back if
 //! the metadata comes to list it.
 //!
-//! A replica that has a role always has the one in the metadata. Those that are new, or whose disk has
-//! just been attached, get theirs a slice in each step, and do nothing until then.
+//! A replica that has a role has the one in the metadata, unless it has been elected and waits to lead.
+//! Those that are new, or whose disk has just been attached, get theirs a slice in each step, and do
+//! nothing until then.
 
 use std::collections::VecDeque;
 use std::collections::btree_map::Entry;
@@ -179,6 +180,9 @@ impl ReplicaManager {
             env.out.set_timer(view.now() + LEAD_AFTER, ReplicaTask::Lead(id, replica_id));
             return;
         }
+        if self.awaits_former_leader(env, (id, partition), replica_id) {
+            return;
+        }
         self.reports.set_offline(env, replica_id, partition.leader.is_none());
 
         let hosted = self.replicas.edit_or_add(replica_id, || {
@@ -271,6 +275,7 @@ impl ReplicaManager {
         self.reports.set_offline(env, replica_id, false);
         self.changed_partitions.push(hosted.replica.partition);
         self.backfills.forget(replica_id);
+        self.successions.remove(&replica_id);
         self.tier.follow(env, replica_id, None);
         if let Some((leader, followed, _)) = hosted.replica.following() {
             let latest = env.view.cluster.partition(hosted.replica.partition).map(|now| now.epoch);

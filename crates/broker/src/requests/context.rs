@@ -143,6 +143,10 @@ impl Context<'_> {
         Ok(self.leading(named.partition)?.replica_id)
     }
 
+    pub fn awaits_successor(&self, partition: &Partition) -> bool {
+        self.replicas.awaits_successor(self.view, partition)
+    }
+
     pub fn takes_records(&self, leading: Leading, bytes: usize) -> Result<(), ErrorCode> {
         self.replicas.takes_records(leading, bytes)
     }

@@ -41,6 +41,7 @@ use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
 use crate::event::{ConnectionId, Effect};
 use crate::metrics::Counters;
+use crate::replica_manager::LONGEST_HAND_OVER;
 use crate::waiter::Outcome;
 
 /// Some clients send a timeout of zero with `acks=0` or `acks=1`, expecting no wait at all.
@@ -48,6 +49,9 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a batch that waits for a page of the archive is judged again.
 const PAGE_PAUSE: Duration = Duration::from_millis(10);
+
+/// How often a refusal that waits for the new leader is judged again.
+const SUCCESSOR_PAUSE: Duration = Duration::from_millis(3);
 
 /// How long the refusal of a write that may be late is held back, if it is answered at all. A lookup
 /// that the same election has set off then waits behind it, and does not cross the closure.
@@ -163,7 +167,8 @@ impl Producers {
                 }
                 Err(refusal) => Ok(self.fail(refusal)),
             };
-            let stage = stage.unwrap_or_else(|code| self.refuse(cx, &origin, code));
+            let mut stage = stage.unwrap_or_else(|code| self.refuse(cx, &origin, code));
+            await_successor(cx, place, &origin, &mut stage);
             (origin, stage)
         };
         let batches = partitions.into_iter().enumerate().map(begin).collect();
@@ -247,7 +252,12 @@ impl Producers {
                     is_retry && is_old && leading.is_some_and(|it| it.leader.is_cut_off());
                 Err(doubt.code())
             }
-            (refused @ Stage::Done(_), Outcome::Due) => Ok(refused),
+            (mut refused @ Stage::Done(_), Outcome::Due) => {
+                if cx.view.now() + request.timeout < request.deadline + LONGEST_HAND_OVER {
+                    await_successor(cx, place, origin, &mut refused);
+                }
+                Ok(refused)
+            }
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
         request.batches[place].1 = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
@@ -374,6 +384,19 @@ impl Producers {
     fn fail(&mut self, refusal: Refusal) -> Stage {
         self.counters.batches_refused += 1;
         Stage::Done(Err(refusal))
+    }
+}
+
+/// Holds back a refusal during a hand-over, until it can name a new leader that will take the batch.
+fn await_successor(cx: &mut Context, place: usize, origin: &Origin, stage: &mut Stage) {
+    if let Stage::Done(Err(refusal)) = stage
+        && refusal.code == ErrorCode::NotLeaderOrFollower
+        && let Ok(named) = cx.view.find(&origin.topic, origin.index)
+    {
+        refusal.leader = cx.view.hint(named.partition, refusal.code, origin.listener);
+        if cx.awaits_successor(named.partition) {
+            cx.sleep(place, SUCCESSOR_PAUSE);
+        }
     }
 }
 

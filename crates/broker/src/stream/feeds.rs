@@ -149,6 +149,11 @@ impl Feeds {
         true
     }
 
+    /// Whether this broker's replica has asked to follow one that does not lead yet.
+    pub fn has_parked(&self, (node, replica_id): (NodeId, ReplicaId)) -> bool {
+        self.streams.get(&node).is_some_and(|it| it.parked.contains_key(&replica_id))
+    }
+
     pub fn retry_parked_follows(&mut self, cluster: &Cluster, replicas: &mut Replicas) {
         for stream in self.streams.values_mut() {
             for (replica_id, (attempt, follow)) in std::mem::take(&mut stream.parked) {

@@ -160,6 +160,13 @@ impl Subscription {
                     if log.is_in_memory(self.next) { Some(Pending::Records) } else { jump };
                 pending.filter(|_| electable || self.unsynced_bytes < LEARNER_WINDOW_BYTES)
             }
+            // The former leader's producers are waiting to hear of this commit.
+            Stage::Streaming
+                if self.last_sent.0 < self.epoch_start
+                    && self.epoch_start <= log.committed().min(self.next) =>
+            {
+                Some(Pending::Records)
+            }
             Stage::Streaming => {
                 let has_moved = self.last_sent.0 < log.committed().min(self.next)
                     || self.last_sent.1 < log.start();

@@ -16,6 +16,7 @@ mod disks;
 mod empty_aborts;
 mod forgery;
 mod groups;
+mod hand_overs;
 mod histories;
 mod hovering;
 mod in_sync;
