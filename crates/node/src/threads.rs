@@ -69,6 +69,15 @@ pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)
 }
 
+/// Like [`spawn_event_loop`], but while cores are scarce the thread gets a tenth of what any other does.
+pub fn spawn_background_event_loop(name: &str) -> Result<Handle> {
+    const NICENESS: i32 = 10;
+    let handle = spawn_event_loop(name)?;
+    // On Linux each thread has its own, and may always raise it.
+    handle.spawn(async { rustix::process::nice(NICENESS) });
+    Ok(handle)
+}
+
 /// Like [`spawn_event_loop`], but whenever the thread runs out of work it sleeps as `rest` says, so
 /// that work arrives in batches.
 pub fn spawn_resting_event_loop(name: &str, rest: Rest) -> Result<Handle> {
@@ -100,4 +109,19 @@ fn run_apart(name: &str, runtime: Runtime) -> Result<Handle> {
     let thread = std::thread::Builder::new().name(name.to_owned());
     thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_background_thread_gives_way_to_others() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let before = niceness();
+        let asked = spawn_background_event_loop("test").unwrap().spawn(async move { niceness() });
+
+        assert_eq!(event_loop().unwrap().block_on(asked).unwrap(), 19.min(before + 10));
+        assert_eq!(niceness(), before);
+    }
 }

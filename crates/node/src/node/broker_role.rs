@@ -41,7 +41,8 @@ impl BrokerThreads {
         let other_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
         Ok(Self {
             broker: IoThreads::new(home, other_cores.min(settings.network_threads as usize), rest),
-            bulk: threads::spawn_event_loop("bulk")?,
+            // Every chunk passes through it, so the disks' threads slow down with it.
+            bulk: threads::spawn_background_event_loop("bulk")?,
             crowd,
         })
     }
