@@ -12,6 +12,7 @@
 
 mod budget;
 mod governor;
+mod noise;
 mod spacing;
 #[cfg(test)]
 mod tests;
@@ -307,7 +308,7 @@ impl Schedule {
             self.spacing.end_interval(
                 &past,
                 std::mem::take(&mut self.disks).max(1),
-                self.governor.is_contended(),
+                &self.governor,
             );
         }
     }

@@ -5,11 +5,9 @@
 //! sets no ceiling: it always tries for more, gently where it last met a delay and quickly elsewhere.
 //! Each time that it meets the limit in the same place, it takes longer over the next try.
 //!
-//! Every machine also has delays that background work does not cause. Only an experiment tells the
-//! two apart, so delays that recur are answered in steps: a small cut, then half, then all. Delays
-//! that outlast all three are *noise*, as are slight ones that return before the rate has risen again.
-//! The cuts are then undone, and such delays are ignored for a while. So are delays that come while
-//! there is no background work, or the device is given far less than it has lately carried.
+//! Every machine also has delays that background work does not cause, its [`Noise`]. Longer ones that
+//! recur are answered in steps: a small cut, then half, then all. Only grave ones are answered while
+//! the device is given far less than it has lately carried.
 //!
 //! # Invariant
 //!
@@ -21,28 +19,14 @@ use std::time::Duration;
 use hawser_model::Instant;
 
 use super::budget::{Budget, Class, Usage};
+use super::noise::{GRAVE, Noise};
 
 /// How often the rates are adjusted.
 pub const INTERVAL: Duration = Duration::from_millis(100);
 /// How long after a live write another is expected.
 const LIVE_FOR: Duration = Duration::from_secs(1);
-/// A machine is jittery if so many of the last thirty intervals had a long delay that led to no cut.
-const JITTERY_INTERVALS: u32 = 2;
-const LONG_DELAY: Duration = Duration::from_millis(6);
-/// A delay that nobody minds.
-const HARMLESS: Duration = Duration::from_millis(3);
-/// Longer delays are never put down to noise.
-const LONGEST_NOISE: Duration = Duration::from_millis(40);
-/// Delays up to this are put down to noise on weaker evidence.
-const SLIGHT: Duration = Duration::from_millis(15);
-/// Two of these in a row are answered however jittery the machine is.
-const GRAVE: Duration = Duration::from_millis(28);
-/// Noise beyond this is not remembered in full.
-const MOST_NOISE: Duration = Duration::from_millis(20);
-/// No delay is noise while live writes take this share of all that was carried before the cuts.
-const CROWDED: f64 = 0.85;
-/// The share of the noise that is remembered from one interval to the next: half, after three seconds.
-const NOISE_KEPT: f64 = 0.977;
+/// A delay that exceeds the noise by less than this earns only a first cut.
+const SLIGHT: Duration = Duration::from_millis(12);
 /// The first cut leaves this share of what was carried. The rest absorbs bursts.
 const FIRST_CUT: f64 = 0.91;
 /// Delays that come back within this many intervals are answered with the next step.
@@ -84,22 +68,19 @@ pub struct Governor {
     live_until: Instant,
     live_bytes_per_s: f64,
     /// The delays of the last intervals, the latest first, as far as no cut has answered them.
-    delays: [Duration; 3],
-    /// A bit for each recent interval, the latest lowest, that had a long delay but no first cut.
-    long_delays: u32,
+    delays: [Duration; 2],
     /// Whether the last interval that had a measurement had a delay that matters.
     is_delaying: bool,
-    noise: Duration,
-    /// The cuts in a row so far, and the intervals since the last.
-    cuts: u32,
+    noise: Noise,
+    /// The intervals since the last cut.
     since_cut: u32,
 }
 
 struct Lane {
     budget: Budget,
     first_bytes_per_s: f64,
-    /// The budget's total before the cuts in a row began.
-    uncut_bytes_per_s: Option<f64>,
+    /// The cuts in a row so far.
+    cuts: u32,
     used_bytes_per_s: f64,
     /// With the live writes, over about a second. The limit is at least that, whatever a pause suggests.
     carried_bytes_per_s: f64,
@@ -128,11 +109,11 @@ impl Governor {
         let lanes = first_bytes_per_s.map(|first_bytes_per_s| Lane {
             budget: Budget::new(first_bytes_per_s),
             first_bytes_per_s,
-            uncut_bytes_per_s: None,
             used_bytes_per_s: 0.0,
             carried_bytes_per_s: 0.0,
             most_carried_bytes_per_s: 0.0,
             patience: 1,
+            cuts: 0,
             safe_bytes_per_s: None,
             ample_intervals: INTERVALS_TO_FORGET,
         });
@@ -142,10 +123,8 @@ impl Governor {
             live_until: Instant::default(),
             live_bytes_per_s: 0.0,
             delays: Default::default(),
-            long_delays: 0,
             is_delaying: false,
-            noise: Duration::ZERO,
-            cuts: 0,
+            noise: Noise::default(),
             since_cut: INTERVALS_TO_ESCALATE,
         }
     }
@@ -179,6 +158,12 @@ impl Governor {
     /// Whether live writes have lately been delayed again and again.
     pub fn is_strained(&self) -> bool {
         self.since_cut < INTERVALS_TO_ESCALATE
+    }
+
+    /// Whether delays go on although a further cut of the writes would take nothing from a repair.
+    pub fn has_cut_in_vain(&self) -> bool {
+        let spare = self.lanes[Direction::In as usize].budget.spare_bytes_per_s();
+        self.is_strained() && spare <= Class::Repair.least_bytes_per_s()
     }
 
     /// Whether background work is searching for a limit that it has lately met.
@@ -240,12 +225,12 @@ impl Governor {
             std::mem::replace(&mut self.interval, Interval { start: now, ..Interval::default() });
         let rate = |bytes: u64| bytes as f64 / length.as_secs_f64();
         let passed = length.div_duration_f64(INTERVAL) as u32;
+        let tolerated = self.noise.tolerated();
         // Live writes that are held up have not become fewer.
-        let is_held_up = past.delay > Some(HARMLESS + self.noise);
+        let is_held_up = past.delay > Some(tolerated);
         let least_live = if is_held_up { self.live_bytes_per_s } else { 0.0 };
         self.live_bytes_per_s =
             rate(past.live_bytes).midpoint(self.live_bytes_per_s).max(least_live * FIRST_CUT);
-        self.noise = self.noise.mul_f64(NOISE_KEPT.powf(passed.into()));
         let usages = self.lanes.each_mut().map(|lane| {
             let usage = lane.budget.end_interval();
             lane.used_bytes_per_s = rate(usage.bytes).midpoint(lane.used_bytes_per_s);
@@ -256,66 +241,65 @@ impl Governor {
             usage
         });
 
-        let tolerated = HARMLESS + self.noise;
         // The interval after a cut still has delays from before it.
         let delay = past.delay.filter(|_| self.since_cut > 0);
         self.since_cut = self.since_cut.saturating_add(passed);
         if let Some(delay) = delay {
-            let [last, second, third] = self.delays;
+            let [last, second] = self.delays;
             // A limit shows in every interval, so where chance is common only that counts.
-            let is_jittery = (self.long_delays >> 3).count_ones() >= JITTERY_INTERVALS;
-            let earlier = if is_jittery { last.min(second).min(third) } else { last.max(second) };
+            let earlier = match self.noise.is_jittery() {
+                true => last.min(second),
+                false => last.max(second),
+            };
             let is_grave = delay.min(last) > GRAVE;
-            let recurring = delay.min(if is_grave { last } else { earlier });
-            self.delays = [delay, last, second];
-            self.long_delays = self.long_delays << 1 | u32::from(delay > LONG_DELAY);
-            self.learn_noise(delay.min(last));
+            // A budget that is near no known limit grows so quickly that a second delay would be far longer.
+            let is_overshoot =
+                delay > tolerated + SLIGHT && self.lanes[0].is_racing(self.live_bytes_per_s);
+            let recurring = match is_overshoot {
+                true => delay,
+                false => delay.min(if is_grave { last } else { earlier }),
+            };
+            self.delays = [delay, last];
+            let is_innocent = self.lanes.iter().all(|it| it.is_innocent(self.live_bytes_per_s));
             // A queue takes a while to drain.
             let is_easing = self.is_strained() && delay < last - last / 5;
-            if recurring > tolerated && !is_easing {
+            if recurring > tolerated && !is_easing && (is_grave || !is_innocent) {
                 self.back_off(recurring, usages, now);
+            } else if is_innocent || !self.is_strained() && !self.lanes.iter().any(Lane::is_probing)
+            {
+                self.noise.learn(delay);
             }
         }
         self.is_delaying = past.delay.map_or(self.is_delaying, |it| it > tolerated);
-        let may_grow = !self.is_delaying && (self.cuts == 0 || !self.is_strained());
+        let may_grow = !self.is_delaying && !self.is_strained();
         for (lane, usage) in self.lanes.iter_mut().zip(usages) {
             lane.relax(usage, may_grow, passed, self.live_bytes_per_s, now);
         }
         Some(past)
     }
 
-    fn learn_noise(&mut self, delay: Duration) {
-        let is_innocent = self.lanes.iter().all(|it| it.is_innocent(self.live_bytes_per_s));
-        if is_innocent && !self.is_strained() {
-            self.noise = self.noise.max(delay.min(MOST_NOISE).mul_f64(1.5));
-        }
-    }
-
     /// A delay does not say which direction caused it, so both are cut, unless the writes have met their known
-    /// limit, or they alone have been rising. If they do share one limit,
+    /// limit, outweigh the reads, or alone have been rising. If they do share one limit,
     /// the deeper cuts of the less urgent soon leave all of it to the other.
     fn back_off(&mut self, delay: Duration, usages: [Usage; 2], now: Instant) {
         let live = self.live_bytes_per_s;
-        if self.since_cut > INTERVALS_TO_ESCALATE {
-            (self.cuts, self.long_delays) = (0, self.long_delays & !0b111);
-            // A limit that a cut has left behind is not met again until the rate has risen.
-            let mut risen = self.lanes.iter().filter_map(|lane| lane.has_risen(live)).peekable();
-            if delay <= SLIGHT && risen.peek().is_some() && !risen.any(|it| it) {
-                return self.put_down_to_noise(delay, now);
-            }
-            self.lanes.iter_mut().for_each(|lane| lane.uncut_bytes_per_s = None);
+        // A device that has just met its limit has nothing saved up, so any burst delays it a little.
+        if self.since_cut > INTERVALS_TO_ESCALATE || delay < self.noise.tolerated() + SLIGHT {
+            self.lanes.iter_mut().for_each(|lane| lane.cuts = 0);
         }
-        let (mut has_cut, rising) = (false, self.lanes.each_ref().map(|it| it.is_rising(live)));
-        for (lane, (own, other)) in self.lanes.iter_mut().zip([(0, 1), (1, 0)]) {
-            let is_less_urgent = usages[other].class.is_some_and(|it| Some(it) < usages[own].class);
-            has_cut |= lane.cut(self.cuts, is_less_urgent, delay, live, now);
-            if has_cut
-                && self.cuts == 0
-                && (lane.patience > 1 || rising == [true, false])
-                && usages[other].class <= usages[own].class
-            {
-                break;
-            }
+        let [writes, reads] = &mut self.lanes;
+        let gives_way = |own: Usage, other: Usage| other.class.is_some() && other.class < own.class;
+        let [writes_give_way, reads_give_way] =
+            [0, 1].map(|it| gives_way(usages[it], usages[1 - it]));
+        let writes_are_suspect = writes.used_bytes_per_s > reads.used_bytes_per_s
+            || writes.is_rising(live) && !reads.is_rising(live);
+        let has_cut = writes.cut(writes_give_way, delay, live, now);
+        if !has_cut
+            || reads_give_way
+            || !(writes_are_suspect || writes.patience > 1)
+            || writes.cuts > 2
+        {
+            reads.cut(reads_give_way, delay, live, now);
         }
         // Only by running into the limit does the more urgent take a shared one from the other.
         for (own, other) in [(0, 1), (1, 0)] {
@@ -326,24 +310,18 @@ impl Governor {
                 self.lanes[own].patience = 1;
             }
         }
-        (self.cuts, self.since_cut, self.delays) = (self.cuts + 1, 0, Default::default());
-        // Live writes that need nearly all that was carried are slow to work off their queue.
-        let mut uncut = self.lanes.iter().filter_map(|lane| lane.uncut_bytes_per_s).peekable();
-        let is_crowded = uncut.peek().is_some() && uncut.all(|total| live > CROWDED * total);
-        if !has_cut && !is_crowded && delay <= LONGEST_NOISE {
-            self.put_down_to_noise(delay, now);
-        }
-    }
-
-    fn put_down_to_noise(&mut self, delay: Duration, now: Instant) {
-        (self.noise, self.cuts) = (delay.min(MOST_NOISE).mul_f64(1.5), 0);
-        self.lanes.iter_mut().for_each(|lane| lane.undo_cuts(self.live_bytes_per_s, now));
+        (self.since_cut, self.delays) = Default::default();
     }
 }
 
 impl Lane {
     fn is_rising(&self, live: f64) -> bool {
         (live + self.used_bytes_per_s) * FIRST_CUT > self.carried_bytes_per_s
+    }
+
+    fn is_racing(&self, live: f64) -> bool {
+        let total = self.budget.total_bytes_per_s();
+        self.safe_bytes_per_s.is_none_or(|safe| total > WARY_UNTIL * safe) && self.is_rising(live)
     }
 
     /// Whether its work is too little to be the cause of a delay.
@@ -355,21 +333,15 @@ impl Lane {
 
     /// The cut is from what was used, which on a device at its limit is all that it has to spare.
     /// Returns false if there was next to nothing to cut.
-    fn cut(
-        &mut self,
-        earlier_cuts: u32,
-        is_less_urgent: bool,
-        delay: Duration,
-        live: f64,
-        now: Instant,
-    ) -> bool {
+    fn cut(&mut self, is_less_urgent: bool, delay: Duration, live: f64, now: Instant) -> bool {
         let used = self.used_bytes_per_s.min(self.budget.spare_bytes_per_s());
         if used <= Class::Bulk.least_bytes_per_s() {
             return false;
         }
         let carried =
             self.carried_bytes_per_s.min(self.budget.total_bytes_per_s()).max(live + used);
-        self.uncut_bytes_per_s.get_or_insert(carried);
+        let earlier_cuts = self.cuts;
+        self.cuts += 1;
         let total = match earlier_cuts {
             0 => carried * FIRST_CUT.powi(1 + i32::from(is_less_urgent)),
             1 => live + used / 2.0,
@@ -383,7 +355,12 @@ impl Lane {
             safe => {
                 let is_confirmed = safe.is_some_and(|it| (total / it - 1.0).abs() < SAME_PLACE);
                 let patience = MOST_PATIENCE.min(self.patience * PATIENCE_PER_CONFIRMATION);
-                self.patience = if is_confirmed { patience } else { 1 };
+                self.patience = match is_confirmed {
+                    true => patience,
+                    // Where few live writes can be delayed, a false limit costs more than a second try.
+                    false if delay > SLIGHT && live > used / 4.0 => PATIENCE_PER_CONFIRMATION,
+                    false => 1,
+                };
                 self.safe_bytes_per_s = Some(total.max(used / 2.0));
             }
         }
@@ -391,25 +368,16 @@ impl Lane {
         true
     }
 
-    /// Whether it has regained a third of its last first cut. `None` if it is idle.
-    fn has_risen(&self, live: f64) -> Option<bool> {
-        let total = self.budget.total_bytes_per_s().max(live);
-        let has_risen = self.uncut_bytes_per_s.is_none()
-            || self.safe_bytes_per_s.is_none_or(|safe| total > safe * 1.03);
-        (self.used_bytes_per_s > Class::Bulk.least_bytes_per_s()).then_some(has_risen)
-    }
-
-    fn undo_cuts(&mut self, live: f64, now: Instant) {
-        if let Some(total) = self.uncut_bytes_per_s.take() {
-            self.budget.set(total, live, now);
-            (self.safe_bytes_per_s, self.patience) = (Some(total * FIRST_CUT), 1);
-        }
+    /// Whether it is creeping up to a limit, so that its own delays could pass for noise.
+    fn is_probing(&self) -> bool {
+        let is_near = |safe| NEAR_THE_LIMIT.contains(&(self.budget.total_bytes_per_s() / safe));
+        self.ample_intervals == 0 && self.safe_bytes_per_s.is_some_and(is_near)
     }
 
     fn relax(&mut self, usage: Usage, may_grow: bool, passed: u32, live: f64, now: Instant) {
         let mut total = self.budget.total_bytes_per_s();
         // A short burst, such as the scrub's, waits at any rate, and shows nothing of a higher one.
-        let proven = (3.0 * self.used_bytes_per_s).max(Class::Repair.least_bytes_per_s());
+        let proven = (1.5 * self.used_bytes_per_s).max(Class::Repair.least_bytes_per_s());
         let is_hungry = usage.is_hungry && self.budget.spare_bytes_per_s() <= proven;
         self.ample_intervals =
             if is_hungry { 0 } else { self.ample_intervals.saturating_add(passed) };
@@ -437,6 +405,7 @@ impl Lane {
             let most = (spare / 2.0)
                 .min(LARGEST_STEP_BYTES_PER_S.max(spare / 2.0 - SMALL_VOLUME_BYTES_PER_S));
             total += (growth * total.max(Class::Repair.least_bytes_per_s())).min(most);
+            total = self.safe_bytes_per_s.map_or(total, |safe| total.max(total.midpoint(safe)));
         }
         self.budget.set(total, live, now);
     }

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use super::Cost;
-use super::governor::{INTERVAL, Interval};
+use super::governor::{Governor, INTERVAL, Interval};
 
 const LONGEST: Duration = Duration::from_millis(40);
 /// Shorter stalls also come from a busy processor or a shared host.
@@ -66,24 +66,24 @@ impl Spacing {
         self.least.min(gathered_in.min(LONGEST).mul_f64(AMPLE_COMMIT_BYTES / bytes.max(1) as f64))
     }
 
-    /// `disks` share the device, and each is spaced by itself. `is_contended` if background work
-    /// has lately met the device's limit.
-    pub fn end_interval(&mut self, past: &Interval, disks: u32, is_contended: bool) {
+    /// `disks` share the device, and each is spaced by itself.
+    pub fn end_interval(&mut self, past: &Interval, disks: u32, governor: &Governor) {
         let seen = std::mem::take(&mut self.seen);
         if !seen.has_gathered {
             return *self = Self::default();
         }
         let stall = seen.longest.saturating_sub(2 * seen.quickest.unwrap_or_default());
         let is_on_trial = !self.least.is_zero() && self.age < INTERVALS_OF_TRIAL;
-        // A stall does not say which limit was met, so the blame goes to what has cost more.
+        // A stall does not say which limit was met, so the blame goes first to what has cost more.
         let overhead_bytes = u64::from(seen.commits) * Cost::FSYNC_BYTES;
-        let is_to_blame = overhead_bytes > (past.background_bytes + past.live_bytes) / 2;
+        let is_to_blame = overhead_bytes > (past.background_bytes + past.live_bytes) / 2
+            || governor.has_cut_in_vain();
         let has_stalled = is_to_blame && stall > if is_on_trial { LONGEST } else { LONG_STALL };
         self.stalls_in_a_row = if has_stalled { self.stalls_in_a_row + 1 } else { 0 };
         if self.stalls_in_a_row == STALLS_IN_A_ROW {
             let least = (INTERVAL * disks / seen.commits).mul_f64(SLACK).min(LONGEST);
             *self = Self { least, ..Self::default() };
-        } else if !has_stalled && (is_on_trial || !is_contended) {
+        } else if !has_stalled && (is_on_trial || !governor.is_contended()) {
             self.age = INTERVALS_TO_FORGET.min(self.age + 1);
             let boldness = f64::from(self.age) / f64::from(INTERVALS_TO_FORGET);
             self.least = self.least.mul_f64(1.0 - boldness.powi(6));

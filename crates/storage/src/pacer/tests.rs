@@ -297,6 +297,21 @@ fn a_machine_that_delays_writes_all_the_time_leaves_a_move_most_of_what_is_spare
     check(busy, |p99, rates| p99 <= 35 && rates[0] > 0.7 * 71.0);
 }
 
+/// See `journal/usual-delay.md`. The slowest of its targets sets the time of a rebuild.
+#[test]
+fn slight_delays_that_never_cease_do_not_pass_for_a_limit() {
+    fn is_hiccup<const MACHINE: u32>(ms: u32) -> bool {
+        draw(draw(ms + 100_000 * MACHINE) + ms) % 100 < 55
+    }
+    for is_hiccup in
+        [is_hiccup::<1>, is_hiccup::<2>, is_hiccup::<3>, is_hiccup::<4>, is_hiccup::<5>]
+    {
+        let repair = Scene { is_hiccup, saved_refills: 1.0, ..scene(CLOUD, |_| 60.0, &[REPAIR]) };
+        let repair = Scene { work_from_s: 5, measured_s: 10..40, ..repair };
+        check(repair, |p99, rates| p99 <= 15 && rates[0] > 0.9 * 71.0);
+    }
+}
+
 #[test]
 fn commits_that_wait_for_a_processor_do_not_slow_background_work() {
     let (mut now, mut pacer, ms) =
