@@ -135,7 +135,10 @@ impl Output {
         let write =
             || segment_file::write_past_cache(&files.folder, to, start, frames, least_bytes);
         files.folder.reserve.spend(grant, end - start, write)?;
-        file.release(whole_blocks(start..end));
+        // That begins to write every block that the range touches. If the last were left to the file's fsync,
+        // each file would cost a commit of the file system's own journal, and not each group.
+        let blocks = whole_blocks(start..end);
+        file.release(blocks.start..end.min(blocks.end + 1));
         self.frames.advance((end - start) as usize);
         Ok(end - start)
     }
