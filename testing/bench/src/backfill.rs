@@ -18,6 +18,7 @@ use self::cause::{Cause, FAILOVER_TIME, SUBJECT};
 use crate::admin::{Admin, REPLICAS, persist};
 use crate::generator::{Generator, Pace, Second, Shared, replay};
 use crate::load::Load;
+use crate::page_cache;
 use crate::rig::{Rig, RigOptions, System, in_own_thread};
 use crate::table::{Table, number, publish};
 use crate::team::{Team, TeamOptions};
@@ -30,6 +31,7 @@ const BUSY_TARGETS: [BrokerId; 3] = [BrokerId(1), BrokerId(2), BrokerId(4)];
 /// The seconds at the end of the calm that the backfill is compared with.
 const BASELINE_SECONDS: usize = 15;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 /// The moves are over once there has been none for this long.
 const REST: Duration = Duration::from_secs(1);
 
@@ -66,8 +68,8 @@ pub struct Backfill {
 /// What happened once the calm was over.
 #[derive(Debug, Serialize, Deserialize)]
 struct Course {
-    /// The second of the run in which the backfill began.
-    began: usize,
+    /// The seconds into the run at which the backfill began.
+    began: f64,
     /// What the moving replicas held at that time.
     gigabytes: f64,
     /// What the devices that received them could write beyond the live events, if each is capped.
@@ -121,6 +123,9 @@ impl Backfill {
         rig.team = team.clone();
         let has_busy = matches!(self.cause, Cause::Move | Cause::BadDay) && team.place == 0;
         let mut busy = has_busy.then(|| self.fill_busy_partition(&rig, &load)).transpose()?;
+        if has_busy && system != System::Outside {
+            page_cache::evict(dir.path())?;
+        }
         let mut fleet = self.start_fleet(&rig, &load)?;
 
         let plan = |rate| traffic::plan(Pace::PerSecond(rate), self.calm + self.seconds);
@@ -137,11 +142,10 @@ impl Backfill {
         })?;
 
         eprintln!("{system}: {}; retries: {:?}", tally.slowest, tally.retries);
-        let (before, after) = tally.seconds.split_at(course.began.min(tally.seconds.len() - 1));
-        let calm = &before[..self.calm as usize];
+        let (calm, all) = (&tally.seconds[..self.calm as usize], tally.seconds.len());
         let lasted = course.seconds.filter(|_| self.cause != Cause::BadDay);
-        let lasted = lasted.map_or(after.len(), |it| after.len().min(it.ceil() as usize));
-        let during = Second::sum(&after[..lasted]);
+        let ended = lasted.map_or(all, |it| all.min((course.began + it).ceil() as usize));
+        let during = Second::sum(&tally.seconds[(course.began as usize).min(all - 1)..ended]);
         let outcome = Outcome {
             system,
             course,
@@ -192,14 +196,20 @@ impl Backfill {
     ) -> Result<Course> {
         let (start, team, admin) = (Instant::now(), &fleet.team, &fleet.admin);
         let end = start + Duration::from_secs(self.calm + self.seconds);
-        sleep(Duration::from_secs(self.calm));
-        let (layout, placed) = (persist(|| admin.layout(&fleet.topic))?, census::replicas(fleet)?);
-        team.once(|| {
-            if rig.system != System::Outside {
-                rig.evict_page_cache(dir)?;
+        // Kafka leaves its writes dirty for minutes, and they can be evicted only once they are written.
+        let evict = || match rig.system {
+            System::Outside => Ok(()),
+            _ => page_cache::evict_clean(dir),
+        };
+        while let Some(left) = Duration::from_secs(self.calm).checked_sub(start.elapsed()) {
+            sleep(left.min(EVICTION_INTERVAL));
+            if matches!(rig.system, System::Kafka) {
+                evict()?;
             }
-            self.cause.strike(rig, fleet, end)
-        })?;
+        }
+        evict()?;
+        let (layout, placed) = (persist(|| admin.layout(&fleet.topic))?, census::replicas(fleet)?);
+        team.once(|| self.cause.strike(rig, fleet, end))?;
         let sizes =
             team.exchange(Vec::from_iter((0..self.partitions).map(|it| fleet.bytes_read(it))))?;
 
@@ -234,7 +244,7 @@ impl Backfill {
                 + busy_targets.count() as f64 * self.megabytes_per_second * 1e6;
             let caps = self.rig.device.map(|it| targets.len() as u64 * it.bytes_per_second());
             let spare_bytes_per_second = caps.map(|caps| caps as f64 - live);
-            let began = calm.as_secs() as usize;
+            let began = calm.as_secs_f64();
             Ok(Course {
                 began,
                 gigabytes,
@@ -267,9 +277,11 @@ impl Backfill {
         let mut rested_at = None;
         while Instant::now() < end {
             sleep(LOOK_INTERVAL);
-            match self.is_at_rest(fleet).unwrap_or(false) {
-                true => rested_at = rested_at.or(Some(Instant::now())),
-                false => rested_at = None,
+            match self.is_at_rest(fleet) {
+                Ok(true) => rested_at = rested_at.or(Some(Instant::now())),
+                Ok(false) => rested_at = None,
+                // Every sixth look goes to the dead broker.
+                Err(_) => continue,
             }
             if is_ordered() && rested_at.is_some_and(|at| at.elapsed() >= REST) {
                 return rested_at;

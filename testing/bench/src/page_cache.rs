@@ -8,15 +8,24 @@ use rustix::fs::{Advice, fadvise};
 
 /// Evicts all under a folder, and returns the files that it found. They may vanish meanwhile.
 pub fn evict(path: &Path) -> io::Result<Vec<PathBuf>> {
+    evict_after(File::sync_data, path)
+}
+
+/// Evicts what a shortage of memory would, with no fsync that a running load would feel.
+pub fn evict_clean(path: &Path) -> io::Result<()> {
+    evict_after(|_| Ok(()), path).map(drop)
+}
+
+fn evict_after(prepare: fn(&File) -> io::Result<()>, path: &Path) -> io::Result<Vec<PathBuf>> {
     if path.is_dir() {
-        let found = fs::read_dir(path)?.map(|entry| evict(&entry?.path()));
+        let found = fs::read_dir(path)?.map(|entry| evict_after(prepare, &entry?.path()));
         return Ok(found.collect::<io::Result<Vec<_>>>()?.concat());
     }
     let file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         other => other?,
     };
-    file.sync_data()?;
+    prepare(&file)?;
     fadvise(file, 0, None, Advice::DontNeed)?;
     Ok(vec![path.to_owned()])
 }

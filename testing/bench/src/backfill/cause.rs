@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
-use hawser_harness::wait_for;
+use hawser_harness::{wait_for, wait_until};
 use kafka_protocol::messages::BrokerId;
 use rustix::process::Signal;
 
 use super::LOOK_INTERVAL;
-use crate::admin::{Admin, Layout};
+use crate::admin::{Admin, Layout, REPLICAS};
 use crate::generator::Shared;
 use crate::rig::{Rig, System};
 
@@ -52,6 +52,9 @@ impl Cause {
             rig.restart(SUBJECT.0.cast_unsigned(), |_| ())?;
             fleet.admin.wait_until_in_sync(&fleet.topic)?;
         }
+        if self == Self::RebuildDisk {
+            fail_disk(rig, fleet)?;
+        }
         Ok(())
     }
 
@@ -59,7 +62,8 @@ impl Cause {
     pub fn order(self, rig: &Rig, fleet: &Shared, before: &Layout) -> Result<()> {
         let reassign = |moves: Vec<_>| fleet.admin.reassign(&fleet.topic, &moves);
         match (self, rig.hawser()) {
-            (Self::Move | Self::Return, _) | (Self::Rebuild | Self::BadDay, Some(_)) => Ok(()),
+            (Self::Move | Self::Return | Self::RebuildDisk, _)
+            | (Self::Rebuild | Self::BadDay, Some(_)) => Ok(()),
             (Self::Drain | Self::Rebuild | Self::BadDay, None) => reassign(off_subject(before)),
             (Self::Fill, None) => reassign(onto_subject(before)),
             (Self::Drain, Some(_)) => order(rig, &["drain", "6"]),
@@ -68,11 +72,6 @@ impl Cause {
                 order(rig, &["rebalance"])
             }
             (Self::DrainDisk, _) => order(rig, &["drain", "6", "--disk", "disk-0"]),
-            (Self::RebuildDisk, cluster) => {
-                let cluster = cluster.context(ONLY_HAWSER)?;
-                let http = &cluster.node(SUBJECT.0.cast_unsigned()).http;
-                cluster.hawser(&["fault", "--http", http, "--disk", "0", "eio"]).map(drop)
-            }
         }
     }
 }
@@ -118,6 +117,18 @@ fn off_subject(layout: &Layout) -> Vec<(i32, Vec<BrokerId>)> {
 fn onto_subject(layout: &Layout) -> Vec<(i32, Vec<BrokerId>)> {
     let chosen = layout.partitions.iter().step_by(2);
     chosen.map(|it| (it.partition_index, [&it.replica_nodes[..2], &[SUBJECT]].concat())).collect()
+}
+
+/// Returns once its replicas have left their ISRs, so that this does not count against the rebuild.
+fn fail_disk(rig: &Rig, fleet: &Shared) -> Result<()> {
+    let cluster = rig.hawser().context(ONLY_HAWSER)?;
+    let http = &cluster.node(SUBJECT.0.cast_unsigned()).http;
+    cluster.hawser(&["fault", "--http", http, "--disk", "0", "eio"])?;
+    wait_until("the disk to fail", || {
+        let is_short =
+            |it: &Layout| it.partitions.iter().any(|it| it.isr_nodes.len() < REPLICAS as usize);
+        fleet.admin.layout(&fleet.topic).is_ok_and(|it| is_short(&it))
+    })
 }
 
 fn kill_subject(rig: &Rig, fleet: &Shared, deadline: Instant) -> Result<()> {
