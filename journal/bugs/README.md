@@ -412,6 +412,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
 - [A slow disk was called stalled while it reserved space for its journal](reservation-passed-for-a-hang.md)
 - [A disk that hung among slow ones was found late](reservations-excuse-a-hung-disk.md)
+- [Writes stalled for about 300 ms when a returned broker took its leaderships back](returned-broker-stalls-writes.md)
+- [A copy took scarce cores from live writes](copy-takes-scarce-cores.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [A salvage forgot the registration of a running broker, which then exited](salvage-forgets-a-registration.md)
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
@@ -506,4 +508,3 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [Of five controllers, a salvage can race an election, and the metadata forks](salvage-races-an-election.md)
-- [Writes stall for about 300 ms when a returned broker takes its leaderships back](returned-broker-stalls-writes.md)
