@@ -99,9 +99,16 @@ impl Checks {
         }
     }
 
-    pub fn generation_formed(&mut self, group: StrBytes, generation: i32, leader: StrBytes) {
+    /// The answer may have been decided at any time since its request was sent.
+    pub fn generation_formed(
+        &mut self,
+        group: StrBytes,
+        generation: i32,
+        leader: StrBytes,
+        sent_at: Time,
+    ) {
         self.coverage.count("group: a member joined a generation");
-        let named = (leader.clone(), self.time.now());
+        let named = (leader.clone(), sent_at);
         if let Some((first, at)) = self.group_leaders.insert((group.clone(), generation), named) {
             // A group that has expired counts its generations from the beginning again.
             let was_silent = self.group_may_have_expired(&group)

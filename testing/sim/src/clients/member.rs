@@ -126,7 +126,7 @@ impl Member {
     }
 
     async fn join(&mut self) -> Result<i32, ErrorCode> {
-        let joined = loop {
+        let (joined, sent_at) = loop {
             let request = JoinGroupRequest::default()
                 .with_group_id(self.group.clone().into())
                 .with_member_id(self.id.clone())
@@ -137,19 +137,20 @@ impl Member {
             let is_invited =
                 |it: &JoinGroupResponse| it.error_code == ErrorCode::MemberIdRequired.code();
             let code = |it: &JoinGroupResponse| if is_invited(it) { 0 } else { it.error_code };
+            let sent_at = self.actor.now();
             let usual = std::mem::replace(&mut self.actor.timeout, SESSION * 2);
             let joined = self.actor.insist(&self.coordinator, &request, 9, code).await;
             self.actor.timeout = usual;
             let joined = joined?;
             self.id = joined.member_id.clone();
             if !is_invited(&joined) {
-                break joined;
+                break (joined, sent_at);
             }
         };
         let (group, generation, leader) =
             (self.group.clone(), joined.generation_id, joined.leader.clone());
         self.actor
-            .with(move |port| port.sim.checks.generation_formed(group, generation, leader))
+            .with(move |port| port.sim.checks.generation_formed(group, generation, leader, sent_at))
             .await;
         self.sync(&joined).await.and(Ok(generation))
     }
