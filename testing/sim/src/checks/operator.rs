@@ -70,7 +70,15 @@ impl Checks {
         let vouches = |it: &&Replica| !is_gone(it) && has_kept_running(it);
         let (running, stopped): (Vec<&Replica>, Vec<_>) = partition.holders().partition(vouches);
         // After a salvage, the others may have released them and acknowledged more.
-        let is_unheard = |it: &&Replica| !it.state.is_holder() && self.session_of(it).is_none();
+        // So may one that was demoted since, for a disk that had gone back.
+        let has_gone_back = |it: &Replica| {
+            let log = self.durable_log(it.disk, it.id);
+            log.zip(self.reaches.get(&it.id))
+                .is_some_and(|(log, reach)| log.end() < reach.committed)
+        };
+        let is_unheard = |it: &&Replica| {
+            !it.state.is_holder() && (self.session_of(it).is_none() || has_gone_back(it))
+        };
         let readmitted = partition.replicas.iter().filter(is_unheard);
         let readmitted = readmitted.filter(|_| partition.evidence.may_list_former_holders);
         let may_be_released = running.iter().all(|it| it.state == ReplicaState::Doubtful)
