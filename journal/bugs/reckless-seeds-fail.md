@@ -4,7 +4,7 @@ Open. Found by campaigns of new seeds, in which most controllers lose their disk
 
     cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000
 
-Each class of failure so far that could be replayed is fixed. But no campaign has come near 50,000 clean seeds, and each has still found a new class.
+Two classes of failure are open, and are the last two of this page. No campaign has come near 50,000 clean seeds, and each has still found a new class.
 
 | code | first seed | passed | failed |
 |---|---|---|---|
@@ -36,7 +36,7 @@ Each was stopped early, and a run ends at its first failure. A seed replays only
 Not traced, since they do not replay on `3b39e540`: seeds 1000000990006256, in which a move did not end, 1000000770005330, in which a transactional producer did not finish in a siege of full disks,
 and 1000000880006506, in which the check found a fork: a change without records, which two controllers lost 1 ms after it was published.
 
-**Test.** None fails today.
+**Test.** That of [the salvage which races an election](salvage-races-an-election.md) is expected to fail.
 
 **On `f2528b53`,** 3 of 3,500 reckless seeds failed, and 2 of 3,000 ordinary ones. One of those was [a hung consumer](oversized-batches-hang-a-lagging-consumer.md), which is fixed. The others, each of which passes with its cure:
 
@@ -49,3 +49,30 @@ and 1000000880006506, in which the check found a fork: a change without records,
 
 **On `93e64449`,** 5,000 reckless seeds from 1000004400000000 passed. Ordinary seed 4620030 later failed with "a stand-in has ended a move". The controller had called a repair off, since a complete replica had rejoined,
 and had dropped only the newcomer, which was never a holder. Seed 1572 then showed the same for an operator's cancellation. That rule is there to keep holders, so the check now allows a move to be called off if every holder and every original replica stays.
+
+**From `e9af6e4a` on,** about one new seed in 2,400 failed, of either kind. None showed a lost or changed record.
+
+| code | first ordinary seed; the reckless are 10^15 later | reckless passed | failed | ordinary passed | failed |
+|---|---|---|---|---|---|
+| `e9af6e4a` | 5100000000 | 6,511 | 2 | 2,040 | 1 |
+| between the two | 5200000000, 5300000000 | 3,960 | 2 | 1,231 | 0 |
+| `ec1b8f63` | 5400000000, 5450000000 | 11,405 | 3 | 3,483 | 3 |
+| `6d8637f2` | 5500000000 | 2,617 | 2 | 824 | 0 |
+| `c1d6d872` | 5600000000 | 4,269 | 3 | 1,308 | 0 |
+
+The verdicts are model-labelled. Each cured seed passes with its cure.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 5400001106 | A move did not end | The product: [archiving restarted its jump for ever](archiving-restarts-a-jump-for-ever.md) |
+| 5100000161 | A record was compacted early | The check dated a lone replica's batch from when a starved disk got it. It now sees when the leader appends |
+| 1000005100005891, 1000005200001421 | Retention was under a second late | Restored controllers had set the cluster time back, which [delays expiry](salvage-under-slow-clocks-delays-expiry.md). The setback is now allowed, up to one more retention |
+| 1000005100006187 | A new cluster never began | The operator had stopped a voter that the log named. It now lists that one |
+| 1000005200000935 | A producer never finished | It kept the id of a topic whose loss the operator had accepted |
+| 1000005400001570 | No write in a siege | [A stated limit](../broken-links.md): the cut-off leader alone had batches that its crashed predecessor might have acknowledged. The operator now mends the links. It mends all, which is more than is needed |
+| 1000005400003706 | A stand-in replaced a holder | The same change had demoted that holder, whose disk lacked commits. Only such a one may now go |
+| 5450000767, 5450001493, 1000005450005335 | Restarted controllers waited | [The new wait for a dead disk](salvage-passes-over-the-last-copy.md), beside a broker that was listed with no working one. The operator now ends it |
+| 1000005600002148 | A generation had two leaders | An answer was held for 1.4 s, and the group was gone afterwards. The check now dates it from its request |
+| 1000005600004106 | A partition stayed offline after a salvage | A right wait: an emptied holder and a restored one might have gone on alone. The operator did not count the second |
+| 1000005500001521 | A broker exited for another history | **Open:** [a salvage raced an election](salvage-races-an-election.md) |
+| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. A cure would take such a broker back. It has no test of its own |
