@@ -91,6 +91,8 @@ pub struct CheckedObjects {
 pub struct StoredHistory {
     pub manifest: hawser_model::metadata::ManifestName,
     pub topic: String,
+    pub partitions: u32,
+    pub configs: BTreeMap<String, String>,
     pub greatest_time: Option<hawser_model::Timestamp>,
 }
 

@@ -93,7 +93,7 @@ pub struct Withheld {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
     pub uploaded: Uploaded,
-    pub topic: String,
+    pub topic: TopicDescription,
     pub greatest_time: Option<Timestamp>,
 }
 

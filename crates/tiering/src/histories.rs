@@ -49,7 +49,7 @@ pub async fn find(
         if !is_known {
             // A write that failed its check leaves a damaged object.
             let Some(head) = unless_damaged(verify(objects, manifest).await)? else { continue };
-            let (topic, greatest_time) = (head.topic.name.clone(), head.greatest_time());
+            let (topic, greatest_time) = (head.topic.clone(), head.greatest_time());
             let uploaded = uploaded(manifest, &head);
             histories.push(History { uploaded, topic, greatest_time });
         }

@@ -201,10 +201,48 @@ fn whole_objects(store: &Path) -> usize {
 }
 
 #[test]
+fn a_restore_takes_the_configs_and_partitions_of_the_chosen_history() -> Result<()> {
+    let (store, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut old = with_two_objects(store.path())?;
+    old.down()?;
+    copy(old.dir(), image.path())?;
+    old.up()?;
+    feed(&mut command(&old, "produce scans"), "longer\nbut\nabandoned\n")?;
+    wait_until("the upload", || whole_objects(store.path()) >= 3)?;
+    old.down()?;
+    let before = whole_objects(store.path());
+    old.wipe(1)?;
+    copy(image.path(), old.dir())?;
+    old.up()?;
+    feed(&mut command(&old, "produce scans"), "kept\n")?;
+    wait_until("the upload", || whole_objects(store.path()) > before)?;
+    say(&old, "topic grow scans --partitions 3")?;
+    say(&old, "topic settings scans --set max.message.bytes=2345")?;
+    wait_until("both copies of a head with that config", || {
+        let whole =
+            objects(store.path()).into_iter().filter(|it| !it.to_string_lossy().contains('#'));
+        let has_it = |it: &Vec<u8>| String::from_utf8_lossy(it).contains("max.message.bytes");
+        whole.flat_map(fs::read).filter(has_it).count() >= 2
+    })?;
+    old.down()?;
+
+    let new = start(store.path())?;
+    say(&new, "restore scans --history newest")?;
+
+    assert_eq!(say(&new, "consume scans --until end")?, "1\n2\nkept\n");
+    assert!(say(&new, "topic settings scans")?.contains("2345"));
+    feed(&mut command(&new, "produce scans --partition 2"), "3\n")?;
+    new.finish()
+}
+
+fn copy(from: &Path, to: &Path) -> Result<String> {
+    run(Command::new("cp").arg("-aT").args([from, to]))
+}
+
+#[test]
 fn a_restore_leaves_the_choice_between_two_histories_to_the_operator() -> Result<()> {
     let (store, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let mut old = with_two_objects(store.path())?;
-    let copy = |from: &Path, to: &Path| run(Command::new("cp").arg("-aT").args([from, to]));
     old.down()?;
     copy(old.dir(), image.path())?;
     for (count, value) in [(3, "abandoned\n"), (4, "kept\n")] {

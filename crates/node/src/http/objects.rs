@@ -74,7 +74,9 @@ async fn histories(
     let (histories, named_end) = node.tiering.histories(folder, partition).await.map_err(refuse)?;
     let told = |History { uploaded, topic, greatest_time }| StoredHistory {
         manifest: uploaded.manifest,
-        topic,
+        topic: topic.name,
+        partitions: topic.partitions,
+        configs: topic.configs,
         greatest_time,
     };
     Ok(Json((histories.into_iter().map(told).collect(), named_end)))

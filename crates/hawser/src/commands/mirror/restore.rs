@@ -74,7 +74,7 @@ pub fn run(Arguments { target, topic, name, set, accept_loss, history }: Argumen
         bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
     };
     let Chosen { offsets: stored, histories } =
-        histories::choose(&target, &topic, &history, accept_loss)?;
+        histories::choose(&target, &mut topic, &history, accept_loss)?;
     topic.name = name.unwrap_or(topic.name);
     let lifted = lift_retention(&mut topic.configs, set);
 

@@ -25,9 +25,10 @@ fn id_of(history: &StoredHistory) -> String {
     format!("{:016x}", history.manifest.checksum)
 }
 
+/// The listing may describe the topic by another history, so it gets the configs and partitions of the chosen.
 pub fn choose(
     target: &Target,
-    topic: &StoredTopic,
+    topic: &mut StoredTopic,
     given: &[String],
     accept_loss: bool,
 ) -> Result<Chosen> {
@@ -35,7 +36,9 @@ pub fn choose(
     let mut unknown = Vec::from_iter(given.iter().filter(|it| *it != NEWEST));
     let takes_newest = unknown.len() < given.len();
     let (mut chosen, mut undecided) = (Chosen::default(), Vec::new());
-    for index in 0..topic.partitions {
+    let mut configured_at = None;
+    while chosen.offsets.len() < topic.partitions as usize {
+        let index = chosen.offsets.len() as u32;
         let path = api::filled(api::STORED_HISTORIES, &[&cluster, &id, &index]);
         let (all, named_end): (Vec<StoredHistory>, Offset) = target.get(&port, &path, PATIENCE)?;
         let intact_end = all.iter().map(|it| it.manifest.end).max().unwrap_or_default();
@@ -52,10 +55,15 @@ pub fn choose(
         unknown.retain(|id| named.iter().all(|it| id_of(it) != **id));
         let own = all.iter().filter(|it| it.topic == topic.name);
         let newest = own.max_by_key(|it| (it.greatest_time, it.manifest));
-        let manifest = named.first().copied().or(newest).map(|it| it.manifest);
+        let taken = named.first().copied().or(newest);
+        let manifest = taken.map(|it| it.manifest);
+        topic.partitions = topic.partitions.max(taken.map_or(0, |it| it.partitions));
         chosen.offsets.push(manifest.map(|it| it.start..it.end).unwrap_or_default());
         if all.len() > usize::from(newest.is_some()) {
             chosen.histories.insert(index, manifest);
+            if let Some(taken) = taken.filter(|it| it.greatest_time >= configured_at) {
+                (topic.configs, configured_at) = (taken.configs.clone(), taken.greatest_time);
+            }
             if named.is_empty() && !takes_newest {
                 undecided.extend(all);
             }
