@@ -14,6 +14,10 @@ No mirror copies a new ban that covers only promoted topics. A change of ACLs al
 | A command that freezes the ACLs before the ban | Whoever forgets it has the fault as before |
 | Lifting the bans after which the topic was not written again | It guesses wrong for idle topics, and for applications that are stopped in turn |
 
-**Left.** A second mirror of the same source with `--acls` copies a lifted denial again if that names a group or a transactional id, or covers an unpromoted topic too.
+A tester then moved in waves. Deleting the second mirror took the rights of the first one's live topics; now it leaves every right that a promoted topic may need. A ban that was older than the mirror went unmentioned; now the promotion names it, and keeps it.
 
-**Tests.** `a_ban_that_closes_the_source_ends_with_the_promotion_and_no_later_mirror_brings_it_back`, `a_promotion_asks_which_bans_of_single_users_were_for_the_cut_over`.
+**Left.** A mirror follows all of its source's ACLs, so a right that is removed there is removed from promoted topics too. The other choice would leave a revoked user in.
+A second mirror of the same source with `--acls` copies a lifted denial again if that names a group or a transactional id, or covers an unpromoted topic too.
+
+**Tests.** `a_ban_that_closes_the_source_ends_with_the_promotion_and_no_later_mirror_brings_it_back`, `a_promotion_asks_which_bans_of_single_users_were_for_the_cut_over`,
+`deleting_a_later_mirror_leaves_promoted_topics_their_rights`, `a_promotion_names_and_keeps_a_ban_that_is_older_than_its_mirror`.

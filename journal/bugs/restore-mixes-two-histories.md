@@ -15,7 +15,8 @@ A leader whose controllers had forgotten its uploads searched in the same way, a
 A new folder for a cluster that finds the store ahead of it was not built: it cannot tell that from a deposed leader's late upload.
 
 **Cost.** One small read for each object. A late upload whose start is older than its successor's, or whose offsets have expired, also makes the restore ask.
-A partition in which only the abandoned history has uploaded anything shows no fork, and is restored with those records.
+A partition in which only the abandoned history has uploaded anything shows no fork, and is restored with those records. A damaged last object of either history takes `--accept-loss`, since nothing says whose it was.
+At first the topic still got the longer history's configs and number of partitions, which a tester found.
 
 **Tests.** `a_restore_finds_all_that_was_uploaded_after_every_node_went_back` was an expected failure. `a_restore_leaves_the_choice_between_two_histories_to_the_operator`,
-`both_histories_are_found_after_a_cluster_went_back_whichever_is_longer_or_starts_later` and `a_deposed_leaders_upload_of_the_same_records_is_no_second_history` are new.
+`both_histories_are_found_after_a_cluster_went_back_whichever_is_longer_or_starts_later` and `a_deposed_leaders_upload_of_the_same_records_is_no_second_history` are new, as is `a_restore_takes_the_configs_and_partitions_of_the_chosen_history`.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_model::Timestamp;
 use hawser_model::metadata::{
-    Acl, Cluster, Matching, Operation, Pattern, Permission, Permits, ResourceKind,
+    Acl, Cluster, Matching, Operation, Permission, Permits, ResourceKind,
 };
 
 /// No cut-over keeps its applications waiting for longer, so an older ban is meant to last.
@@ -31,7 +31,7 @@ pub fn after(
     let concerns_a_copy = |it: &&Acl| {
         concerns_writing(it)
             && (it.pattern.kind != ResourceKind::Topic
-                || copies.iter().any(|name| covers(&it.pattern, name)))
+                || copies.iter().any(|name| it.pattern.covers(name)))
     };
     let denied = new.acls.difference(&old.acls).filter(|it| is_denial(it)).filter(was_allowed);
     let revoked = old.acls.difference(&new.acls).filter(|it| !is_denial(it));
@@ -45,7 +45,7 @@ pub fn after(
 /// Whether these bans do nothing but close all the mirror's topics to everybody, which can only be for the cut-over.
 pub fn close_the_source<'a>(bans: &[Acl], mut copies: impl Iterator<Item = &'a String>) -> bool {
     let is_closed = |name: &String| {
-        bans.iter().any(|it| it.pattern.kind == ResourceKind::Topic && covers(&it.pattern, name))
+        bans.iter().any(|it| it.pattern.kind == ResourceKind::Topic && it.pattern.covers(name))
     };
     bans.iter().all(|it| is_denial(it) && it.user == Acl::WILDCARD && it.rule.host.is_none())
         && copies.all(is_closed)
@@ -56,13 +56,25 @@ pub fn close_the_source<'a>(bans: &[Acl], mut copies: impl Iterator<Item = &'a S
 pub fn is_left_behind(cluster: &Cluster, acl: &Acl) -> bool {
     let Acl { pattern, rule, .. } = acl;
     let names_one = pattern.matching == Matching::Literal && pattern.name != Acl::WILDCARD;
-    let covered = || cluster.topics().filter(|it| !it.is_internal() && covers(pattern, &it.name));
+    let covered = || cluster.topics().filter(|it| !it.is_internal() && pattern.covers(&it.name));
     is_denial(acl)
         && pattern.kind == ResourceKind::Topic
         && (rule.operation == Operation::Write || rule.operation == Operation::All && names_one)
         && !cluster.access().has(acl)
         && covered().next().is_some()
         && covered().all(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted))
+}
+
+/// The copied denials, of whatever age, that close one of the `copies` to every user.
+pub fn closing(permits: &Permits, copies: &[&str]) -> Vec<Acl> {
+    let closes = |it: &&Acl| {
+        is_denial(it)
+            && concerns_writing(it)
+            && it.user == Acl::WILDCARD
+            && it.pattern.kind == ResourceKind::Topic
+            && copies.iter().any(|name| it.pattern.covers(name))
+    };
+    permits.acls.iter().filter(closes).cloned().collect()
 }
 
 fn is_denial(acl: &Acl) -> bool {
@@ -78,23 +90,16 @@ fn concerns_writing(Acl { pattern, rule, .. }: &Acl) -> bool {
     [needed, Operation::All].contains(&rule.operation)
 }
 
-fn covers(pattern: &Pattern, name: &str) -> bool {
-    match pattern.matching {
-        Matching::Literal => pattern.name == name || pattern.name == Acl::WILDCARD,
-        Matching::Prefixed => name.starts_with(&pattern.name),
-    }
-}
-
 /// Whether both apply to some user and resource.
 fn overlap(a: &Acl, b: &Acl) -> bool {
     (a.user == b.user || a.user == Acl::WILDCARD || b.user == Acl::WILDCARD)
         && a.pattern.kind == b.pattern.kind
-        && (covers(&a.pattern, &b.pattern.name) || covers(&b.pattern, &a.pattern.name))
+        && (a.pattern.covers(&b.pattern.name) || b.pattern.covers(&a.pattern.name))
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::Rule;
+    use hawser_model::metadata::{Pattern, Rule};
 
     use super::Operation::{All, Read, Write};
     use super::Permission::{Allow, Deny};

@@ -42,6 +42,8 @@ pub struct About {
     pub selection: Selection,
     /// See [`crate::bans`].
     pub bans: Vec<Acl>,
+    /// See [`crate::bans::closing`].
+    pub closing: Vec<Acl>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

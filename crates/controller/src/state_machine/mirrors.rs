@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
-    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record, Topic,
+    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record,
+    ResourceKind, Topic,
 };
 use hawser_model::{LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
@@ -123,6 +124,12 @@ fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
     if mirror.state != MirrorState::Promoted {
         let rights =
             mirror.permits.acls.iter().filter(|it| it.rule.permission == Permission::Allow);
+        let is_promoted = |it: &&Topic| it.origin.as_ref().is_some_and(|it| it.is_promoted);
+        let live = Vec::from_iter(pending.cluster().topics().filter(is_promoted));
+        // The applications of an earlier promotion run here, and any group or transactional id may be theirs.
+        let rights = rights.filter(|Acl { pattern, .. }| {
+            !live.iter().any(|it| pattern.kind != ResourceKind::Topic || pattern.covers(&it.name))
+        });
         let revoked = Vec::from_iter(rights.cloned().map(AccessChange::RemoveAcl));
         let lifted =
             mirror.permits.quotas.iter().map(|it| Quota { per_second: None, ..it.clone() });

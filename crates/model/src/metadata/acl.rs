@@ -24,6 +24,15 @@ pub struct Pattern {
     pub name: String,
 }
 
+impl Pattern {
+    pub fn covers(&self, name: &str) -> bool {
+        match self.matching {
+            Matching::Literal => self.name == name || self.name == Acl::WILDCARD,
+            Matching::Prefixed => name.starts_with(&self.name),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rule {
     pub permission: Permission,

@@ -35,11 +35,13 @@ impl Mirrors {
 
     fn report(&self, cluster: &Cluster, name: &str) -> Report {
         let worker = self.workers.lock().get(name).cloned();
+        let copies = Vec::from_iter(topics::copies(cluster, name).map(|(it, _)| &*it.name));
         let about = cluster.mirror(name).map(|it| About {
             state: it.state,
             from: it.source.bootstrap.clone(),
             selection: it.selection.clone(),
             bans: it.permits.bans.iter().map(|(acl, _)| acl.clone()).collect(),
+            closing: hawser_mirror::bans::closing(&it.permits, &copies),
         });
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))

@@ -1,5 +1,7 @@
 //! What `hawser mirror promote` does about the [write bans](hawser_mirror::bans) that it has copied.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use hawser_mirror::bans::close_the_source;
 use hawser_mirror::progress::Report;
@@ -21,7 +23,12 @@ pub struct Choice {
     keep_bans: bool,
 }
 
-pub fn of(report: &Report) -> &[Acl] {
+/// Also those that are too old to be lifted, but keep everybody from writing.
+pub fn to_be_named(report: &Report) -> BTreeSet<Acl> {
+    report.about.iter().flat_map(|it| it.bans.iter().chain(&it.closing)).cloned().collect()
+}
+
+fn of(report: &Report) -> &[Acl] {
     report.about.as_ref().map_or(&[], |it| &it.bans)
 }
 

@@ -166,7 +166,7 @@ fn promote(
     };
     let forks = progress::forks(copied, &reports[0], first_open);
     let (lifted_bans, kept_bans) =
-        bans::of(&reports[0]).iter().cloned().partition(|it| lifted.contains(it));
+        bans::to_be_named(&reports[0]).into_iter().partition(|it| lifted.contains(it));
     change(target, name, MirrorChange::Promote(CutOver { forks, lifted }))?;
     // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
     _ = status::reports(target, name);

@@ -164,6 +164,35 @@ fn a_ban_that_closes_the_source_ends_with_the_promotion_and_no_later_mirror_brin
 }
 
 #[test]
+fn deleting_a_later_mirror_leaves_promoted_topics_their_rights() -> Result<()> {
+    let (source, copy) = pair_with_writers()?;
+    administer(&copy, "mirror promote scans")?;
+    administer(&copy, "mirror delete scans")?;
+    administer(&source, "acl add clerk write --topic bills")?;
+    follow_acls(&source, &copy, "bills")?;
+    assert!(administer(&copy, "acl list")?.contains("clerk"));
+
+    administer(&copy, "mirror delete bills")?;
+
+    assert!(!administer(&copy, "acl list")?.contains("clerk"));
+    assert_eq!(who_writes(&copy), [true; 3]);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_promotion_names_and_keeps_a_ban_that_is_older_than_its_mirror() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    administer(&source, "acl add * write --topic scans --deny")?;
+    follow_acls(&source, &copy, "scans")?;
+
+    let said = administer(&copy, "mirror promote scans --lift-bans")?;
+
+    assert!(said.contains("hold here too") && said.contains("Deny"), "{said}");
+    assert!(administer(&copy, "acl list")?.contains("Deny"));
+    copy.finish().and(source.finish())
+}
+
+#[test]
 fn a_promotion_asks_which_bans_of_single_users_were_for_the_cut_over() -> Result<()> {
     let (source, copy) = pair_with_writers()?;
     administer(&source, "acl add truck write --topic * --deny")?;
