@@ -129,6 +129,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction that an unclean election tore kept its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
 - [After every node went back to an older image, `hawser restore` silently skipped uploaded records](restore-mixes-two-histories.md)
 - [A copy shows the rest of a transaction that its Hawser source hides after a loss](copy-shows-a-torn-transaction.md)
+- [In a copy, a transaction whose marker was lost took the outcome of its producer's next one](copy-misses-a-lost-marker.md)
 - [A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again](restored-source-ends-in-the-same-batch.md)
 - [A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused](copy-misses-a-brief-tombstone-retention.md)
 - [A transaction counted as aborted if its marker was lost together with the producer state](rebuilt-state-aborts-an-unmarked-transaction.md)

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_format::FeatureLevel;
-use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction, Uploaded};
+use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction, Unended, Uploaded};
 use hawser_model::{LeaderEpoch, LogPosition, Offset, ProducerId, Timestamp};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::checksum::long_checksum;
 use hawser_storage::{TimeMatch, TimeQuery};
@@ -88,6 +89,8 @@ pub struct Write {
 pub struct Withheld {
     pub hidden: Vec<TornTransaction>,
     pub in_doubt: Vec<TornTransaction>,
+    /// See [`hawser_model::metadata::Partition::marked_from`].
+    pub marked_from: Offset,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,6 +135,20 @@ pub struct Aborted {
     pub marker: Offset,
 }
 
+impl Aborted {
+    /// [Settles](Batch::settle) those of a read's batches that are before `end`, given `all` that it has listed.
+    pub fn settle(all: &[Self], batches: &mut [Batch], end: Offset) {
+        let early = all.iter().filter(|it| it.first < end);
+        let firsts = BTreeMap::from_iter(early.map(|it| ((it.producer, it.marker), it.first)));
+        for batch in batches.iter_mut().take_while(|it| it.header.base < end) {
+            batch.settle(|id, offset| {
+                let next = firsts.range((id, offset)..=(id, Offset::MAX)).next();
+                next.is_some_and(|(_, &first)| first <= offset)
+            });
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ObjectSummary {
     pub end: Offset,
@@ -168,7 +185,7 @@ pub enum Reply {
         histories: Vec<History>,
         named_end: Offset,
     },
-    Withheld(Withheld),
+    Withheld(Withheld, Vec<Unended>),
     Verified {
         object: ObjectSummary,
         damage: Option<String>,
@@ -199,6 +216,8 @@ hawser_format::schema! {
     struct TopicDescription {
         0 name: String, 1 partitions: u32, 2 configs: BTreeMap<String, String>,
     }
-    struct Withheld { 0 hidden: Vec<TornTransaction>, 1 in_doubt: Vec<TornTransaction> }
+    struct Withheld {
+        0 hidden: Vec<TornTransaction>, 1 in_doubt: Vec<TornTransaction>, 2 marked_from: Offset [optional],
+    }
     fixed Aborted { producer: ProducerId, first: Offset, marker: Offset }
 }

@@ -116,7 +116,8 @@ async fn execute(
             histories::find(objects, folder, partition).await
         }
         Command::Withheld { manifest } => {
-            objects.root(manifest).await.map(|it| Reply::Withheld(it.withheld.clone()))
+            let head = objects.root(manifest).await;
+            head.map(|it| Reply::Withheld(it.withheld.clone(), it.unended.clone()))
         }
         Command::Sweep { manifest } => {
             listing::sweep(objects, manifest).await.map(|()| Reply::Done)

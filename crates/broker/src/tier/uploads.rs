@@ -199,7 +199,8 @@ fn describe(Led { topic, partition, .. }: Led) -> (TopicDescription, Withheld) {
     };
     let hidden = partition.written_off.iter().flat_map(|it| &it.hidden);
     let hidden = hidden.filter(|it| it.offsets.end > partition.start.offset).cloned().collect();
-    (topic, Withheld { hidden, in_doubt: partition.transactions_in_doubt().cloned().collect() })
+    let in_doubt = partition.transactions_in_doubt().cloned().collect();
+    (topic, Withheld { hidden, in_doubt, marked_from: partition.marked_from() })
 }
 
 fn is_outdated(led: Led, uploaded: &Uploaded) -> bool {

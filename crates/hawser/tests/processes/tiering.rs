@@ -1,5 +1,6 @@
 //! Tiered storage in a folder, with nothing installed.
 
+mod lost_markers;
 mod torn;
 
 use std::fs;

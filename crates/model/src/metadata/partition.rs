@@ -192,6 +192,15 @@ impl Partition {
         skip.into_iter().chain(self.truncation()).max_by_key(|it| it.at)
     }
 
+    /// Every ended transaction with a batch from here on has its marker in the log. An earlier one's may be
+    /// lost in a gap, or with a tail that the object store outlived, so a copy must be told its outcome.
+    ///
+    /// Without a store, a lost tail takes the outcome with it, and the transaction gets a new marker.
+    pub fn marked_from(&self) -> Offset {
+        let gap_end = || Some(self.written_off.as_ref()?.gaps.last()?.end);
+        if self.tiered.is_some() { self.loss_end() } else { gap_end() }.unwrap_or_default()
+    }
+
     /// The ended transactions that wait for an operator, and that retention has not deleted.
     pub fn transactions_in_doubt(&self) -> impl Iterator<Item = &TornTransaction> {
         let all = self.written_off.iter().flat_map(|it| it.in_doubt.iter().chain(&it.unmarked));

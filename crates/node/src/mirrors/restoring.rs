@@ -19,7 +19,7 @@ use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction};
 use hawser_model::{Map, Offset};
 use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_tiering::{Command, Failure, Reply, Withheld};
+use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld};
 
 use super::worker::Worker;
 use crate::threads;
@@ -99,13 +99,17 @@ fn ask(worker: &Worker, call: Call) -> Vec<Option<Range<Offset>>> {
 }
 
 /// If the operator has accepted a loss, the rest of a damaged object is read as having no batch.
-async fn read_chunk(worker: &Worker, manifest: ManifestName, at: Offset) -> Result<Chunk> {
+async fn read_chunk(
+    worker: &Worker,
+    manifest: ManifestName,
+    at: Offset,
+) -> Result<(Chunk, Vec<Aborted>)> {
     let tiering = &worker.home.tiering;
     match tiering
         .ask(Command::Read { manifest, range: at..manifest.end, max_bytes: READ_BYTES })
         .await
     {
-        Ok(Reply::Read { chunk, .. }) => return Ok(chunk),
+        Ok(Reply::Read { chunk, aborted }) => return Ok((chunk, aborted)),
         Err(Failure::Corrupt(_)) => {}
         outcome => bail!(outcome.expect_err("each command has its own reply")),
     }
@@ -118,7 +122,7 @@ async fn read_chunk(worker: &Worker, manifest: ManifestName, at: Offset) -> Resu
     let loss =
         format!("giving up offsets {at} to {} of partition {}", object.end, manifest.partition);
     worker.note(&loss, Err(anyhow!(damage)));
-    Ok(Chunk { range: at..object.end, batches: Vec::new() })
+    Ok((Chunk { range: at..object.end, batches: Vec::new() }, Vec::new()))
 }
 
 async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option<ManifestName>> {
@@ -130,12 +134,22 @@ async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option
     Ok(histories.first().map(|it| it.uploaded.manifest))
 }
 
-/// A copy has no list of the transactions that a loss has torn, so it must not have their records.
-async fn leave_out_torn(worker: &Worker, manifest: ManifestName, chunk: &mut Chunk) -> Result<()> {
+/// A copy has no list of the transactions that a loss has torn, so it must not have their records. Nor
+/// may any of its batches depend on a marker that may be lost.
+async fn allow_for_losses(
+    worker: &Worker,
+    manifest: ManifestName,
+    chunk: &mut Chunk,
+    aborted: &[Aborted],
+) -> Result<()> {
     let reply = worker.home.tiering.ask(Command::Withheld { manifest }).await?;
-    let Reply::Withheld(Withheld { mut hidden, mut in_doubt }) = reply else {
+    let Reply::Withheld(Withheld { mut hidden, mut in_doubt, marked_from }, unended) = reply else {
         unreachable!("each command has its own reply")
     };
+    // No hole has followed these, so their ends were not lost, but had yet to be uploaded.
+    let partial =
+        unended.into_iter().filter(|it| it.due.is_some() && it.offsets.start < marked_from);
+    hidden.extend(partial.map(|it| TornTransaction { producer: it.producer, offsets: it.offsets }));
     hidden.retain(|it| it.overlaps(&chunk.range));
     in_doubt.retain(|it| it.overlaps(&chunk.range));
     for TornTransaction { producer, offsets } in &in_doubt {
@@ -156,6 +170,7 @@ async fn leave_out_torn(worker: &Worker, manifest: ManifestName, chunk: &mut Chu
             torn.any(|it| it.producer == by.id && it.offsets.contains(&header.base))
         })
     });
+    Aborted::settle(aborted, &mut chunk.batches, marked_from);
     Ok(())
 }
 
@@ -177,9 +192,9 @@ impl Part {
         let start = stored.map_or(Offset::ZERO, |it| it.start);
         let (mut records, mut end, mut is_hole) = (Vec::new(), start.max(from), true);
         if let Some(manifest) = stored.filter(|it| end < it.end) {
-            let mut chunk = read_chunk(worker, manifest, end).await?;
+            let (mut chunk, aborted) = read_chunk(worker, manifest, end).await?;
             is_hole = chunk.batches.is_empty();
-            leave_out_torn(worker, manifest, &mut chunk).await?;
+            allow_for_losses(worker, manifest, &mut chunk, &aborted).await?;
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
             end = chunk.range.end;

@@ -9,7 +9,7 @@
 
 use bytes::{Buf, Bytes};
 use hawser_format::Octets;
-use hawser_model::{LeaderEpoch, Offset, Timestamp};
+use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp};
 
 use super::layout::{self, Fields};
 use super::{
@@ -90,6 +90,23 @@ impl BatchHeader {
 }
 
 impl Batch {
+    /// Makes a batch of an ended transaction independent of its marker. A committed one becomes a plain batch,
+    /// and an aborted one an empty batch. Any other stays as it is, and so does a corrupt one, which no copy takes.
+    pub fn settle(&mut self, is_aborted: impl FnOnce(ProducerId, Offset) -> bool) {
+        let header @ BatchHeader { contents, .. } = self.header;
+        let by = contents.producer.filter(|_| contents.kind == Kind::Transactional);
+        let Some(by) = by else { return };
+        if is_aborted(by.id, header.base) {
+            *self = Self::empty_at(Offset::new(header.end().get() - 1), header.epoch);
+            self.header.appended_at = header.appended_at;
+        } else if let Ok((mut fields, stored)) = Fields::verify(&self.body) {
+            fields.attributes &= !layout::TRANSACTIONAL;
+            (fields.producer_id, fields.producer_epoch, fields.base_sequence) = (-1, -1, -1);
+            self.body = fields.encode_body(stored);
+            self.header.contents = Contents { kind: Kind::Plain, producer: None, ..contents };
+        }
+    }
+
     /// Puts `marker` at the first offset of this batch, which fills a hole. Returns it, and the rest if any.
     pub fn begin_hole_with(self, marker: Submitted) -> (Self, Option<Self>) {
         let BatchHeader { base, contents, .. } = self.header;
@@ -239,7 +256,7 @@ fn detach(
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::{ProducerEpoch, ProducerId, ProducerRange, Sequence, TransactionSerial};
+    use hawser_model::{ProducerEpoch, ProducerRange, Sequence, TransactionSerial};
 
     use super::*;
     use crate::batch::{Builder, Outcome, Stamp};

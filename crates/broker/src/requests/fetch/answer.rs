@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::batch::{Ages, Batch};
+use hawser_protocol::batch::{self, Ages, Batch};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
 use hawser_replication::{Log, abort_marker_in};
@@ -191,6 +191,7 @@ fn fetched_remotely(
     mut batches: Vec<Batch>,
     aborted: &[Aborted],
 ) -> Fetched {
+    Aborted::settle(aborted, &mut batches, records.settled_end);
     let aborted = records.committed_only.then(|| {
         let firsts =
             BTreeMap::from_iter(aborted.iter().map(|it| ((it.producer, it.marker), it.first)));
@@ -201,7 +202,7 @@ fn fetched_remotely(
 
 fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched {
     let mut aborted = None;
-    if records.committed_only {
+    if records.committed_only || records.range.start < records.settled_end {
         // If the log start offset advanced during the read, or compaction purged, the aborted
         // transactions for these batches may have been forgotten, so the batches cannot be sent.
         let log = cx.replicas().log(records.replica_id).filter(|log| {
@@ -209,7 +210,13 @@ fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched 
                 && log.aborted_listed_from() <= records.aborted_listed_from.max(records.range.start)
         });
         match log {
-            Some(log) => aborted = Some(log.aborted_among(&mut batches)),
+            Some(log) if records.committed_only => aborted = Some(log.aborted_among(&mut batches)),
+            Some(log) => {
+                for batch in batches.iter_mut().filter(|it| it.header.base < records.settled_end) {
+                    let outcome = log.outcome_of(&batch.header);
+                    batch.settle(|_, _| outcome != Some(batch::Outcome::Commit));
+                }
+            }
             None => batches.clear(),
         }
     }

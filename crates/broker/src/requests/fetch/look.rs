@@ -53,6 +53,8 @@ pub struct Records {
     pub is_remote: bool,
     pub shuns_torn: bool,
     pub is_for_mirror: bool,
+    /// The batches before this offset are sent [settled](Batch::settle). All their transactions have ended.
+    pub settled_end: Offset,
     pub has_write_off: bool,
     pub empty_batches: EmptyBatches,
 }
@@ -134,7 +136,9 @@ fn look_at(
 
 fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: &Reader) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
-    let last = if reader.committed_only { bounds.last_stable } else { bounds.high_watermark };
+    let settled_end = if reader.is_mirror { named.partition.marked_from() } else { Offset::ZERO };
+    let needs_outcomes = reader.committed_only || bounds.last_stable < settled_end;
+    let last = if needs_outcomes { bounds.last_stable } else { bounds.high_watermark };
     let end = if reader.shuns_torn {
         let ahead = named.partition.transactions_in_doubt().filter(|it| it.offsets.end > offset);
         ahead.map(|it| it.offsets.start).fold(last, Offset::min)
@@ -153,6 +157,7 @@ fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: 
             is_remote: log.is_remote(offset),
             shuns_torn: reader.shuns_torn,
             is_for_mirror: reader.is_mirror,
+            settled_end,
             has_write_off: named.partition.written_off.is_some(),
             empty_batches: reader.empty_batches,
         });

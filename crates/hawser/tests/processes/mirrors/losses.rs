@@ -117,3 +117,25 @@ fn verify_compares_a_copy_with_its_source_and_finds_a_record_that_only_the_copy_
     assert!(verify()?.contains("not compared with its source"));
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_copy_needs_no_marker_of_the_transactions_before_a_gap() -> Result<()> {
+    let mut source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1")?;
+    client::open_a_transaction(&mut Connection::to(source.bootstrap())?, "billing", "aborted")?;
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans", "-zlz4"]);
+    feed(kcat.arg("-Xtransactional.id=billing"), numbers(0..500))?;
+    feed(&mut command(&source, "produce scans"), "doomed\n")?;
+    write(&source, 500..502)?;
+    source.down()?;
+    source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.up()?;
+    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+
+    let copy = mirror_of(&source)?;
+    say(&copy, "verify").and_then(|_| say(&copy, "mirror promote old"))?;
+    assert_eq!(values(&copy)?, numbers(0..502));
+    assert_eq!(say(&copy, "consume scans --until end --uncommitted")?, numbers(0..502));
+    copy.finish().and(source.finish())
+}

@@ -55,7 +55,8 @@ fn a_restore_leaves_out_torn_transactions_and_keeps_those_around_them_whole() ->
             offsets: Offset::new(it)..Offset::new(it + 1),
         }]
     };
-    upload(store.path(), &[7, 1, 2, 7], &Withheld { hidden: at(1), in_doubt: at(2) })?;
+    let withheld = Withheld { hidden: at(1), in_doubt: at(2), ..Withheld::default() };
+    upload(store.path(), &[7, 1, 2, 7], &withheld)?;
     let cluster = start(store.path())?;
     say(&cluster, "restore scans --accept-loss")?;
     assert_eq!(say(&cluster, "consume scans --until end --format %o")?, "0\n3\n");

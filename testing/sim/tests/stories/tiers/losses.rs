@@ -259,7 +259,7 @@ fn withheld(sim: &mut Sim, scans: PartitionId) -> [usize; 2] {
     sim.object_store.set_down(false);
     sim.run_for(seconds(15));
     let manifest = sim.partition(scans).tiered.as_ref().unwrap().uploaded.manifest;
-    let Reply::Withheld(it) = ask_store(sim, Command::Withheld { manifest }) else { panic!() };
+    let Reply::Withheld(it, _) = ask_store(sim, Command::Withheld { manifest }) else { panic!() };
     [it.hidden.len(), it.in_doubt.len()]
 }
 
