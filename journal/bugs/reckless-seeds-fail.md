@@ -76,3 +76,6 @@ The verdicts are model-labelled. Each cured seed passes with its cure.
 | 1000005600004106 | A partition stayed offline after a salvage | A right wait: an emptied holder and a restored one might have gone on alone. The operator did not count the second |
 | 1000005500001521 | A broker exited for another history | **Open:** [a salvage raced an election](salvage-races-an-election.md) |
 | 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. A cure would take such a broker back. It has no test of its own |
+
+The last class is not only reckless: ordinary seed 1531, one of CI's, showed it shortly before `6ec4c8e1`. A topic's config had changed 22 ms before a blackout and a restore of the controllers.
+On `7c89e398`, where that seed runs differently, CI's 2,500 pass.
