@@ -124,6 +124,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One keyed hash for a batch's fingerprint](one-hash.md)
 - [A slimmer step, the sleeps, and why a dense broker needs shards](slim-step.md)
 - [Shards under one owner](shards.md)
+- [The scale targets on one machine](scale-on-one-machine.md)
 
 ## Seeing
 

@@ -40,7 +40,7 @@ Single runs on 8-core VMs, at 100,000 batches a second. Only the first two rows 
 | only 1,000 producers, beside the third row | 957 | | 3.7 s |
 
 The 130 bytes were the allocator rounding a page of 26,624 bytes up. The last row shows that three brokers on one VM are near
-its limit at this rate, crowd or no crowd. At 30,000 a second the two are alike: [scale](../docs/scale.md) has that run.
+its limit at this rate, crowd or no crowd. At 30,000 a second the two are alike: an entry took 118 bytes, a leader's death cost at most 531 ms, and the broker served again 2 s after its start.
 
 **Saving, again.** 2 MiB a tick was too much. Steps of 25 to 60 ms came in runs, whenever the copies saved in full. The ration
 is now 512 KiB, and a large save is paid for over the following ticks. One save is still one step, of tens of milliseconds.

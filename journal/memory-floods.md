@@ -20,7 +20,7 @@ that shared four cores with the flood, on a busy machine. An idle node has about
 | Metadata and configs of 99,000 topics and 891,000 replicas, for 60 s | 2,500 | 1,298 | 1,160 |
 
 The last row had three brokers with `controller.max_replicas_per_broker` raised, so each had six times the replicas that the default allows. All floods together got the broker [fenced once](bugs/deleting-many-groups-makes-a-long-step.md). With the first fix for that, one run did not, and took it to 3,151. The table is from before the slices for DeleteGroups and for many topics.
-Not measured: 100,000 connections, TLS, full budgets for transactional ids and producers ([a producer's entry takes 118 bytes](../docs/scale.md#24-million-producer-entries)), and more than three brokers.
+Not measured: 100,000 connections, TLS, full budgets for transactional ids and producers ([a producer's entry takes about 120 bytes](many-producers.md)), and more than three brokers.
 
 In the test suite, a client sends the extremes of every request, and stalls, hangs up or reads nothing, on about 900 connections.
 That took a broker to 481 MiB and its controller to 55 MiB. Its timeouts are raised there, so it says nothing about fencing. Another test sends the same requests one at a time to a cluster with two topics, and counts the steps.
