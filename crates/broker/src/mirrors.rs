@@ -145,7 +145,8 @@ fn open_to_copies(
         && replicas.takes_records(leading, bytes).is_ok();
     let has_loss = partition.losses().next().is_some();
     is_open.then(|| {
-        (replica_id, CopiedLog { start: log.earliest(), end: log.end(), last: None, has_loss })
+        let (start, end) = (log.earliest(), log.end());
+        (replica_id, CopiedLog { start, end, last: None, first_open: None, has_loss })
     })
 }
 
@@ -157,8 +158,11 @@ fn locate(
 ) -> Option<CopiedLog> {
     let (replica_id, mut log) = open_to_copies(env.view, replicas, led, 0)?;
     if log.start < log.end {
+        let whole = replicas.replicas().log(replica_id)?;
+        let open = whole.producers_in_transaction();
+        log.first_open = open.iter().filter_map(|it| whole.open_since(it.id)).min();
         let range = Offset::new(log.end.get() - 1)..log.end;
-        let found = replicas.replicas().log(replica_id)?.in_memory(range.clone());
+        let found = whole.in_memory(range.clone());
         log.last = found.and_then(|mut it| it.next()).map(|it| last_batch(env.view, it));
         if log.last.is_none() {
             let query = Query::Batches { max_bytes: 1, priority: Priority::Client };

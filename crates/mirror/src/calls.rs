@@ -64,6 +64,8 @@ pub struct CopiedLog {
     pub end: Offset,
     /// Only in the answer to [`Call::Locate`], and unless the log has no batch.
     pub last: Option<LastBatch>,
+    /// Where its earliest transaction without a marker begins. Only in the answer to [`Call::Locate`].
+    pub first_open: Option<Offset>,
     /// Whether an unclean election has given up any of it.
     pub has_loss: bool,
 }

@@ -97,6 +97,8 @@ struct Copying {
     caught_up_at: Option<Timestamp>,
     /// How many bytes it could use of a fetch, going by its last ones.
     appetite: usize,
+    /// The source may lack any marker before this offset. The copy has been located since it said so.
+    marked_from: Offset,
 }
 
 impl Copying {
@@ -152,6 +154,7 @@ impl Fetcher {
                     source_end,
                     caught_up_at,
                     appetite: 0,
+                    marked_from: Offset::ZERO,
                 }
             });
         }

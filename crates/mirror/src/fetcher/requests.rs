@@ -8,6 +8,7 @@ use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 use hawser_protocol::batch::{Ages, Copied, Dating, Uncopyable};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::list_offsets_request::{
@@ -215,6 +216,9 @@ impl Fetcher {
                 return None;
             }
         };
+        if self.stops_at_loss(key, &row) {
+            return None;
+        }
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
@@ -263,6 +267,25 @@ impl Fetcher {
         };
         self.halt(key, cause);
         None
+    }
+
+    /// A transaction that is open in the copy, and whose marker the source may have lost, would take the
+    /// outcome of its producer's next one. The source sends no more such batches, so one look is enough.
+    fn stops_at_loss(&mut self, key: Key, row: &PartitionData) -> bool {
+        let it = self.partitions.get_mut(&key).expect("it has a task");
+        let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
+        let told = field.and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)));
+        let Some(marked_from) = told.filter(|&told| it.log.end < told) else { return false };
+        if std::mem::replace(&mut it.marked_from, marked_from) != marked_from {
+            // Only locating the copy again tells what is open in it now.
+            self.take_receipt(key, None);
+            return true;
+        }
+        // Passing a deletion aborts whatever is open.
+        it.log.first_open.take_if(|_| it.source_start > it.log.end);
+        let Some(first) = it.log.first_open else { return false };
+        self.halt(key, HaltCause::Truncated(first));
+        true
     }
 
     fn fail(&mut self, key: Key, code: ErrorCode) {

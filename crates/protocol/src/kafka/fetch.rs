@@ -41,6 +41,13 @@ pub struct Fetched {
     pub read_from: Option<NodeId>,
     /// Empty unless the client is a mirror.
     pub ages: Ages,
+    /// See [`hawser_model::metadata::Partition::marked_from`]. Zero unless the client is a mirror.
+    pub marked_from: Offset,
+}
+
+impl Fetched {
+    /// A tagged field of Hawser's own, like [`Ages::TAG`]. It is sent only after a loss.
+    pub const MARKED_FROM_TAG: u8 = 126;
 }
 
 /// The offsets that bound what a consumer may read, taken at one moment.
@@ -180,9 +187,16 @@ impl PartitionResult {
                 None => batch.write(writer.out),
             }
         }
-        match fetched.filter(|it| writer.flexible && !it.ages.is_empty()) {
-            Some(it) => writer.only_tag(Ages::TAG, |field| it.ages.write(field.out)),
-            None => writer.leader_tag(LEADER_TAG, self.hint(version)),
+        match fetched.filter(|_| writer.flexible) {
+            Some(it) if it.marked_from > Offset::ZERO => {
+                writer.out.extend_from_slice(&[2]);
+                writer.tag(Fetched::MARKED_FROM_TAG, |field| field.i64(it.marked_from.to_wire()));
+                writer.tag(Ages::TAG, |field| it.ages.write(field.out));
+            }
+            Some(it) if !it.ages.is_empty() => {
+                writer.only_tag(Ages::TAG, |field| it.ages.write(field.out))
+            }
+            _ => writer.leader_tag(LEADER_TAG, self.hint(version)),
         }
     }
 

@@ -224,9 +224,15 @@ impl Writer<'_> {
 
     /// Ends a structure with one tagged field.
     pub fn only_tag(&mut self, tag: u8, write: impl FnOnce(&mut Writer)) {
+        self.out.put_u8(1);
+        self.tag(tag, write);
+    }
+
+    /// One tagged field. Their number comes before them, and their tags ascend.
+    pub fn tag(&mut self, tag: u8, write: impl FnOnce(&mut Writer)) {
         let mut field = BytesMut::new();
         write(&mut Writer { out: &mut field, flexible: true });
-        self.out.put_slice(&[1, tag]);
+        self.out.put_u8(tag);
         varint::write(self.out, field.len() as u64);
         self.out.put_slice(&field);
     }

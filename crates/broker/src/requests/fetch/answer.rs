@@ -229,5 +229,6 @@ fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
         true => Ages::of(&batches, cx.view.cluster_now_in(records.partition)),
         false => Ages::default(),
     };
-    Fetched { bounds: records.bounds, batches, ages, aborted: None, read_from: None }
+    let (bounds, marked_from) = (records.bounds, records.settled_end);
+    Fetched { bounds, batches, ages, marked_from, aborted: None, read_from: None }
 }

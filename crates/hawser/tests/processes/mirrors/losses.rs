@@ -139,3 +139,26 @@ fn a_copy_needs_no_marker_of_the_transactions_before_a_gap() -> Result<()> {
     assert_eq!(say(&copy, "consume scans --until end --uncommitted")?, numbers(0..502));
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_copy_with_an_open_transaction_halts_before_a_gap() -> Result<()> {
+    let mut source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1")?;
+    client::open_a_transaction(&mut Connection::to(source.bootstrap())?, "billing", "aborted")?;
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old")?;
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans"]);
+    feed(kcat.arg("-Xtransactional.id=billing"), numbers(0..2))?;
+    feed(&mut command(&source, "produce scans"), "doomed\n")?;
+    write(&source, 2..4)?;
+    source.down()?;
+    source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.up()?;
+    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+
+    say(&copy, "mirror resume old")?;
+    expect_status(&copy, "stopped at offset 1: the source was truncated")?;
+    assert_eq!(say(&copy, "consume scans --until end --uncommitted")?, "aborted\n");
+    copy.finish().and(source.finish())
+}

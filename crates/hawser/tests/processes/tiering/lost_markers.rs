@@ -61,7 +61,11 @@ fn await_upload(store: &Path, value: &[u8]) -> Result<()> {
 }
 
 /// Two producers each lose a marker with the tail, and end their next transaction the other way.
-fn with_lost_markers(store: &Path) -> Result<Cluster> {
+/// `while_open` may add a third, which writes "last abort".
+fn with_lost_markers(
+    store: &Path,
+    while_open: impl FnOnce(&Cluster) -> Result<Option<EndTxnRequest>>,
+) -> Result<Cluster> {
     let url = format!("file://{}", store.display());
     let mut source =
         Cluster::builder().brokers(3).controllers(1).set("tiering.url", url).start()?;
@@ -72,10 +76,14 @@ fn with_lost_markers(store: &Path) -> Result<Cluster> {
     )?;
     let abort = open(&source, "a", "first abort")?;
     let commit = open(&source, "c", "first commit")?.with_committed(true);
+    let third = while_open(&source)?;
     // Nothing from this record on is uploaded.
     open(&source, "holder", "lost")?;
     end(&source, &abort).and_then(|()| end(&source, &commit))?;
     await_upload(store, b"first commit")?;
+    if let Some(third) = third {
+        end(&source, &third).and_then(|()| await_upload(store, b"last abort"))?;
+    }
     // A new head is written only once the controller has recorded the last.
     say(&source, "topic settings scans --set segment.ms=101 --set max.message.bytes=987654")?;
     await_upload(store, b"987654")?;
@@ -96,7 +104,7 @@ fn with_lost_markers(store: &Path) -> Result<Cluster> {
 #[test]
 fn a_restored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Result<()> {
     let store = tempfile::tempdir()?;
-    let source = with_lost_markers(store.path())?;
+    let source = with_lost_markers(store.path(), |_| Ok(None))?;
     await_upload(store.path(), b"the last")?;
     source.finish()?;
 
@@ -109,12 +117,38 @@ fn a_restored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Resul
 #[test]
 fn a_mirrored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Result<()> {
     let store = tempfile::tempdir()?;
-    let (source, copy) = (with_lost_markers(store.path())?, one_broker().start()?);
+    let (source, copy) = (with_lost_markers(store.path(), |_| Ok(None))?, one_broker().start()?);
 
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
     for step in ["mirror status old --wait 60s", "verify", "mirror promote old"] {
         say(&copy, step)?;
     }
     assert_eq!(values(&copy)?, COMMITTED);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_mirror_that_awaits_a_lost_marker_halts_before_it_copies_on() -> Result<()> {
+    let (store, copy) = (tempfile::tempdir()?, one_broker().start()?);
+    let source = with_lost_markers(store.path(), |source| {
+        // The copy is to end with an aborted batch: a committed one would differ from the source's at once.
+        let last = open(source, "b", "last abort")?;
+        say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+        say(&copy, "mirror status old --wait 60s")?;
+        say(&copy, "mirror pause old")?;
+        Ok(Some(last))
+    })?;
+    let everything = || say(&copy, "consume scans --until end --uncommitted");
+
+    for _ in 0..2 {
+        say(&copy, "mirror resume old")?;
+        retry_for(PATIENCE, || {
+            let said = String::from_utf8(command(&copy, "mirror status old").output()?.stdout)?;
+            ensure!(said.contains("the source was truncated"), "{said}");
+            Ok(())
+        })?;
+        assert_eq!(values(&copy)?, "");
+        assert_eq!(everything()?, "first abort\nfirst commit\nlast abort\n");
+    }
     copy.finish().and(source.finish())
 }
