@@ -119,6 +119,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Large runs are written once](large-runs.md)
 - [A group commit keeps two fsyncs, on blocks that exist](two-fsyncs.md)
 - [The path of bytes: what a group commit, a read and a checkpoint cost](path-of-bytes.md)
+- [What limits a write, a pass of compaction and a read](what-limits-a-write.md)
 - [Nothing starts without its space](space-grants.md)
 - [What the machines allow, and where an event's time goes](ceiling.md)
 - [One keyed hash for a batch's fingerprint](one-hash.md)
