@@ -1,6 +1,128 @@
 # Speed against the targets
 
-2027-01-08. Current. *Now* is `bf444413`, *before* is `5c5b1b09`, and Kafka is 4.4.0. **Most targets are missed, or were not measured.** The tables are the only record of these runs. [The last section](#measured-again-at-55937897) has newer code.
+2027-01-08. Current. **Most targets are missed.** *Before* is `5c5b1b09`, and Kafka is 4.4.0. The tables are the only record of these runs. The first section is the standing of writes, reads and compaction. From [Method](#method) on, *now* is `bf444413`, unless a section names another commit.
+
+## Writes, reads and compaction at `2f2c448f`
+
+[Another entry](what-limits-a-write.md) has the measurements of what limits each row, and the attempts. Waits are in ms.
+
+| | target | result | what limits it |
+|---|---|---|---|
+| fleet at 60,000: CPU | 0.125 of Kafka's | **missed**: 0.31, 0.29 | The system calls of 11,000 commits a second take 1.9 cores, of the 2.9 allowed. Sorting took 1.3 in a longer run |
+| p50 | Kafka's | **missed**: 1.3, 1.5 times | The broker's sleep is 3 ms and the disks 4.5. Without sleeps it is 10.8, at twice the CPU |
+| p99 | half of Kafka's | **missed**: 1.8, 1.0 times | That is 9 to 14 ms, which is our median. Sorting adds 6 |
+| highest rate on fast disks | 6 times Kafka's, or 85% of the device | **not shown**: 200,000 and 140,000, against 60,000 and 140,000, but for only 4 s | 140,000 is 430 MB/s on three replicas, and the device's lasting speed is 450 |
+| cloud volumes | about 200,000 for five minutes | **missed**: all of 190,000, but at a p99 of 202 (one run). 200,000 passed for 5 s | The busiest volume wrote 97% of its cap. The slow stretch came when retention was first due |
+| firehose | Kafka's rate, or 90% of the device | **missed**: 0.71, 0.64 of Kafka's; 86, 86% of fio's | The device. Kafka left 7 and 15 GB of dirty pages. There is no regression |
+| its CPU | 2.8 s/GB | **missed**: 5.3, 5.2 | The page cache and the sockets' copies |
+| a lone write | twice the roofline, or 0.7 ms | **missed**: 1.6, 1.6, 1.3. Kafka's is 2.7, 3.2, 1.9 | Two fsyncs take 0.32 and one 0.18. With disks in memory it is mostly 0.5 to 1.1, the Java client included |
+| after a hiccup | as before within 2 s | **met** | |
+| other rows of `breadth` | Kafka's rate and CPU | **met** for requests and producing. Of six reads, three medians **miss** the rate and four the CPU | Each batch is copied and verified. Worst are 8 readers of one-record batches: 0.66 of the rate, at 3.3 times the CPU |
+| compaction | twice Kafka's | few keys **met**: 2.0, 2.5, 2.2. Many keys **missed**: 2.0, 1.9, 1.5 | Nearly half of a pass waits for the device. Against Kafka's longer runs below, the medians are 1.6 and 1.5 |
+| | linear to 50 million keys | [measured once](compaction-in-one-pass.md#a-second-profile), and not again | |
+| twice the load | keeps 90%, and fails nothing over | **met** on cloud volumes, for 5 s: over 110% of 200,000, and no new epoch or smaller ISR | |
+
+### The fleet and the firehose
+
+    hawser-bench speed fleet --retention 86400 --seconds 4 --rate 60000,100000,140000,200000
+    hawser-bench speed firehose --seconds 4
+    fio --name=f --numjobs=6 --rw=write --bs=4M --fdatasync=1 --size=4G --runtime=5
+
+The VM and Kafka's tuning are as under Method. Warm-ups were 5 s and none for Hawser, and 20 and 5 s for Kafka. **Time ran out before the third turn.** The VM waited 61 CPU seconds for its host in the first, and 3 in the second.
+
+| | now | before | Kafka |
+|---|---|---|---|
+| 60,000: p50 | 13.6, 13.6 | 14.6, 13.4 | 10.4, 9.0 |
+| p99 | 48, 18 | 22, 79 | 27, 18 |
+| cores | 7.0, 6.6 | 6.2, 6.2 | 22.7, 23.1 |
+| 100,000: p50 | 20, 17 | 16, 16 | 31, 14 |
+| p99 | 84, 31 | 63, 34 | 113, 86 |
+| cores | 10.0, 8.4 | 7.7, 7.7 | 21.2, 22.3 |
+| 140,000: p50 | 20, 18 | 25, 25 | 96, 19 |
+| p99 | 47, 28 | 58, 50 | 163, 73 |
+| cores | 12.5, 9.8 | 7.4, 7.2 | 21.3, 23.1 |
+| 200,000: p50 | 25, 31 | not run | 165, 55 |
+| p99 | 52, 270 | | 270, 106 |
+| cores | 15.8, 10.2 | | 21.3, 23.1 |
+| firehose: MB/s | 777, 709 | 709, 640 | 1091, 1100 |
+| cores | 4.1, 3.7 | 4.6, 3.9 | 11.2, 11.2 |
+
+fio wrote 2,698 and 2,476 MB/s just before, so these runs met the device's faster speed. **The fleet takes more CPU than before:** a tenth at 60,000, and a half at 140,000. The cause was not looked for.
+
+### Cloud volumes, and overload
+
+    hawser-bench speed fleet --device cloud --data /dev/shm/b --warm-up 0 --seconds 300 --rate 190000 --retention 60
+    hawser-bench speed fleet --device cloud --data /dev/shm/b --warm-up 0 --seconds 5 --rate 200000,400000
+
+These had 20 of the VM's cores, while `breadth` had the other 12 and the real device. Kafka did not run, and no history was replayed.
+
+| | acknowledged, thousands | p50 | p99 | CPU for an event, µs | device bytes for a byte | busiest volume, MB/s |
+|---|---|---|---|---|---|---|
+| now, 190,000 for 300 s | 190 | 18 | 202 | 53 | 1.27 | 127 |
+| 200,000 | 200, 200, 200 | 18, 18, 18 | 29, 48, 34 | 50, 52, 51 | 1.19, 1.21, 1.20 | 125, 130, 126 |
+| 400,000 | 230, 231, 227 | 2556, 2589, 2556 | never, three times | 22, 23, 23 | 1.11, 1.11, 1.13 | 133, 132, 132 |
+| before, 130,000 | 130 | 20 | 26 | 50 | 1.24 | 85 |
+| 260,000 | 228 | 293 | 4817 | 25 | 1.12 | 132 |
+
+In each 20 s of the long run, the median second's p99 was 28, 27, 33, **132**, 54, 58, 44, 34, 28, 27, 29, 29, 36, 28 and 26. Up to 7.5 GB of a volume was unsorted at the end.
+
+### Breadth
+
+    hawser-bench breadth requests,compaction,catch-up,singles --turns 1 --scale 0.25
+
+Rates are in MB or steps a second, and CPU in seconds a GB or µs a step. At this scale a read or a compaction lasts under a second, and **Kafka's JVMs are hardly warm,** which flatters us.
+
+| | now | Kafka | before | CPU now | Kafka | before |
+|---|---|---|---|---|---|---|
+| one client's writes a second | 566, 545, 732 | 297, 253, 360 | 358, 475, 599 | 1435, 1443, 1257 | 17634, 12723, 8708 | 1636, 1541, 1200 |
+| 100 pausing clients' writes | 1759, 1704, 1776 | 1700, 1614, 1699 | 1686, 1703, 1730 | 885, 861, 860 | 5197, 6193, 5734 | 742, 794, 707 |
+| one client's transactions | 135, 158, 144 | 13, 12, 13 | 119, 109, 156 | 8235, 7311, 8257 | 122727, 211000, 118000 | 8222, 9268, 7119 |
+| 32 clients' transactions | 2789, 2912, 3257 | 315, 280, 339 | 2107, 2295, 2694 | 1006, 1000, 964 | 34604, 39234, 32319 | 1110, 1097, 945 |
+| one client's offset commits | 618, 603, 710 | 342, 293, 476 | 570, 594, 816 | 1466, 1479, 1407 | 5953, 7500, 5028 | 1472, 1413, 1223 |
+| 64 clients' offset commits | 17896, 20517, 24739 | 2528, 6061, 9475 | 18112, 20532, 21399 | 151, 141, 121 | 2916, 1529, 959 | 141, 116, 117 |
+| compaction, 1 KiB, few keys | 534, 601, 706 | 264, 238, 328 |  | 1.54, 1.54, 1.15 | 16, 16, 10 |  |
+| compaction, 100 B, many keys | 227, 202, 228 | 111, 105, 154 |  | 6.55, 7.23, 6.89 | 29, 34, 24 |  |
+| large batches: produce | 414, 419, 410 | 221, 219, 397 |  | 4.08, 4.60, 4.64 | 16, 15, 11 |  |
+| large batches: the rest after that |  |  |  | 0.69, 0.69, 1.65 | 3.65, 3.73, 2.82 |  |
+| large batches: cached read | 1055, 890, 1101 | 732, 873, 1039 |  | 0.69, 0.69, 0.82 | 2.04, 0.74, 0.95 |  |
+| large batches: 8 readers | 2694, 2327, 3007 | 2830, 2573, 3967 |  | 0.94, 1.10, 0.95 | 1.17, 0.91, 0.81 |  |
+| large batches: cold read | 902, 798, 886 | 905, 998, 1158 |  | 1.17, 1.22, 1.22 | 1.13, 0.87, 0.39 |  |
+| one-record batches: produce | 52, 54, 36 | 11, 11, 15 |  | 58, 57, 72 | 822, 844, 636 |  |
+| one-record batches: the rest after that |  |  |  | 3.65, 3.91, 3.65 | 15, 14, 14 |  |
+| one-record batches: cached read | 516, 581, 457 | 458, 525, 490 |  | 1.82, 1.04, 1.82 | 1.82, 1.30, 1.30 |  |
+| one-record batches: 8 readers | 1337, 1302, 1353 | 2023, 1832, 2446 |  | 1.53, 1.60, 1.40 | 0.55, 0.46, 0.46 |  |
+| one-record batches: cold read | 749, 517, 817 | 605, 581, 825 |  | 0.78, 1.56, 0.26 | 0.78, 1.04, 2.08 |  |
+
+The next runs had four cores of an overloaded machine, which suits Kafka far worse, so trust only their CPU, and that roughly. They had `--scale 0.3`, and *now* is `df741977`'s change on slightly earlier code.
+
+| | now | Kafka | before | CPU now | Kafka | before |
+|---|---|---|---|---|---|---|
+| one partition, 1 MB batches | 187, 160, 203 | 39, 44, 51 | 150, 159, 141 | 5.08, 6.71, 4.30 | 39, 25, 20 | 6.12, 7.10, 5.79 |
+| one partition, 16 KiB batches | 8.04, 9.63, 16 | 1.85, 1.40, 2.16 | 1.99, 4.58, 2.80 | 83, 73, 42 | 756, 736, 538 | 68, 61, 59 |
+| 8 live readers | 108, 70, 40 | 36, 22, 18 | 85, 50, 62 | 9.22, 12, 8.79 | 47, 50, 55 | 8.57, 12, 8.79 |
+| zstd | 222, 143, 170 | 98, 105, 76 | 263, 143, 181 | 4.01, 5.32, 2.93 | 17, 16, 16 | 3.74, 5.21, 3.47 |
+| lz4 | 495, 372, 294 | 174, 92, 120 | 470, 193, 212 | 3.26, 2.77, 2.33 | 13, 16, 14 | 3.20, 3.31, 3.20 |
+| 100-byte records | 170, 81, 157 | 80, 54, 27 | 179, 108, 73 | 7.22, 10, 4.78 | 24, 26, 26 | 7.11, 6.89, 6.33 |
+| compaction, 1 KiB, few keys | 485, 335, 607 |  | 31, 42, 31 | 1.52, 1.84, 0.88 |  | 5.92, 4.56, 4.32 |
+| compaction, 100 B, many keys | 178, 155, 171 |  | 27, 35, 35 | 5.84, 6.78, 4.14 |  | 33, 27, 25 |
+| large batches: produce | 239, 279, 195 |  | 174, 240, 191 | 5.90, 5.32, 3.87 |  | 7.74, 4.92, 5.79 |
+| large batches: the rest after that |  |  |  | 1.12, 1.01, 0.69 |  | 0.61, 0.54, 0.51 |
+| large batches: cached read | 556, 482, 675 |  | 605, 442, 487 | 1.01, 1.12, 0.69 |  | 0.87, 1.09, 0.90 |
+| large batches: 8 readers | 1217, 1327, 985 |  | 1487, 709, 611 | 0.84, 0.76, 0.52 |  | 0.89, 0.98, 1.18 |
+| large batches: cold read | 466, 594, 489 |  | 388, 361, 381 | 1.92, 1.88, 1.16 |  | 3.65, 2.31, 1.99 |
+| one-record batches: produce | 14, 18, 14 |  | 6.26, 8.58, 6.67 | 81, 59, 55 |  | 56, 63, 51 |
+| one-record batches: the rest after that |  |  |  | 6.73, 4.78, 3.91 |  | 6.30, 4.78, 4.13 |
+| one-record batches: cached read | 330, 204, 258 |  | 276, 272, 160 | 3.04, 2.39, 1.74 |  | 3.69, 3.47, 6.30 |
+| one-record batches: 8 readers | 576, 609, 522 |  | 572, 205, 251 | 2.12, 1.57, 1.55 |  | 2.36, 3.88, 2.47 |
+| one-record batches: cold read | 164, 285, 197 |  | 167, 88, 62 | 4.56, 3.26, 2.17 |  | 5.65, 9.99, 8.25 |
+| move of a cold replica | 386, 351, 426 |  | 101, 230, 73 | 2.90, 2.83, 1.79 |  | 3.68, 3.16, 3.26 |
+| TLS: produce | 153, 154, 131 | 46, 25, 26 | 85, 61, 93 | 8.57, 6.94, 5.14 | 50, 61, 48 | 9.51, 12, 7.13 |
+| TLS: the rest after that |  |  |  | 1.16, 0.83, 0.83 | 5.28, 5.03, 6.18 | 0.80, 0.76, 0.51 |
+| TLS: cached read | 232, 208, 218 | 171, 102, 144 | 211, 156, 226 | 1.37, 1.41, 0.80 | 4.05, 5.06, 3.00 | 1.45, 1.66, 1.12 |
+
+One earlier run on that machine ended in an error after 21 s. Its message was lost, and three repeats passed.
+
+There too, with disks in memory, one disk was slowed for two seconds. A lone producer made 696, 752 and 524 writes a second before that, and 1,066, 964 and 750 in the two seconds after. `5c5b1b09` made 876, 774 and 290, and then 30 each time.
 
 ## Method
 

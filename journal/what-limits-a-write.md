@@ -1,6 +1,6 @@
 # What limits a write, a pass of compaction and a read
 
-2027-01-08. Current. **One change gained, and four did not.** [The standing](speed-against-the-targets.md) has the figures beside Kafka's.
+2027-01-08. Current. **One change gained, three were reverted, and two ideas lost before they were built.** [The standing](speed-against-the-targets.md) has the figures beside Kafka's.
 *Quiet* runs had a 32-core VM to themselves, and *busy* ones four cores of an overloaded one. Variants took turns. Waits are in ms.
 
 ## Compaction waited for two ticks
