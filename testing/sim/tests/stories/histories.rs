@@ -1,7 +1,7 @@
 //! The quorums of brokers that keep the metadata to one history, and what becomes of a second.
 
 use hawser_model::Offset;
-use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Layout, NewTopic, Reply, Request};
 
 use crate::restored_controllers::*;
 use crate::salvage::*;
@@ -276,4 +276,33 @@ fn a_broker_of_a_second_cluster_starts_anew_to_offer_a_disk_of_the_first() {
 
     sim.run_until(|sim| sim.is_ready(A));
     assert_eq!(sim.consume(billing), ["scan"]);
+}
+
+/// See `journal/bugs/reckless-seeds-fail.md`.
+#[test]
+#[should_panic = "it is refused for good"]
+fn a_late_broker_that_alone_stored_a_change_which_never_counted_is_taken_back() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.write(&Parcel::plain(scans, "scan"));
+    let backups = back_up_controllers(&mut sim);
+    [B, C].into_iter().for_each(|node| sim.pause(node));
+    let edits = vec![("retention.ms".to_owned(), Edit::Set("-1".to_owned()))];
+    let topics = vec![ConfigChange { topic: scans.topic, replace_all: false, edits }];
+    let asked = sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+    sim.run_for(millis(500));
+    assert_eq!(sim.answer_to(asked), None);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &[&CONTROLLERS[..], &[B, C]].concat());
+    sim.run_until(|sim| sim.is_ready(B) && sim.is_ready(C));
+
+    for _ in 0..12 {
+        sim.start(A);
+        sim.run_for(seconds(10));
+    }
+
+    let refused = sim.refusal().is_some_and(|it| it.histories.iter().any(|it| it.0 == A));
+    assert!(!refused, "it is refused for good: {:?}", sim.refusal());
+    assert!(sim.is_ready(A));
+    assert_eq!(sim.consume(scans), ["scan"]);
 }
