@@ -4,7 +4,7 @@ Open. Found by campaigns of new seeds, in which most controllers lose their disk
 
     cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000
 
-Two classes of failure are open, and are the last two of this page. No campaign has come near 50,000 clean seeds, and each has still found a new class.
+Four classes of failure are open, and are marked so below. No campaign has come near 50,000 clean seeds, and each has still found a new class.
 
 | code | first seed | passed | failed |
 |---|---|---|---|
@@ -75,7 +75,14 @@ The verdicts are model-labelled. Each cured seed passes with its cure.
 | 1000005600002148 | A generation had two leaders | An answer was held for 1.4 s, and the group was gone afterwards. The check now dates it from its request |
 | 1000005600004106 | A partition stayed offline after a salvage | A right wait: an emptied holder and a restored one might have gone on alone. The operator did not count the second |
 | 1000005500001521 | A broker exited for another history | **Open:** [a salvage raced an election](salvage-races-an-election.md) |
-| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. A cure would take such a broker back. It has no test of its own |
+| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. A cure would take such a broker back. `a_late_broker_that_alone_stored_a_change_which_never_counted_is_taken_back` shows that cause, and is expected to fail |
 
 The last class is not only reckless: ordinary seed 1531, one of CI's, showed it shortly before `6ec4c8e1`. A topic's config had changed 22 ms before a blackout and a restore of the controllers.
 On `7c89e398`, where that seed runs differently, CI's 2,500 pass.
+
+**On `2f2c448f`,** 2 of 1,110 reckless seeds from 1000005700000000 failed.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000005700000997 | A replica lacked an abort marker | The product: [a second recovery of the controllers made the cluster time leap ahead](second-restore-expires-records-early.md), which can also delete acknowledged records early. The seed's case is fixed, and another is **open** |
+| 1000005700000627 | A partition stayed offline | **Open,** in the simulator. The only controller was emptied 22 ms after it had founded the cluster, before any broker had stored that, and all nodes founded another. The check held on to the first; why was not traced. So the operator emptied every broker, as of a second cluster, but not the controller. The partition rightly waited, with all its disks gone |

@@ -66,6 +66,11 @@ impl SteadyTime {
     pub fn with_confirmed(self, confirmed: Option<Timestamp>) -> Self {
         Self { confirmed, ..self }
     }
+
+    /// No stamp counts as earlier than this note.
+    pub fn with_ages_begun_again(self) -> Self {
+        Self { adjustments: AgeAdjustments { began_at: self.time, ..self.adjustments }, ..self }
+    }
 }
 
 impl Timekeeper {

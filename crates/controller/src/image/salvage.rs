@@ -127,6 +127,10 @@ impl Versions {
                 notes.apply(&time);
             }
         }
+        // An earlier salvage that we know nothing of may have set the time back, to before ours.
+        if furthest.max(chosen.position.index) >= own.applied.index + LEAST_LEAP / 2 {
+            notes.apply(&Note::Time(notes.steady_time().with_ages_begun_again()));
+        }
         let is_whole = !self.have_diverged()
             && self.undone().is_empty()
             && witnesses.silent(&Roster::of(chosen), chosen.metadata_log_id()).is_empty();

@@ -31,6 +31,7 @@ mod late_requests;
 mod left_behind;
 mod links;
 mod lost_pages;
+mod lost_time;
 mod mending;
 mod metadata_copies;
 mod moves;
