@@ -503,6 +503,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A librdkafka consumer did not resume after a blackout](librdkafka-reader-stops-after-a-blackout.md)
+- [After an accepted loss at its source, a copy can halt needlessly, or show part of a transaction](copy-misses-a-lost-marker.md)
 - [Records expire early if the controllers are restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)

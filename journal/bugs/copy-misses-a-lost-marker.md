@@ -1,6 +1,6 @@
 # In a copy, a transaction whose marker was lost took the outcome of its producer's next one
 
-Fixed. A wrong answer in a restored or mirrored topic, after an operator had accepted a loss at its source.
+Fixed, but for what is left below, which has no test. A wrong answer in a restored or mirrored topic, after an operator had accepted a loss at its source.
 
 **How it showed.** A transaction's records were uploaded, its marker was lost with the tail, and the application went on under the same transactional id.
 The cluster itself read right. Its restore and its mirror showed 1,000 aborted records to `read_committed`, and hid 1,000 committed ones, while `verify` and `promote` succeeded.

@@ -1,0 +1,12 @@
+# A librdkafka consumer did not resume after a blackout
+
+Open, and not traced. A stall of one client.
+
+**How it showed.** On `2f2c448f`, at a load average of about 280 on 32 cores, two of torture's tests failed: `every_file_system_shuts_down_and_is_mounted_again_one_by_one` and `seed_8`.
+In each, the librdkafka consumer of the topic with transactions read nothing more after all brokers had been down, and was given 120 s.
+The cluster was healthy. Java's consumer read the same partitions to their ends, and the three other librdkafka consumers resumed.
+
+**Suspected.** Their logs show that the consumers had gone back to their bootstrap addresses. That makes librdkafka's producer [wait on a broker that it has dropped](librdkafka-hangs-after-a-short-blackout.md), and its consumer may do the same.
+They had no debug log, so a fault of Hawser's is not ruled out. Kafka was not tried.
+
+**Test.** None repeats it. The two tests are unchanged.
