@@ -503,6 +503,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A librdkafka consumer did not resume after a blackout](librdkafka-reader-stops-after-a-blackout.md)
 - [After an accepted loss at its source, a copy can halt needlessly, or show part of a transaction](copy-misses-a-lost-marker.md)
 - [Records expire early if the controllers are restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
