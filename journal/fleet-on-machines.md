@@ -33,24 +33,24 @@ We gave the first set up, since even the stub missed there. Hawser had a p99 of 
     hawser-bench speed fleet --rate 170000 --seconds 120 --warm-up 5 --bootstrap ... --hosts ... --generators 6 --meet ... --place 0
 
 The two kinds of disk ran side by side, on **the twelve of the 50 machines whose hosts had stolen least.** A broker had one disk, and nothing was deleted. Runs lasted two minutes: Hawser's would not fit
-the 24 GB of disk for five. The systems took turns. *Now* is `7c89e398` with its defaults, and *before* is `5c5b1b09`. Kafka 4.4.0 was [tuned as usual](speed-against-the-targets.md#method),
+the 24 GB of disk for five. The systems took turns, but for the last two runs at 140,000 and 160,000. *Now* is `7c89e398` with its defaults, and *before* is `5c5b1b09`. Kafka 4.4.0 was [tuned as usual](speed-against-the-targets.md#method),
 with `vm.dirty_background_bytes=100000000`, 40 s of warm-up, and its metadata in memory.
 
 | fast disks | events a second | p50 | p99 | cores | most unsorted, GB |
 |---|---|---|---|---|---|
-| now | 140,000 | 27 | 63 | 7.9 | 1.5 |
+| now | 140,000 | 27, 26, 30 | 63, 55, 87 | 7.9, 7.8, 7.8 | 1.5, 1.5, 1.1 |
 | | 170,000 | 36, 32, 38 | 87, 87, 127 | 8.5, 8.2, 8.5 | 2.5, 3.0, 3.5 |
 | | 200,000 | 44 | 122 | 8.9 | 4.5 |
-| before | 170,000 | 42, 36 | 104, 79 | 7.4, 7.7 | 12.1, 2.0 |
+| before | 170,000 | 42, 36, 39 | 104, 79, 92 | 7.4, 7.7, 7.3 | 12.1, 2.0, 11.8 |
 | Kafka | 25,000 | 15, 16, 15 | 89, 96, 138 | 8.4, 8.6, 8.5 | |
 | | 40,000 | 24, 22, 24 | 144, 158, 175 | 9.1, 8.9, 9.0 | |
 
 | cloud volumes | events a second | p50 | p99 | cores | most unsorted, GB |
 |---|---|---|---|---|---|
-| now | 160,000 | 30 | 72 | 7.2 | 9.4 |
+| now | 160,000 | 30, 28, 29 | 72, 88, 122 | 7.2, 6.6, 6.9 | 9.4, 9.8, 9.8 |
 | | 180,000 | 25, 42, 34 | 70, 313, 99.8 | 6.9, 7.2, 7.2 | 12.6, 11.9, 12.2 |
 | | 200,000 | 36 | 97 | 7.2 | 14.0 |
-| before | 180,000 | 32, 49 | 98, 324 | 6.6, 6.3 | 12.4, 12.6 |
+| before | 180,000 | 32, 49, 34 | 98, 324, 139 | 6.6, 6.3, 6.2 | 12.4, 12.6, 12.4 |
 | Kafka | 20,000 | 16, 12, 19 | 141, 69, 126 | 7.7, 7.9, 7.6 | |
 | | 30,000 | 16, 19, 21 | 107, 191, 155 | 8.4, 8.2, 8.2 | |
 
@@ -58,6 +58,7 @@ with `vm.dirty_background_bytes=100000000`, 40 s of warm-up, and its metadata in
 - **The ratio to Kafka is fragile.** Its p99 lies near the limit over a wide range: in steps of 10 s it carried 130,000 at a p99 of 481. [Earlier machines](past-performance.md) gave it 50,000 to 60,000, and we do not know why these did not.
   CUBIC, or huge pages with larger replica fetches, left its p99 at 40,000 between 164 and 279.
 - Today's code is no faster than `5c5b1b09` beyond the noise, and takes about a tenth more CPU.
+- Only 140,000 on fast disks passed three times. Its third run had a stall of 1.7 s, which we did not trace.
 - In the runs with 313 and 324, one machine lost 0.7 and 0.6 of a core to its host. In the run with 70 none lost over 0.1.
 
 ### What limits a broker
