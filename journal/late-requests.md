@@ -63,6 +63,9 @@ So the client has seen the closure before it can send. The connection that broug
 
 Java, confluent-kafka, franz-go, sarama and kafka-python 3 were exact over 20,000 transactions too, under both ids.
 
+On `2f2c448f`, at a load average of 200 to 300, 12 of the 14 runs were exact. In the other two a producer died, so their records went unchecked:
+Java's under a made-up id, apparently by [its own race](bugs/java-commits-before-its-last-records.md), and KafkaJS's, which does not retry an abort while a new coordinator loads.
+
 **A wrong guess.** We also closed KafkaJS's idle and unused connections when a group coordinator had loaded, to spare it a failed `sendOffsets`. In 55 rounds of moving group coordinators, 11 sends crossed such a closure,
 and 9 of 12 producers doubled records. Without that closure none did in 50 rounds. `sendOffsets` then failed 10 times by a closure, beside 47 times with Kafka's own errors for a coordinator that moves, which KafkaJS does not retry either.
 
