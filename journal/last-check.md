@@ -85,3 +85,22 @@ No run proves that a partition was reviewed out of turn. None has gaps enough to
 
 **Not run:** with 828996858, `mix-defaults`, `mix-deleting`, `mix-groups`, `mix-relay`, `relay-sorting`, `retry-storm` and `sorting-power-cut`. With 602636331, 35 scenarios. On any commit, 34 of the 44 earlier additions. Nor were the reproductions' controls, a migration from `ab53891`, S3, or any run on a quiet machine.
 `settings-under-fire`, which failed in the previous check, was not run again.
+
+## An hour of torture
+
+This run was not the checker's. `torture run --seed 840402 --rounds 235 --variety tiered-mirrored` ran the broker of `6d8637f2` for 72 minutes, mostly at a load average of 100 to 300.
+It had 3,022 faults, 3,627 moves and 4.6 million acknowledgements. **It failed two checks, both about readers.** No record was lost or doubled, and no reader skipped one.
+
+| what failed | what its history shows |
+|---|---|
+| One librdkafka consumer read nothing after 19 minutes | [It stopped at a blackout](bugs/librdkafka-reader-stops-after-a-blackout.md) |
+| librdkafka's group reported four errors | It could not fetch its offsets, for a broken connection or a timeout |
+| A Java group lacked the end of one partition | It had just been assigned that again. After the errors above, the run did not wait for readers |
+
+| median in each quarter of an hour | memory, MB | open files |
+|---|---|---|
+| the source's brokers | 87, 109, 95, 113 | 136, 138, 133, 133 |
+| the second site's brokers | **81, 103, 116, 122** | 76, 74, 74, 76 |
+| controllers | 34 to 37 | 41 to 45 |
+
+The second site's growth was not traced. Nodes restarted all the time, so this run could not show a slow leak.

@@ -6,7 +6,9 @@ Open, and not traced. A stall of one client.
 In each, the librdkafka consumer of the topic with transactions read nothing more after all brokers had been down, and was given 120 s.
 The cluster was healthy. Java's consumer read the same partitions to their ends, and the three other librdkafka consumers resumed.
 
-**Suspected.** Their logs show that the consumers had gone back to their bootstrap addresses. That makes librdkafka's producer [wait on a broker that it has dropped](librdkafka-hangs-after-a-short-blackout.md), and its consumer may do the same.
+In [a long run](../last-check.md#an-hour-of-torture), one stopped at a blackout too. It logged no further connection in 53 minutes of faults, which points to a hang within the client.
+
+**Suspected.** The two tests' logs show that the consumers had gone back to their bootstrap addresses. That makes librdkafka's producer [wait on a broker that it has dropped](librdkafka-hangs-after-a-short-blackout.md), and its consumer may do the same.
 They had no debug log, so a fault of Hawser's is not ruled out. Kafka was not tried.
 
 **Test.** None repeats it. The two tests are unchanged.
