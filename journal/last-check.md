@@ -93,7 +93,7 @@ It had 3,022 faults, 3,627 moves and 4.6 million acknowledgements. **It failed t
 
 | what failed | what its history shows |
 |---|---|
-| One librdkafka consumer read nothing after 19 minutes | [It stopped at a blackout](bugs/librdkafka-reader-stops-after-a-blackout.md) |
+| One librdkafka consumer read nothing after 19 minutes | [It stopped at a blackout](bugs/librdkafka-reader-deadlocks-at-a-blackout.md) |
 | librdkafka's group reported four errors | It could not fetch its offsets, for a broken connection or a timeout |
 | A Java group lacked the end of one partition | It had just been assigned that again. After the errors above, the run did not wait for readers |
 

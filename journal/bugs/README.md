@@ -484,6 +484,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A test's paused broker answered](paused-broker-answers.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
+- [librdkafka's consumer deadlocks if a blackout follows a change of leader](librdkafka-reader-deadlocks-at-a-blackout.md), by a fault of its own
 - [Java's producer can commit before it has sent its last records](java-commits-before-its-last-records.md), by a fault of its own
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)
@@ -504,7 +505,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
-- [A librdkafka consumer did not resume after a blackout](librdkafka-reader-stops-after-a-blackout.md)
 - [After an accepted loss at its source, a copy can halt needlessly, or show part of a transaction](copy-misses-a-lost-marker.md)
 - [Records expire early if the controllers are restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -12,7 +12,7 @@ Against Kafka 4.4, two seconds of refused connections hung all 8 producers that 
 Hawser is probably more exposed because it is back before the client has forgotten the coordinator.
 
 **Fix.** Torture's transactional producer has that setting, and [compatibility.md](../../docs/compatibility.md) recommends it. The worker still abandons no call, so a hang that a Metadata answer causes still fails the run.
-Its other clients keep the default.
+Its other producers keep the default, and its consumers [later needed the setting too](librdkafka-reader-deadlocks-at-a-blackout.md).
 
 **Cost.** A producer with that setting does not go back to its bootstrap list if every broker's address changes at once.
 

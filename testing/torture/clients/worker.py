@@ -38,7 +38,10 @@ COMMON = {
     "socket.connection.setup.timeout.ms": 1000,
     "reconnect.backoff.max.ms": 1000,
 } | dict(setting.split("=", 1) for setting in sys.argv[3:])
-READING = COMMON | {"check.crcs": True, "fetch.queue.backoff.ms": 50}
+# By default, librdkafka drops its handles of the brokers when it can reach none. That can deadlock
+# a consumer, and hang `send_offsets_to_transaction`. It does both with Kafka too.
+KEEPS_BROKERS = {"metadata.recovery.strategy": "none"}
+READING = COMMON | KEEPS_BROKERS | {"check.crcs": True, "fetch.queue.backoff.ms": 50}
 
 stopping = threading.Event()
 printing = threading.Lock()
@@ -222,9 +225,7 @@ class Clerk:
         settings = {"transactional.id": self.id, "transaction.timeout.ms": self.PATIENCE_S * 1000}
         if "careless" in HABITS:
             settings |= SHORT_DELIVERY
-        # By default, librdkafka drops its handles of the brokers when it can reach none, and then
-        # waits on a dropped one in `send_offsets_to_transaction`. It does so with Kafka too.
-        self.producer = make_producer(settings | {"metadata.recovery.strategy": "none"})
+        self.producer = make_producer(settings | KEEPS_BROKERS)
         try:
             for topic in self.partitions:
                 self.producer.list_topics(topic, timeout=self.PATIENCE_S)
