@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
 - [A salvage did not wait for an unreadable disk that had the last copy of a change](salvage-passes-over-the-last-copy.md)
 - [A record was compacted early if it was written just as the cluster time went back](disk-is-told-late-of-a-set-back-time.md)
@@ -506,7 +507,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [After an accepted loss at its source, a copy can halt needlessly, or show part of a transaction](copy-misses-a-lost-marker.md)
-- [Records expire early if the controllers are restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

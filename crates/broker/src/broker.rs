@@ -443,7 +443,7 @@ impl Broker {
         }
         let holds_writes = affected.writes || !affected.replicas.is_empty();
         // The log start offsets of other brokers' partitions are not worth an fsync.
-        if holds_writes || affected.metadata_answers {
+        if holds_writes || affected.metadata_answers || affected.term {
             self.replicas.save_metadata(view, holds_writes);
         }
         if affected.metadata_answers {

@@ -87,7 +87,7 @@ impl ClusterTime {
         };
         // A bound that the reply does not contradict is kept. Otherwise a slow reply would hide a
         // suspension that is shorter than its own delay.
-        if (uptime.current..=told.carried_to(now)).contains(&own) {
+        if own >= uptime.current && (own <= told.carried_to(now) || uptime.is_provisional) {
             return;
         }
         if uptime.current - own > MARGIN / 2 {

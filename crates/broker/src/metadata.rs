@@ -33,6 +33,8 @@ pub struct Affected {
     /// Whether later writes rest on the update even if it affects no replica here. That is so of all
     /// but changes to other brokers, and to partitions that exist.
     pub writes: bool,
+    /// A controller's time is provisional until half of the brokers have stored its term.
+    pub term: bool,
 }
 
 impl Affected {
@@ -121,6 +123,7 @@ pub fn apply_changes(own: NodeId, cluster: &mut Cluster, changes: &[Arc<Change>]
                 cluster.apply(record);
             }
         }
+        affected.term |= change.position.term > cluster.position.term;
         cluster.reach(change.position);
     }
     affected

@@ -15,7 +15,7 @@ use hawser_model::metadata::{ClusterSecret, Controller};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{ActiveController, Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
-use hawser_protocol::peer::control::{Registration, TimeReply, WitnessReport};
+use hawser_protocol::peer::control::{ClockReading, Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
 use crate::counting::{Counting, can_count, last_structural, must_count};
@@ -104,7 +104,7 @@ impl Active {
             decided: Vec::new(),
             held: VecDeque::new(),
             leases: Leases::new(since, image.cluster.position.index),
-            counting: Counting::default(),
+            counting: Counting::new(image.cluster.position.index),
             uncounted: BTreeMap::new(),
             refusals: Refusals::default(),
             // In an ordinary founding the other voters store the log a moment later.
@@ -280,7 +280,7 @@ impl Active {
         out: &mut Vec<Effect>,
     ) {
         let boot = registration.boot;
-        let time = self.state_machine.tell_time(image, from, registration.clock);
+        let time = self.tell_time(image, from, registration.clock);
         out.push(alive(from, image, Some(boot), time));
         match self.state_machine.register(now, from, registration) {
             Admission::Accepted => {
@@ -313,12 +313,23 @@ impl Active {
         image: &MetadataImage,
         out: &mut Vec<Effect>,
     ) {
-        let time = self.state_machine.tell_time(image, from, heartbeat.clock);
+        let time = self.tell_time(image, from, heartbeat.clock);
         out.push(alive(from, image, Some(heartbeat.clock.boot), time));
         self.state_machine.heartbeat(now, from, heartbeat);
         if !self.uncommitted_registrations.contains_key(&from) {
             self.publisher.heard(now, from, Some(heartbeat.applied.index), image, out);
         }
+    }
+
+    fn tell_time(
+        &mut self,
+        image: &MetadataImage,
+        broker: NodeId,
+        asked: ClockReading,
+    ) -> Option<TimeReply> {
+        let mut reply = self.state_machine.tell_time(image, broker, asked)?;
+        reply.uptime.is_provisional = !self.counting.term_counts();
+        Some(reply)
     }
 
     pub fn peer_down(&mut self, now: Instant, node: NodeId) {

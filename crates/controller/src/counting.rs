@@ -24,6 +24,8 @@ pub struct Counting {
     stored: BTreeMap<NodeId, u64>,
     uncounted: VecDeque<Structure>,
     counted: Structure,
+    /// The index that opened this controller's term, until half of the brokers have stored it.
+    uncounted_term: Option<u64>,
     refused_at: BTreeMap<NodeId, Instant>,
 }
 
@@ -35,6 +37,10 @@ struct Structure {
 }
 
 impl Counting {
+    pub fn new(term_opened_at: u64) -> Self {
+        Self { uncounted_term: Some(term_opened_at), ..Self::default() }
+    }
+
     /// Notes what a broker has stored, and takes the replicas that may not join out of its proposals.
     pub fn hear(&mut self, now: Instant, from: NodeId, beat: &mut Heartbeat, cluster: &Cluster) {
         // Full disks can store nothing, and it takes a change to free them. So the memory must do.
@@ -65,12 +71,15 @@ impl Counting {
         if index > self.uncounted.back().unwrap_or(&self.counted).index {
             self.uncounted.push_back(Structure { index, next_replica: cluster.next_replica() });
         }
-        let counts = |it: &mut Structure| {
-            have_half(cluster, |broker| self.stored.get(&broker) >= Some(&it.index))
-        };
-        while let Some(structure) = self.uncounted.pop_front_if(counts) {
+        let counts = |index| have_half(cluster, |broker| self.stored.get(&broker) >= Some(&index));
+        while let Some(structure) = self.uncounted.pop_front_if(|it| counts(it.index)) {
             self.counted = structure;
         }
+        self.uncounted_term.take_if(|index| counts(*index));
+    }
+
+    pub fn term_counts(&self) -> bool {
+        self.uncounted_term.is_none()
     }
 
     /// Whether the structural change at this index counts.

@@ -9,6 +9,11 @@
 //! Ages are counted no further than [`REACH`] beyond a committed note, and the next controller
 //! allows no stamp before that. So a broker that has not heard of the change overrates no age.
 //!
+//! A note is good only for the stamps of its own log's terms. Any other term may have gone on from an
+//! older note, so a salvage that finds one begins all ages again. It does find it: a running broker
+//! sets its stamps back only for a term that half of the brokers have stored, and a new process leads
+//! only followers that store its term.
+//!
 //! The wall clocks serve only to measure an outage, which counts once an operator confirms it.
 
 use std::time::Duration;
@@ -127,6 +132,7 @@ impl Timekeeper {
             // What makes things older counts only once it is committed.
             adjustments: AgeAdjustments { outage: committed.adjustments.outage, ..adjustments },
             wall: None,
+            is_provisional: true,
         })
     }
 

@@ -112,6 +112,15 @@ impl Versions {
         (registered.boot == said.boot).then(|| registered.clone())
     }
 
+    /// Whether a controller may have been active in a term that the controllers' own log lacks. Its
+    /// cluster time may have been behind theirs, by which its stamps would seem older than they are.
+    fn may_lack_a_term(&self, witnesses: &Witnesses) -> bool {
+        let is_known = |it: Position| self.own.cluster.descends_from(Position { index: 0, ..it });
+        let mut seen = self.seen.iter().map(|it| it.position).chain([self.chosen.position]);
+        !seen.all(is_known)
+            || witnesses.awaited(&Roster::of(&self.chosen), self.chosen.metadata_log_id()).is_some()
+    }
+
     /// Resumes the log in a `term` that was never used, at an index beyond `furthest`.
     pub fn salvaged(&self, term: u64, furthest: u64, witnesses: &Witnesses) -> MetadataImage {
         let Self { own, chosen, copies, .. } = self;
@@ -127,8 +136,7 @@ impl Versions {
                 notes.apply(&time);
             }
         }
-        // An earlier salvage that we know nothing of may have set the time back, to before ours.
-        if furthest.max(chosen.position.index) >= own.applied.index + LEAST_LEAP / 2 {
+        if self.may_lack_a_term(witnesses) {
             notes.apply(&Note::Time(notes.steady_time().with_ages_begun_again()));
         }
         let is_whole = !self.have_diverged()

@@ -204,6 +204,9 @@ pub struct Uptime {
     pub adjustments: AgeAdjustments,
     /// Lower and upper bounds on the date. `None` unless the wall clocks of most nodes agree.
     pub wall: Option<(Timestamp, Timestamp)>,
+    /// Fewer than half of the brokers have stored this controller's term, so no broker may set its
+    /// stamps back to this time yet. Controllers that are restored later might never learn of that.
+    pub is_provisional: bool,
 }
 
 /// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
@@ -526,6 +529,7 @@ hawser_format::schema! {
     struct Uptime {
         0 current: Timestamp, 1 earliest: Timestamp, 2 least_stamp: Timestamp,
         3 adjustments: AgeAdjustments, 4 wall: Option<(Timestamp, Timestamp)>,
+        5 is_provisional: bool [optional],
     }
     enum WitnessReport { 1 Seen(value: Option<Witness>), 2 Opening(value: Option<Witness>) }
     struct Heartbeat {
