@@ -15,6 +15,7 @@ pub mod control;
 mod frame;
 pub mod pull;
 pub mod status_query;
+mod time;
 pub mod transaction;
 
 pub use frame::{BadFrame, Greeting, Hello, Unsendable};
