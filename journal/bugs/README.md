@@ -125,6 +125,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [Of five controllers, a salvage could race an election, and the metadata forked](salvage-races-an-election.md)
 - [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
 - [A transaction that an unclean election tore kept its uploaded part](torn-transaction-keeps-its-uploaded-part.md)
@@ -513,4 +514,3 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
-- [Of five controllers, a salvage can race an election, and the metadata forks](salvage-races-an-election.md)

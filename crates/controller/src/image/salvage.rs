@@ -26,6 +26,8 @@ pub struct Salvage {
     pub resumed: Position,
     /// The structural changes (see [`Witness`]) whose loss an operator has accepted.
     given_up: Vec<Position>,
+    /// The end of the furthest log that any controller had reported.
+    replaces: Option<Position>,
 }
 
 /// The versions of the metadata that are at hand for a salvage.
@@ -45,6 +47,14 @@ impl MetadataImage {
         let was_salvaged = self.resumed().is_some_and(|it| witness.position.index < it.index);
         self.cluster.metadata_log_id() == Some(witness.metadata_log_id)
             && (self.contains(witness.position) || was_salvaged && self.has_structure_of(witness))
+    }
+
+    /// Whether a log that ends at `last` has entries which our salvage knew nothing of, and yet outranks.
+    pub fn is_salvage_overtaken_by(&self, last: Position) -> bool {
+        let Some(Salvage { resumed, replaces: Some(known), .. }) = self.salvage else {
+            return false;
+        };
+        known < last && last < resumed
     }
 
     /// Whether the witness has seen no structural change that we lack, unless it was given up.
@@ -121,8 +131,15 @@ impl Versions {
             || witnesses.awaited(&Roster::of(&self.chosen), self.chosen.metadata_log_id()).is_some()
     }
 
-    /// Resumes the log in a `term` that was never used, at an index beyond `furthest`.
-    pub fn salvaged(&self, term: u64, furthest: u64, witnesses: &Witnesses) -> MetadataImage {
+    /// Resumes the log in a `term` that was never used, at an index beyond `furthest`. It `replaces`
+    /// the controllers' logs that end no later than that.
+    pub fn salvaged(
+        &self,
+        term: u64,
+        furthest: u64,
+        replaces: Option<Position>,
+        witnesses: &Witnesses,
+    ) -> MetadataImage {
         let Self { own, chosen, copies, .. } = self;
         let lost = furthest.max(own.applied.index).saturating_sub(chosen.position.index);
         let resumed = Position { term, index: chosen.position.index + LEAST_LEAP + lost };
@@ -165,7 +182,7 @@ impl Versions {
             event_log: own.event_log.clone(),
             applied: resumed,
             terms: vec![resumed],
-            salvage: Some(Salvage { resumed, given_up: given_up.collect() }),
+            salvage: Some(Salvage { resumed, given_up: given_up.collect(), replaces }),
             follows_restart: true,
             ..MetadataImage::default()
         }
@@ -191,5 +208,8 @@ fn leaves_behind(later: &Cluster, other: &Cluster) -> bool {
 }
 
 hawser_format::schema! {
-    struct Salvage { 0 resumed: Position, 2 given_up: Vec<Position> [optional] }
+    struct Salvage {
+        0 resumed: Position, 2 given_up: Vec<Position> [optional],
+        3 replaces: Option<Position> [optional],
+    }
 }

@@ -50,7 +50,7 @@ impl Quorum {
     pub(super) fn answer_pre_vote(&self, now: Instant, term: u64, last: Position) -> Body {
         match term > self.raft.term() && last >= self.last() && self.may_vote(now, last, false) {
             true => Body::PreVoteGranted { term },
-            false => Body::Vote { term: self.raft.term(), is_granted: false },
+            false => Body::Vote { term: self.raft.term(), is_granted: false, last: self.last() },
         }
     }
 
@@ -144,7 +144,8 @@ impl Quorum {
         if is_granted {
             self.timer.await_election(now, term, &mut self.rng);
         }
-        let vote = self.seal(candidate, Body::Vote { term: self.raft.term(), is_granted });
+        let vote = self
+            .seal(candidate, Body::Vote { term: self.raft.term(), is_granted, last: self.last() });
         self.raft.send_when_durable(vote, out);
     }
 }

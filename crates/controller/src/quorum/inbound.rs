@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hawser_format::Unreadable;
 use hawser_model::{Instant, NodeId};
 
+use super::guard::Report;
 use super::link::{Admission, Envelope, Link};
 use super::message::Body;
 use super::{Complaint, Quorum};
@@ -61,6 +62,13 @@ impl Quorum {
     }
 
     fn dispatch(&mut self, now: Instant, from: NodeId, body: Body, out: &mut Vec<Effect>) {
+        if let Body::Vote { last, .. }
+        | Body::Report(Report { last, .. })
+        | Body::Finding(_, Report { last, .. }) = body
+            && self.yield_salvage(from, last)
+        {
+            return;
+        }
         match body {
             // Nobody may count on a salvage that a crash could still take back.
             Body::Query | Body::Inquiry(_) if self.is_salvaged() && self.raft.is_writing() => {}
@@ -91,7 +99,7 @@ impl Quorum {
                     self.vote(now, (from, term), last, out);
                 }
             }
-            Body::Vote { term, is_granted } => self.count_vote(from, term, is_granted, out),
+            Body::Vote { term, is_granted, .. } => self.count_vote(from, term, is_granted, out),
             Body::Append(append) => self.hear_leader(now, from, append, out),
             Body::Appended(reply) => self.hear_follower(now, from, reply),
             Body::TimeoutNow { term } if term == self.raft.term() => self.campaign(now, true, out),

@@ -45,6 +45,8 @@ pub enum Body {
     Vote {
         term: u64,
         is_granted: bool,
+        /// Of the voter's own log.
+        last: Position,
     },
     Append(Append),
     Appended(Appended),
@@ -144,7 +146,7 @@ hawser_format::schema! {
         5 PreVote { 0 term: u64, 1 last: Position },
         6 PreVoteGranted { 0 term: u64 },
         7 RequestVote { 0 term: u64, 1 last: Position, 2 is_transfer: bool },
-        8 Vote { 0 term: u64, 1 is_granted: bool },
+        8 Vote { 0 term: u64, 1 is_granted: bool, 2 last: Position [optional] },
         9 Append(append: Append),
         10 Appended(appended: Appended),
         11 TimeoutNow { 0 term: u64 },

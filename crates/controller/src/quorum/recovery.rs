@@ -6,6 +6,9 @@
 //! one history, and nothing is missing from its newest copy but failovers. Otherwise an operator must
 //! consent to what is given up. A controller's word counts only if it was given after we knew of the
 //! decision in question. Only the one with the furthest log acts, so two never do.
+//!
+//! A salvage binds nobody until it is elected, and the others may elect another log first. One of that
+//! majority is then among its own voters, and each vote says how far its log has come. So it is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -90,6 +93,21 @@ impl Quorum {
         self.guard.heed_brokers();
         self.step_down();
         out.extend(self.peers().map(|peer| self.seal(peer, Body::Report(self.report()))));
+    }
+
+    /// Gives up a salvage that has not been elected, if this voter's log has gone on without it.
+    pub(super) fn yield_salvage(&mut self, voter: NodeId, last: Position) -> bool {
+        let is_overtaken = self.is_salvaged()
+            && self.raft.members().is_voter(voter)
+            && self.image.is_salvage_overtaken_by(last);
+        if is_overtaken {
+            tracing::warn!(
+                controller = %voter, ?last,
+                "another controller has gone on without the metadata that this one recovered; dropping that"
+            );
+            self.start_over();
+        }
+        is_overtaken
     }
 
     /// Called at each tick while there has long been no leader.
@@ -199,7 +217,9 @@ impl Quorum {
             seen.filter(|it| it.metadata_log_id == log).map(|it| it.position.index).max()?;
         // One that is joining has caught up if it has the furthest log.
         let members = Some(Membership::of(voters.all().chain([id])));
-        let snapshot = Item { members, ..versions.salvaged(term, index, witnesses).snapshot() };
+        let replaces = findings.values().map(|it| it.last).max();
+        let snapshot =
+            Item { members, ..versions.salvaged(term, index, replaces, witnesses).snapshot() };
         let hard_state = HardState { term, vote: Some(id), commit: snapshot.position.index };
         Some(Stored { snapshot, hard_state, entries: Vec::new() })
     }

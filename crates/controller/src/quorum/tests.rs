@@ -66,7 +66,7 @@ impl Liar {
             1 => Body::PreVote { term, last },
             2 => Body::PreVoteGranted { term },
             3 => Body::RequestVote { term, last, is_transfer: flag },
-            4 | 5 => Body::Vote { term, is_granted: flag },
+            4 | 5 => Body::Vote { term, is_granted: flag, last },
             6 => Body::TimeoutNow { term },
             7..10 => {
                 let (durable, commit) = (self.position(), self.near(self.last.index));
@@ -183,7 +183,7 @@ fn of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority()
     it.quorum.survey(it.now);
     it.quorum.survey(it.now);
     it.quorum.campaign(it.now, false, &mut Vec::new());
-    let vote = || Body::Vote { term: 1, is_granted: true };
+    let vote = || Body::Vote { term: 1, is_granted: true, last: Position::default() };
 
     // Voter 2 is heard no more, and may have forgotten its vote by the time that 3 gives its own.
     it.hear(2, vote());

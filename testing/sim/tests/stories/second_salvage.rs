@@ -127,7 +127,6 @@ fn one_command_gives_up_a_cluster_that_emptied_controllers_founded_with_an_empti
 
 /// See `journal/bugs/salvage-races-an-election.md`.
 #[test]
-#[should_panic = "another history"]
 fn a_salvage_that_an_election_has_overtaken_is_given_up() {
     (0..6).for_each(overtake_a_salvage);
 }
