@@ -125,6 +125,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A mirror committed an aborted transaction whose marker had been compacted away](copy-misses-a-purged-marker.md)
 - [Of five controllers, a salvage could race an election, and the metadata forked](salvage-races-an-election.md)
 - [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
 - [For a few seconds after a start, the status is healthy although a partition's only replica has a gap](status-learns-of-a-gap-seconds-late.md)
@@ -507,7 +508,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
-- [After an accepted loss at its source, a copy can halt needlessly, or show part of a transaction](copy-misses-a-lost-marker.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)

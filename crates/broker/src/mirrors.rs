@@ -102,7 +102,7 @@ impl Mirrors {
             (Answer::Logs(_), Outcome::Committed(Ok(()))) | (Answer::Groups(_), _) => {}
             (Answer::Logs(logs), Outcome::Read(chunk)) => {
                 let last = chunk.batches.last().map(|it| last_batch(env.view, it));
-                let log = logs[place].filter(|log| chunk.range.end >= log.end);
+                let log = logs[place].take().filter(|log| chunk.range.end >= log.end);
                 logs[place] = log.map(|log| CopiedLog { last, ..log });
             }
             (Answer::Logs(logs), _) => logs[place] = None,
@@ -146,7 +146,7 @@ fn open_to_copies(
     let has_loss = partition.losses().next().is_some();
     is_open.then(|| {
         let (start, end) = (log.earliest(), log.end());
-        (replica_id, CopiedLog { start, end, last: None, first_open: None, has_loss })
+        (replica_id, CopiedLog { start, end, last: None, open: Vec::new(), has_loss })
     })
 }
 
@@ -160,7 +160,7 @@ fn locate(
     if log.start < log.end {
         let whole = replicas.replicas().log(replica_id)?;
         let open = whole.producers_in_transaction();
-        log.first_open = open.iter().filter_map(|it| whole.open_since(it.id)).min();
+        log.open.extend(open.iter().filter_map(|it| Some((it.id, whole.open_since(it.id)?))));
         let range = Offset::new(log.end.get() - 1)..log.end;
         let found = whole.in_memory(range.clone());
         log.last = found.and_then(|mut it| it.next()).map(|it| last_batch(env.view, it));
@@ -186,7 +186,7 @@ fn read(
         let query = Query::Batches { max_bytes, priority: Priority::Bulk };
         replicas.read(env, replica_id, range, query, wait());
     }
-    Some(Excerpt { log, chunk: None })
+    Some(Excerpt { log, chunk: None, marked_from: Offset::ZERO })
 }
 
 fn last_batch(view: &View, batch @ Batch { header, .. }: &Batch) -> LastBatch {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, Offset, PartitionId};
+use hawser_model::{LeaderEpoch, Offset, PartitionId, ProducerId};
 use hawser_protocol::batch::{Batch, Dating, Likeness};
 
 use crate::comparison::Excerpt;
@@ -58,14 +58,14 @@ pub struct Run {
     pub dating: Dating,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CopiedLog {
     pub start: Offset,
     pub end: Offset,
     /// Only in the answer to [`Call::Locate`], and unless the log has no batch.
     pub last: Option<LastBatch>,
-    /// Where its earliest transaction without a marker begins. Only in the answer to [`Call::Locate`].
-    pub first_open: Option<Offset>,
+    /// Each transaction without a marker, and where it begins. Only in the answer to [`Call::Locate`].
+    pub open: Vec<(ProducerId, Offset)>,
     /// Whether an unclean election has given up any of it.
     pub has_loss: bool,
 }

@@ -35,6 +35,8 @@ pub struct Excerpt {
     pub log: Range<Offset>,
     /// `None` if the log has nothing at the offset that was asked for.
     pub chunk: Option<Chunk>,
+    /// The source withholds aborted records from before this offset, and may lack markers.
+    pub marked_from: Offset,
 }
 
 #[derive(Default)]
@@ -79,7 +81,8 @@ impl Comparison {
         self.start = self.start.max(start);
     }
 
-    pub fn take(&mut self, side: Side, Excerpt { log, chunk }: Excerpt) {
+    pub fn take(&mut self, side: Side, Excerpt { log, chunk, marked_from }: Excerpt) {
+        self.suspects.marked_from = self.suspects.marked_from.max(marked_from);
         self.take_start(log.start);
         let reading = &mut self.sides[side as usize];
         reading.ends = Some((reading.ends.map_or(log.end, |(first, _)| first), log.end));
@@ -96,14 +99,17 @@ impl Comparison {
             return Ok(false);
         };
         let (first_end, latest_end) = (source.0.max(copy.0), source.1.max(copy.1));
-        while let Some(pair) = self.next_pair() {
+        while let Some(mut pair) = self.next_pair() {
             let header = pair.iter().flatten().next().expect("one side has it").header;
             let is_whole = pair.iter().all(|it| it.as_ref().is_some_and(Batch::is_whole));
             if !is_whole || header.base > self.compared_to {
                 self.horizon = latest_end;
             }
             self.compared_to = header.end();
-            self.compare(&pair)?;
+            self.suspects.take_substitute(&mut pair);
+            if pair.iter().any(Option::is_some) {
+                self.compare(&pair)?;
+            }
         }
         let reached = |it: &Reading| it.batches.front().map_or(it.read_to, |it| it.header.base);
         let reached = reached(&self.sides[0]).min(reached(&self.sides[1])).max(self.start);
@@ -138,6 +144,7 @@ impl Comparison {
         };
         let may_agree = match pair {
             [Some(source), Some(copy)] => shape(source) == shape(copy),
+            [None, Some(copy)] if !self.is_compacted => return self.suspects.take_withheld(copy),
             _ => self.is_compacted,
         };
         let base = pair.iter().flatten().map(|it| it.header.base).min().unwrap_or_default();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::Copied;
+use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse};
@@ -44,10 +45,19 @@ pub fn of(answer: FetchResponse, source: &str) -> impl Iterator<Item = (Key, Exc
     })
 }
 
+/// See [`Fetched::marked_from`].
+pub(crate) fn marked_from(row: &PartitionData) -> Offset {
+    let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
+    field
+        .and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)))
+        .unwrap_or_default()
+}
+
 fn excerpt(row: PartitionData, source: &str) -> Option<Excerpt> {
     let log = Offset::from_wire(row.log_start_offset)?..Offset::from_wire(row.high_watermark)?;
+    let marked_from = marked_from(&row);
     let Copied { batches, end, .. } =
         Copied::read_all(row.records.unwrap_or_default(), source).ok()?;
     let range = batches.first().map(|it| it.header.base..end);
-    Some(Excerpt { log, chunk: range.map(|range| Chunk { range, batches }) })
+    Some(Excerpt { log, chunk: range.map(|range| Chunk { range, batches }), marked_from })
 }

@@ -22,6 +22,7 @@ use hawser_model::metadata::{Halt, HaltCause, SourceTopicId};
 use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
 
 use crate::calls::{CopiedLog, Led};
+use crate::transactions::OpenTransactions;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How often a halt, or a log start offset, is proposed again to the controller.
@@ -97,13 +98,16 @@ struct Copying {
     caught_up_at: Option<Timestamp>,
     /// How many bytes it could use of a fetch, going by its last ones.
     appetite: usize,
-    /// The source may lack any marker before this offset. The copy has been located since it said so.
-    marked_from: Offset,
+    transactions: OpenTransactions,
 }
 
 impl Copying {
     fn fetch_offset(&self) -> Offset {
-        if self.log.last.is_some() { self.last_offset() } else { self.next_offset() }
+        match self.transactions.search_from() {
+            Some(from) => from.max(self.source_start),
+            None if self.log.last.is_some() => self.last_offset(),
+            None => self.next_offset(),
+        }
     }
 
     fn last_offset(&self) -> Offset {
@@ -154,7 +158,7 @@ impl Fetcher {
                     source_end,
                     caught_up_at,
                     appetite: 0,
-                    marked_from: Offset::ZERO,
+                    transactions: OpenTransactions::default(),
                 }
             });
         }
@@ -179,15 +183,16 @@ impl Fetcher {
     pub fn take_location(
         &mut self,
         key: Key,
-        log: CopiedLog,
+        mut log: CopiedLog,
         lags: &Map<PartitionId, Lag>,
         now: Timestamp,
     ) {
         let Some(it) = self.partitions.get_mut(&key).filter(|_| self.unlocated.remove(&key)) else {
             return;
         };
-        (it.log, it.last_epoch) = (log, log.last.and_then(|last| last.source_epoch));
-        it.is_blank = log.end == Offset::ZERO && it.task.was_trimmed;
+        it.transactions = OpenTransactions::new(std::mem::take(&mut log.open));
+        (it.last_epoch, it.log) = (log.last.and_then(|last| last.source_epoch), log);
+        it.is_blank = it.log.end == Offset::ZERO && it.task.was_trimmed;
         it.source_start = Offset::ZERO;
         let known = lags.get(&it.task.led.partition);
         it.log.last.take_if(|last| last.source_epoch.is_none());
@@ -197,7 +202,7 @@ impl Fetcher {
         it.outdated_since = it.outdated_since.or(Some(now)).filter(|_| is_outdated);
         let (outdated_for, last) = (it.outdated_since.map(|since| now - since), it.last_offset());
         match it.last_epoch {
-            _ if log.has_loss => self.halt(key, HaltCause::LostHere),
+            _ if it.log.has_loss => self.halt(key, HaltCause::LostHere),
             _ if outdated_for > Some(LONGEST_STALE_LISTING) => {
                 self.halt(key, HaltCause::Truncated(last))
             }

@@ -6,7 +6,8 @@
 //! | module | decides |
 //! |---|---|
 //! | [`fetcher`] | what to fetch from one of the source's brokers, and when a partition must halt |
-//! | [`window`] | how much of that may wait for its commit |
+//! | [`transactions`] | how a transaction ends whose marker the source no longer has |
+//! | [`window`] | how much may wait for its commit |
 //! | [`trust`] | when a copy must be compared with its source |
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
@@ -23,5 +24,6 @@ pub mod groups;
 pub mod progress;
 pub mod survey;
 pub mod topics;
+pub mod transactions;
 pub mod trust;
 pub mod window;

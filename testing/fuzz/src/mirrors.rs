@@ -57,7 +57,11 @@ fn compare(Copied { batches, end, .. }: Copied) {
                     (Offset::ZERO..end, batches.iter().step_by(step).cloned().collect());
                 comparison.take(
                     side,
-                    Excerpt { log: range.clone(), chunk: Some(Chunk { range, batches }) },
+                    Excerpt {
+                        log: range.clone(),
+                        chunk: Some(Chunk { range, batches }),
+                        marked_from: Offset::ZERO,
+                    },
                 );
             }
             Some(comparison.advance()).filter(|it| *it != Ok(false))

@@ -5,6 +5,7 @@ mod comparisons;
 mod crossings;
 mod hazards;
 mod losses;
+mod markers;
 
 use std::ops::Range;
 

@@ -36,6 +36,8 @@ pub struct Suspects {
     open: [BTreeMap<ProducerId, Transaction>; 2],
     /// What the previous pass ended with.
     earlier: BTreeMap<Suspect, Latest>,
+    /// See [`super::Excerpt::marked_from`].
+    pub marked_from: Offset,
 }
 
 #[derive(Default)]
@@ -51,6 +53,33 @@ impl Suspects {
         self.latest.is_empty() && self.open.iter().flatten().all(|(_, it)| it.alone.is_none())
     }
 
+    /// Takes a [substitute](Batch::substitute) in the copy out of the pair, and any marker whose place it has.
+    pub fn take_substitute(&mut self, [source, copy]: &mut [Option<Batch>; 2]) {
+        let marker = |Batch { header, .. }: &Batch| match header.contents.kind {
+            Kind::Marker { outcome, .. } => Some((header.contents.producer?.id, outcome)),
+            _ => None,
+        };
+        let substitute = copy.take_if(|it| it.is_substitute());
+        let Some((id, outcome)) = substitute.as_ref().and_then(marker) else { return };
+        let real = source.take_if(|it| marker(it).is_some()).as_ref().and_then(marker);
+        for (id, outcome) in
+            real.into_iter().chain((outcome == Outcome::Commit).then_some((id, outcome)))
+        {
+            self.end(0, id, outcome, true);
+        }
+        self.end(1, id, outcome, true);
+    }
+
+    /// Takes a batch that only the copy of an uncompacted topic has. It must be an aborted one from before a loss.
+    pub fn take_withheld(&mut self, Batch { header, .. }: &Batch) -> Result<(), HaltCause> {
+        let by = header.contents.producer.filter(|_| {
+            header.contents.kind == Kind::Transactional && header.base < self.marked_from
+        });
+        let id = by.ok_or(HaltCause::Truncated(header.base))?.id;
+        self.open[1].entry(id).or_default().alone.get_or_insert(header.base);
+        Ok(())
+    }
+
     /// Takes what each side has left of one batch.
     pub fn take(
         &mut self,
@@ -64,7 +93,12 @@ impl Suspects {
         for (side, id) in
             (0..2).filter(|&it| pair[it].is_some()).filter_map(|it| Some((it, producer?)))
         {
+            let withheld =
+                self.open[side].get(&id).and_then(|it| it.alone).filter(|_| !is_compacted);
             match header.contents.kind {
+                Kind::Marker { outcome: Outcome::Commit, .. } if let Some(first) = withheld => {
+                    return Err(HaltCause::Truncated(first));
+                }
                 Kind::Marker { outcome, .. } => self.end(side, id, outcome, is_shared),
                 _ if is_shared => self.open[side].entry(id).or_default().shared = Some(header.base),
                 _ => self.open[side].entry(id).or_default().alone = Some(header.base),
@@ -150,7 +184,9 @@ impl Suspects {
     pub fn judge(mut self, start: Offset) -> Result<Self, HaltCause> {
         // Only a transaction that has ended is compacted, so this side has missed its marker.
         for (side, open) in std::mem::take(&mut self.open).into_iter().enumerate() {
-            open.into_values().filter_map(|it| it.alone).for_each(|it| self.accuse(side, it));
+            let from = if side == 0 { self.marked_from } else { Offset::ZERO };
+            let missed = open.into_values().filter_map(|it| it.alone).filter(|&it| it >= from);
+            missed.for_each(|it| self.accuse(side, it));
         }
         let mut next = Self::default();
         for (suspect, latest) in self.latest {

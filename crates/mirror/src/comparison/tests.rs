@@ -3,21 +3,24 @@ use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
 
 use super::*;
 
-/// A word for each offset: `k=v`, a tombstone `k`, a hole `-`, an expired offset `^`, a transaction's `+k=v`, or
-/// its `COMMIT` or `ABORT`. A read brings one offset.
+/// A word for each offset: `k=v`, a tombstone `k`, a hole `-`, a lost offset `?`, an expired one `^`, a transaction's
+/// `+k=v`, its `COMMIT` or `ABORT`, or a substitute `commit` or `abort`. A read brings one offset.
 fn read(log: &str, from: Offset) -> Excerpt {
     let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
     let (id, epoch) = (ProducerId::new(7), ProducerEpoch::default());
-    let marker = |outcome| Submitted::marker(id, epoch, outcome, TransactionSerial::new(0), time);
+    let marker =
+        |outcome, time| Submitted::marker(id, epoch, outcome, TransactionSerial::new(0), time);
     let record = |builder: Builder, word: &str| {
         let mut parts = word.split('=').map(str::as_bytes);
         builder.record(time, parts.next(), parts.next()).finish()
     };
     let chunk = words.get(from.get() as usize).map(|&word| {
         let batch = match word {
-            "-" | "^" => Submitted::skip(1),
-            "COMMIT" => marker(Outcome::Commit),
-            "ABORT" => marker(Outcome::Abort),
+            "-" | "?" | "^" => Submitted::skip(1),
+            "COMMIT" => marker(Outcome::Commit, time),
+            "ABORT" => marker(Outcome::Abort, time),
+            "commit" => marker(Outcome::Commit, Timestamp::new(-1)),
+            "abort" => marker(Outcome::Abort, Timestamp::new(-1)),
             _ if let Some(word) = word.strip_prefix('+') => {
                 record(Builder::new().transactional(Stamp { id, epoch, sequence: None }), word)
             }
@@ -26,7 +29,10 @@ fn read(log: &str, from: Offset) -> Excerpt {
         Chunk { range: from..from + 1, batches: vec![batch.place(from, LeaderEpoch::new(0), time)] }
     });
     let start = words.iter().take_while(|it| **it == "^").count();
-    Excerpt { log: Offset::new(start as u64)..Offset::new(words.len() as u64), chunk }
+    let marked_from = words.iter().rposition(|it| *it == "?").map_or(0, |it| it + 1);
+    let [start, end, marked_from] =
+        [start, words.len(), marked_from].map(|it| Offset::new(it as u64));
+    Excerpt { log: start..end, chunk, marked_from }
 }
 
 /// The source and the copy are in their next state at each read, and stay in their last.
@@ -86,6 +92,28 @@ fn a_tombstone_or_a_marker_that_was_purged_before_it_was_copied_is_found() {
         ["- - +b=1 COMMIT", "+a=1 - +b=1 COMMIT"],
     ] {
         assert_eq!(compare(true, &[logs]), Err(HaltCause::Compacted), "{logs:?}");
+    }
+}
+
+#[test]
+fn a_substitute_for_a_purged_marker_is_no_difference() {
+    for source in ["a=1 - - +b=1 COMMIT", "a=1 +a ABORT +b=1 COMMIT"] {
+        assert_eq!(compare(true, &[[source, "a=1 +a abort +b=1 COMMIT"]]), Ok(()), "{source}");
+    }
+}
+
+#[test]
+fn before_a_loss_a_copy_may_have_aborted_records_that_its_source_withholds_but_no_others() {
+    for (logs, verdict) in [
+        (["- ABORT ? b=1", "+a=1 ABORT - b=1"], Ok(())),
+        (["- +b=1 ? ? +b=2 ABORT", "- +b=1 commit - +b=2 ABORT"], Ok(())),
+        (["- ? +b=1 COMMIT", "+a=1 abort +b=1 COMMIT"], Ok(())),
+        (["- COMMIT ? b=1", "+a=1 COMMIT - b=1"], differs_at(0)),
+        (["- ? +b=1 COMMIT", "+a=1 - +b=1 COMMIT"], differs_at(0)),
+        (["? - ABORT b=1", "- +a=1 ABORT b=1"], differs_at(1)),
+        (["? b=1", "a=1 b=1"], differs_at(0)),
+    ] {
+        assert_eq!(compare(false, &[logs]), verdict, "{logs:?}");
     }
 }
 

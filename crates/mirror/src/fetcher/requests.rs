@@ -8,7 +8,6 @@ use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 use hawser_protocol::batch::{Ages, Copied, Dating, Uncopyable};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::list_offsets_request::{
@@ -24,7 +23,9 @@ use hawser_protocol::kafka::messages::{
 
 use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
+use crate::excerpts::marked_from;
 use crate::survey::is_hawser;
+use crate::transactions::{OpenTransactions, SourceLog};
 
 const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
@@ -61,7 +62,7 @@ impl Fetcher {
             let Some(key) = asked.remove(&(topic.topic.as_str().into(), row.partition)) else {
                 continue;
             };
-            let Copying { log, last_epoch, .. } = self.partitions[&key];
+            let Copying { ref log, last_epoch, .. } = self.partitions[&key];
             match LeaderEpoch::from_wire(row.leader_epoch).zip(Offset::from_wire(row.end_offset)) {
                 _ if let Some(code) = ErrorCode::try_from_code(row.error_code) => {
                     self.fail(key, code)
@@ -112,6 +113,10 @@ impl Fetcher {
                 }
                 Some(start) => {
                     (it.source_start, it.log.last) = (start, None);
+                    // Passing a deletion aborts whatever is open.
+                    if start > it.log.end {
+                        it.transactions = OpenTransactions::default();
+                    }
                     self.begin_fetching(key)
                 }
             }
@@ -180,7 +185,7 @@ impl Fetcher {
             self.next_repeat = now + REPEAT_AFTER;
             self.untrimmed.retain(|key| self.partitions[key].is_untrimmed());
             for key in &self.untrimmed {
-                let Copying { ref task, log, source_start, .. } = self.partitions[key];
+                let Copying { ref task, ref log, source_start, .. } = self.partitions[key];
                 runs.entry(*key).or_insert(Run {
                     led: task.led,
                     from: log.end,
@@ -216,31 +221,51 @@ impl Fetcher {
                 return None;
             }
         };
-        if self.stops_at_loss(key, &row) {
-            return None;
-        }
+        let source_log = SourceLog { end, marked_from: marked_from(&row) };
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
             (it.caught_up_at, it.source_end) = (Some(sent_at), None);
         }
         it.caught_up_at = it.caught_up_at(self.fetched_at);
+        if it.transactions.search_from().is_some() {
+            match Copied::read_all(records, source) {
+                Ok(found) => {
+                    it.transactions.search(&found.batches, found.end.max(start), source_log);
+                    self.advanced.insert(key);
+                }
+                Err(_) => self.halt(key, HaltCause::Unreadable),
+            }
+            return None;
+        }
         if !records.is_empty() {
             it.appetite = (APPETITE_GROWTH * records.len()).max(it.appetite / 2);
         }
-        let last = it.log.last.take_if(|_| !records.is_empty()).map(|last| last.likeness);
+        let last = it.log.last.take_if(|_| !records.is_empty());
         let passes_deletion = it.source_start > from;
         let copied = match (it.is_blank || passes_deletion) && records.is_empty() && start == end {
             true => Copied::up_to_start(from, start),
-            false => Copied::read(records, (from, last), source),
+            false => Copied::read(records, (from, last.map(|it| it.likeness)), source),
         };
-        let cause = match copied {
-            Err(Uncopyable::Differs(base)) => HaltCause::Truncated(base),
-            Err(Uncopyable::Invalid(_)) => HaltCause::Unreadable,
-            Ok(Copied { batches, end: copied_end, source_epoch, has_holes }) => {
+        let admitted = match copied {
+            Err(Uncopyable::Differs(base)) => Err(HaltCause::Truncated(base)),
+            Err(Uncopyable::Invalid(_)) => Err(HaltCause::Unreadable),
+            Ok(Copied { batches, has_holes, .. }) => {
+                it.transactions.admit(batches, source_log).map(|batches| (batches, has_holes))
+            }
+        };
+        let cause = match admitted {
+            Err(cause) => cause,
+            Ok((batches, has_holes)) => {
                 let has_holes = has_holes && from > Offset::ZERO;
+                let newest = batches.last().map(|it| it.header);
+                let copied_end = newest.map_or(from, |it| it.end());
                 (it.log.end, it.source_end) = (copied_end, Some(end));
-                it.last_epoch = source_epoch.or(it.last_epoch);
+                it.last_epoch = newest.and_then(|it| it.source_epoch()).or(it.last_epoch);
+                // This read is repeated after the search.
+                if newest.is_none() && it.transactions.search_from().is_some() {
+                    it.log.last = last;
+                }
                 it.is_blank &= batches.is_empty();
                 // A start beyond the copy's end would delete all of it, just before it halts.
                 if it.is_blank || start <= copied_end {
@@ -267,25 +292,6 @@ impl Fetcher {
         };
         self.halt(key, cause);
         None
-    }
-
-    /// A transaction that is open in the copy, and whose marker the source may have lost, would take the
-    /// outcome of its producer's next one. The source sends no more such batches, so one look is enough.
-    fn stops_at_loss(&mut self, key: Key, row: &PartitionData) -> bool {
-        let it = self.partitions.get_mut(&key).expect("it has a task");
-        let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
-        let told = field.and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)));
-        let Some(marked_from) = told.filter(|&told| it.log.end < told) else { return false };
-        if std::mem::replace(&mut it.marked_from, marked_from) != marked_from {
-            // Only locating the copy again tells what is open in it now.
-            self.take_receipt(key, None);
-            return true;
-        }
-        // Passing a deletion aborts whatever is open.
-        it.log.first_open.take_if(|_| it.source_start > it.log.end);
-        let Some(first) = it.log.first_open else { return false };
-        self.halt(key, HaltCause::Truncated(first));
-        true
     }
 
     fn fail(&mut self, key: Key, code: ErrorCode) {

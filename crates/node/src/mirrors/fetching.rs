@@ -152,7 +152,7 @@ impl Fetching<'_> {
             committing.wait(fetcher, None)?;
             let (logs, _) = logs(worker.home.call(Call::Locate(led.clone())))?;
             for (led, log) in led.into_iter().zip(&logs) {
-                if log.is_some_and(|it| it.end == Offset::ZERO) {
+                if log.as_ref().is_some_and(|it| it.end == Offset::ZERO) {
                     worker.trust.lock().find_empty(led, now());
                 }
             }

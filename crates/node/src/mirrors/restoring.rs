@@ -15,6 +15,7 @@ use futures::executor::block_on;
 use futures::future::join_all;
 use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
 use hawser_mirror::topics;
+use hawser_mirror::transactions::{OpenTransactions, SourceLog};
 use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction};
 use hawser_model::{Map, Offset};
 use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind};
@@ -36,6 +37,7 @@ struct Part {
     stored: Option<Option<ManifestName>>,
     /// The offsets of the copy, while they are known.
     copied: Option<Range<Offset>>,
+    transactions: OpenTransactions,
 }
 
 pub fn start(worker: &Arc<Worker>) {
@@ -50,7 +52,8 @@ fn restore(worker: &Worker) {
         let mut known =
             Map::from_iter(parts.drain(..).map(|it| ((it.led.partition, it.led.epoch), it)));
         for (_, (source, _), led) in topics::led(&cluster, &worker.mirror.name, worker.home.id) {
-            let new = Part { led, folder: source.into(), stored: None, copied: None };
+            let (stored, copied, transactions) = Default::default();
+            let new = Part { led, folder: source.into(), stored, copied, transactions };
             parts.push(known.remove(&(led.partition, led.epoch)).unwrap_or(new));
         }
         let due = parts.iter_mut().filter(|it| !it.is_done() && worker.is_running(&cluster));
@@ -67,49 +70,51 @@ fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
     }
     let lost = Vec::from_iter(parts.iter_mut().filter(|it| it.copied.is_none()));
     let found = ask(worker, Call::Locate(lost.iter().map(|it| it.led).collect()));
-    lost.into_iter().zip(found).for_each(|(part, log)| part.copied = log);
+    for (part, log) in lost.into_iter().zip(found).filter_map(|(part, log)| Some((part, log?))) {
+        (part.copied, part.transactions) =
+            (Some(log.start..log.end), OpenTransactions::new(log.open));
+    }
 
     let outcomes = block_on(join_all(parts.iter_mut().map(|it| it.read(worker))));
     let (mut runs, mut advancing, mut trouble) = (Vec::new(), Vec::new(), Ok(()));
     for (part, outcome) in parts.into_iter().zip(outcomes) {
         match outcome {
-            Ok(run) => {
-                advancing.push((part, !run.batches.is_empty()));
+            Ok((run, has_read)) => {
+                advancing.push((part, has_read));
                 runs.push(run);
             }
             // Retention may have moved on, if the objects' own cluster still runs.
-            Err(why) => (part.stored, trouble) = (None, Err(why)),
+            Err(why) => (part.stored, part.copied, trouble) = (None, None, Err(why)),
         }
     }
     worker.note("restoring", trouble);
     let mut has_advanced = false;
-    for ((part, has_batches), log) in advancing.into_iter().zip(ask(worker, Call::Append(runs))) {
-        part.copied = log;
-        has_advanced |= part.copied.is_some() && has_batches || part.is_done();
+    for ((part, has_read), log) in advancing.into_iter().zip(ask(worker, Call::Append(runs))) {
+        part.copied = log.map(|it| it.start..it.end);
+        has_advanced |= part.copied.is_some() && has_read || part.is_done();
     }
     has_advanced
 }
 
-fn ask(worker: &Worker, call: Call) -> Vec<Option<Range<Offset>>> {
+fn ask(worker: &Worker, call: Call) -> Vec<Option<CopiedLog>> {
     let Ok((Answer::Logs(logs), _)) = worker.home.call(call).blocking_recv() else {
         return Vec::new();
     };
-    let offsets = |log: CopiedLog| (!log.has_loss).then_some(log.start..log.end);
-    logs.into_iter().map(|it| it.and_then(offsets)).collect()
+    logs.into_iter().map(|log| log.filter(|it| !it.has_loss)).collect()
 }
 
-/// If the operator has accepted a loss, the rest of a damaged object is read as having no batch.
+/// If the operator has accepted a loss, the rest of a damaged object is read as having no batch, and no list of aborts.
 async fn read_chunk(
     worker: &Worker,
     manifest: ManifestName,
     at: Offset,
-) -> Result<(Chunk, Vec<Aborted>)> {
+) -> Result<(Chunk, Option<Vec<Aborted>>)> {
     let tiering = &worker.home.tiering;
     match tiering
         .ask(Command::Read { manifest, range: at..manifest.end, max_bytes: READ_BYTES })
         .await
     {
-        Ok(Reply::Read { chunk, aborted }) => return Ok((chunk, aborted)),
+        Ok(Reply::Read { chunk, aborted }) => return Ok((chunk, Some(aborted))),
         Err(Failure::Corrupt(_)) => {}
         outcome => bail!(outcome.expect_err("each command has its own reply")),
     }
@@ -122,7 +127,7 @@ async fn read_chunk(
     let loss =
         format!("giving up offsets {at} to {} of partition {}", object.end, manifest.partition);
     worker.note(&loss, Err(anyhow!(damage)));
-    Ok((Chunk { range: at..object.end, batches: Vec::new() }, Vec::new()))
+    Ok((Chunk { range: at..object.end, batches: Vec::new() }, None))
 }
 
 async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option<ManifestName>> {
@@ -135,21 +140,26 @@ async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option
 }
 
 /// A copy has no list of the transactions that a loss has torn, so it must not have their records. Nor
-/// may any of its batches depend on a marker that may be lost.
+/// may it have aborted ones whose marker may be lost. Returns the offset from which none is.
 async fn allow_for_losses(
     worker: &Worker,
     manifest: ManifestName,
     chunk: &mut Chunk,
     aborted: &[Aborted],
-) -> Result<()> {
+) -> Result<Offset> {
     let reply = worker.home.tiering.ask(Command::Withheld { manifest }).await?;
     let Reply::Withheld(Withheld { mut hidden, mut in_doubt, marked_from }, unended) = reply else {
         unreachable!("each command has its own reply")
     };
-    // No hole has followed these, so their ends were not lost, but had yet to be uploaded.
-    let partial =
-        unended.into_iter().filter(|it| it.due.is_some() && it.offsets.start < marked_from);
-    hidden.extend(partial.map(|it| TornTransaction { producer: it.producer, offsets: it.offsets }));
+    // The ends of these had yet to be uploaded, unless a hole has followed in which they were lost.
+    for it in unended.into_iter().filter(|it| it.offsets.start < marked_from) {
+        let torn = TornTransaction { producer: it.producer, offsets: it.offsets };
+        if it.due.is_some() {
+            hidden.push(torn);
+        } else if it.ended_by.end > manifest.end {
+            in_doubt.push(torn);
+        }
+    }
     hidden.retain(|it| it.overlaps(&chunk.range));
     in_doubt.retain(|it| it.overlaps(&chunk.range));
     for TornTransaction { producer, offsets } in &in_doubt {
@@ -171,7 +181,7 @@ async fn allow_for_losses(
         })
     });
     Aborted::settle(aborted, &mut chunk.batches, marked_from);
-    Ok(())
+    Ok(marked_from)
 }
 
 impl Part {
@@ -180,7 +190,8 @@ impl Part {
         stored.is_none_or(|it| copied.start >= it.start && copied.end >= it.end)
     }
 
-    async fn read(&mut self, worker: &Worker) -> Result<Run> {
+    /// Also returns whether it has come any further.
+    async fn read(&mut self, worker: &Worker) -> Result<(Run, bool)> {
         let Self { led, folder, .. } = *self;
         let Some(Range { end: from, .. }) = self.copied else {
             bail!("a partition is under min.insync.replicas, on a full disk, or has lost records");
@@ -190,21 +201,36 @@ impl Part {
         }
         let stored = self.stored.flatten();
         let start = stored.map_or(Offset::ZERO, |it| it.start);
-        let (mut records, mut end, mut is_hole) = (Vec::new(), start.max(from), true);
+        if start > from {
+            self.transactions = OpenTransactions::default();
+        }
+        let search_from = self.transactions.search_from();
+        let at = search_from.unwrap_or(from);
+        let (mut records, mut end, mut is_damaged) = (Vec::new(), start.max(at), false);
+        let mut source = SourceLog { end, marked_from: Offset::ZERO };
         if let Some(manifest) = stored.filter(|it| end < it.end) {
             let (mut chunk, aborted) = read_chunk(worker, manifest, end).await?;
-            is_hole = chunk.batches.is_empty();
-            allow_for_losses(worker, manifest, &mut chunk, &aborted).await?;
+            is_damaged = aborted.is_none();
+            let aborted = aborted.unwrap_or_default();
+            let marked_from = allow_for_losses(worker, manifest, &mut chunk, &aborted).await?;
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
-            end = chunk.range.end;
+            (end, source) = (chunk.range.end, SourceLog { end: manifest.end, marked_from });
         }
-        let passes_deletion = start > from || is_hole;
-        let copied = Copied::read(records.into(), (from, None), &folder.cluster.to_string())
+        let copied = Copied::read(records.into(), (at, None), &folder.cluster.to_string())
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
-        let batches =
-            copied.map_err(|why| anyhow!("the batch at {from} cannot be copied: {why:?}"))?;
-        Ok(Run {
+        let mut batches =
+            copied.map_err(|why| anyhow!("the batch at {at} cannot be copied: {why:?}"))?;
+        let passes_deletion = search_from.is_none() && (start > from || is_damaged);
+        if search_from.is_some() {
+            self.transactions.search(&std::mem::take(&mut batches), end, source);
+        } else if passes_deletion {
+            self.transactions = OpenTransactions::default();
+        }
+        let Ok(batches) = self.transactions.admit(batches, source) else {
+            bail!("the transactions that are open at offset {at} cannot be ended; restore it anew");
+        };
+        let run = Run {
             led,
             from,
             batches,
@@ -213,6 +239,7 @@ impl Part {
             has_holes: false,
             // Otherwise an old backup would expire as soon as it had been restored.
             dating: Dating::Told(Ages::default()),
-        })
+        };
+        Ok((run, end > at))
     }
 }

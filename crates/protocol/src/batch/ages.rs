@@ -31,7 +31,7 @@ impl Dating {
         let date = batch.header.contents.max_timestamp;
         match self {
             Self::Told(ages) => Some(ages.age_of(&batch.header)),
-            Self::ByTimestamp if batch.is_empty() => None,
+            Self::ByTimestamp if batch.is_empty() || batch.is_substitute() => None,
             Self::ByTimestamp if date > Timestamp::default() => Some(now.earliest_wall - date),
             Self::ByTimestamp => Some(Duration::ZERO),
         }

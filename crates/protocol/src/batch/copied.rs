@@ -13,7 +13,8 @@ use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp};
 
 use super::layout::{self, Fields};
 use super::{
-    Batch, BatchHeader, Contents, Fingerprint, Invalid, Kind, PREFIX_BYTES, Submitted, record,
+    Batch, BatchHeader, Contents, Fingerprint, Invalid, Kind, Outcome, PREFIX_BYTES, Submitted,
+    record,
 };
 
 /// The largest batch that a producer could have written here.
@@ -26,6 +27,8 @@ const MOST_HOLE: u64 = 4096 * MOST_SPAN;
 const HAS_EPOCH: u8 = 1;
 /// The attribute by which Kafka's compaction says that it has dated a batch's tombstones.
 const DELETE_HORIZON: u16 = 0x40;
+/// No coordinator's marker has it.
+const NO_TIMESTAMP: Timestamp = Timestamp::new(-1);
 
 /// Batches that continue a log from a given offset, with empty ones for the source's holes. They
 /// have yet to be given a leader epoch and an append time.
@@ -34,7 +37,7 @@ pub struct Copied {
     pub batches: Vec<Batch>,
     pub end: Offset,
     /// The source's leader epoch of the last offset.
-    pub source_epoch: Option<LeaderEpoch>,
+    source_epoch: Option<LeaderEpoch>,
     /// Whether any offset has no record.
     pub has_holes: bool,
 }
@@ -46,11 +49,14 @@ pub struct Likeness {
     base: Offset,
     /// `None` if compaction has rewritten the batch.
     crc: Option<[u8; 4]>,
+    /// It stands for a hole, in which a less compacted replica of the source may have any batch.
+    is_hole: bool,
 }
 
 impl Likeness {
     pub fn of(batch: &Batch) -> Self {
-        Self::at(batch.header.base, &batch.body)
+        let is_hole = batch.is_empty() || batch.is_substitute();
+        Self { is_hole, ..Self::at(batch.header.base, &batch.body) }
     }
 
     fn at(base: Offset, body: &[u8]) -> Self {
@@ -60,6 +66,7 @@ impl Likeness {
         Self {
             base,
             crc: body.get(1..).and_then(<[u8]>::first_chunk).copied().filter(|_| is_as_written),
+            is_hole: false,
         }
     }
 
@@ -90,21 +97,25 @@ impl BatchHeader {
 }
 
 impl Batch {
-    /// Makes a batch of an ended transaction independent of its marker. A committed one becomes a plain batch,
-    /// and an aborted one an empty batch. Any other stays as it is, and so does a corrupt one, which no copy takes.
+    /// Empties a batch of an aborted transaction, so that a copy needs no marker to hide it.
     pub fn settle(&mut self, is_aborted: impl FnOnce(ProducerId, Offset) -> bool) {
         let header @ BatchHeader { contents, .. } = self.header;
         let by = contents.producer.filter(|_| contents.kind == Kind::Transactional);
-        let Some(by) = by else { return };
-        if is_aborted(by.id, header.base) {
+        if by.is_some_and(|by| is_aborted(by.id, header.base)) {
             *self = Self::empty_at(Offset::new(header.end().get() - 1), header.epoch);
             self.header.appended_at = header.appended_at;
-        } else if let Ok((mut fields, stored)) = Fields::verify(&self.body) {
-            fields.attributes &= !layout::TRANSACTIONAL;
-            (fields.producer_id, fields.producer_epoch, fields.base_sequence) = (-1, -1, -1);
-            self.body = fields.encode_body(stored);
-            self.header.contents = Contents { kind: Kind::Plain, producer: None, ..contents };
         }
+    }
+
+    /// Like [`Self::begin_hole_with`], for a marker that a copy makes itself, since its source has none.
+    pub fn substitute(self, producer: ProducerId, outcome: Outcome) -> (Self, Option<Self>) {
+        let (epoch, serial) = Default::default();
+        self.begin_hole_with(Submitted::marker(producer, epoch, outcome, serial, NO_TIMESTAMP))
+    }
+
+    pub fn is_substitute(&self) -> bool {
+        let Contents { kind, max_timestamp, .. } = self.header.contents;
+        matches!(kind, Kind::Marker { .. }) && max_timestamp == NO_TIMESTAMP
     }
 
     /// Puts `marker` at the first offset of this batch, which fills a hole. Returns it, and the rest if any.
@@ -183,8 +194,10 @@ impl Copied {
             return Ok(true);
         }
         // What compaction leaves of a batch, or of a marker, may have no record.
-        let batch =
-            (count > 0).then(|| detach(body.clone(), fields, stored, source)).transpose()?;
+        let is_passed = base < self.end && last.is_some_and(|it| it.is_hole);
+        let batch = (count > 0 && !is_passed)
+            .then(|| detach(body.clone(), fields, stored, source))
+            .transpose()?;
         if base + span == self.end {
             let found = batch.map(|(_, body)| Likeness::at(base, &body));
             let is_same = last.zip(found).is_none_or(|(last, found)| last.may_be(found));
@@ -259,7 +272,7 @@ mod tests {
     use hawser_model::{ProducerEpoch, ProducerRange, Sequence, TransactionSerial};
 
     use super::*;
-    use crate::batch::{Builder, Outcome, Stamp};
+    use crate::batch::{Builder, Stamp};
 
     const TIME: Timestamp = Timestamp::new(17);
 

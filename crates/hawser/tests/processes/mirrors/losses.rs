@@ -141,7 +141,7 @@ fn a_copy_needs_no_marker_of_the_transactions_before_a_gap() -> Result<()> {
 }
 
 #[test]
-fn a_copy_with_an_open_transaction_halts_before_a_gap() -> Result<()> {
+fn a_copy_with_an_open_transaction_goes_on_past_a_gap() -> Result<()> {
     let mut source = one_broker().start()?;
     say(&source, "topic create scans --partitions 1")?;
     client::open_a_transaction(&mut Connection::to(source.bootstrap())?, "billing", "aborted")?;
@@ -157,8 +157,8 @@ fn a_copy_with_an_open_transaction_halts_before_a_gap() -> Result<()> {
     source.up()?;
     retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
 
-    say(&copy, "mirror resume old")?;
-    expect_status(&copy, "stopped at offset 1: the source was truncated")?;
-    assert_eq!(say(&copy, "consume scans --until end --uncommitted")?, "aborted\n");
+    say(&copy, "mirror resume old").and_then(|_| catch_up(&copy))?;
+    say(&copy, "verify").and_then(|_| say(&copy, "mirror promote old"))?;
+    assert_eq!(values(&copy)?, numbers(0..4));
     copy.finish().and(source.finish())
 }

@@ -60,20 +60,36 @@ fn await_upload(store: &Path, value: &[u8]) -> Result<()> {
     wait_until("an upload", || objects(store).iter().flat_map(fs::read).any(has_it))
 }
 
+fn with_one_replica(store: &Path) -> Result<Cluster> {
+    let url = format!("file://{}", store.display());
+    let source = Cluster::builder().brokers(3).controllers(1).set("tiering.url", url).start()?;
+    say(
+        &source,
+        "topic create scans --partitions 1 --replication-factor 1 --set min.insync.replicas=1 \
+         --set remote.storage.enable=true --set segment.ms=100",
+    )?;
+    Ok(source)
+}
+
+fn lose_the_replica(source: &mut Cluster, store: &Path) -> Result<()> {
+    // A new head is written only once the controller has recorded the last.
+    say(source, "topic settings scans --set segment.ms=101 --set max.message.bytes=987654")?;
+    await_upload(store, b"987654")?;
+
+    let leader = client::leader(source.bootstrap())?;
+    source.kill(leader).and_then(|()| source.wipe(leader))?;
+    source.restart(leader)?;
+    retry_for(PATIENCE, || say(source, "elect-unclean scans 0 --accept-loss"))?;
+    Ok(())
+}
+
 /// Two producers each lose a marker with the tail, and end their next transaction the other way.
 /// `while_open` may add a third, which writes "last abort".
 fn with_lost_markers(
     store: &Path,
     while_open: impl FnOnce(&Cluster) -> Result<Option<EndTxnRequest>>,
 ) -> Result<Cluster> {
-    let url = format!("file://{}", store.display());
-    let mut source =
-        Cluster::builder().brokers(3).controllers(1).set("tiering.url", url).start()?;
-    say(
-        &source,
-        "topic create scans --partitions 1 --replication-factor 1 --set min.insync.replicas=1 \
-         --set remote.storage.enable=true --set segment.ms=100",
-    )?;
+    let mut source = with_one_replica(store)?;
     let abort = open(&source, "a", "first abort")?;
     let commit = open(&source, "c", "first commit")?.with_committed(true);
     let third = while_open(&source)?;
@@ -84,14 +100,8 @@ fn with_lost_markers(
     if let Some(third) = third {
         end(&source, &third).and_then(|()| await_upload(store, b"last abort"))?;
     }
-    // A new head is written only once the controller has recorded the last.
-    say(&source, "topic settings scans --set segment.ms=101 --set max.message.bytes=987654")?;
-    await_upload(store, b"987654")?;
-
-    let (leader, committer) = (client::leader(source.bootstrap())?, *commit.producer_id);
-    source.kill(leader).and_then(|()| source.wipe(leader))?;
-    source.restart(leader)?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    lose_the_replica(&mut source, store)?;
+    let committer = *commit.producer_id;
     retry_for(PATIENCE, || say(&source, &format!("transaction commit {committer}")))?;
 
     end(&source, &open(&source, "a", "second commit")?.with_committed(true))?;
@@ -128,27 +138,44 @@ fn a_mirrored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Resul
 }
 
 #[test]
-fn a_mirror_that_awaits_a_lost_marker_halts_before_it_copies_on() -> Result<()> {
+fn a_mirror_that_awaits_a_lost_marker_goes_on_with_the_sources_outcome() -> Result<()> {
     let (store, copy) = (tempfile::tempdir()?, one_broker().start()?);
     let source = with_lost_markers(store.path(), |source| {
-        // The copy is to end with an aborted batch: a committed one would differ from the source's at once.
         let last = open(source, "b", "last abort")?;
         say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
         say(&copy, "mirror status old --wait 60s")?;
         say(&copy, "mirror pause old")?;
         Ok(Some(last))
     })?;
-    let everything = || say(&copy, "consume scans --until end --uncommitted");
 
-    for _ in 0..2 {
-        say(&copy, "mirror resume old")?;
-        retry_for(PATIENCE, || {
-            let said = String::from_utf8(command(&copy, "mirror status old").output()?.stdout)?;
-            ensure!(said.contains("the source was truncated"), "{said}");
-            Ok(())
-        })?;
-        assert_eq!(values(&copy)?, "");
-        assert_eq!(everything()?, "first abort\nfirst commit\nlast abort\n");
+    for step in
+        ["mirror resume old", "mirror status old --wait 60s", "verify", "mirror promote old"]
+    {
+        say(&copy, step)?;
     }
+    assert_eq!(values(&copy)?, COMMITTED);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_second_site_goes_on_after_a_skip_that_has_lost_nothing() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let (mut source, copy) = (with_one_replica(store.path())?, one_broker().start()?);
+    end(&source, &open(&source, "a", "first abort")?)?;
+    end(&source, &open(&source, "a", "first commit")?.with_committed(true))?;
+    end(&source, &open(&source, "a", "second commit")?.with_committed(true))?;
+    wait_until("the markers", || values(&source).is_ok_and(|it| it.contains("second")))?;
+    feed(&mut command(&source, "produce scans"), "the last\n")?;
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    say(&copy, "mirror status old --wait 60s")?;
+    await_upload(store.path(), b"the last")?;
+
+    lose_the_replica(&mut source, store.path())?;
+    feed(&mut command(&source, "produce scans"), "after the skip\n")?;
+
+    for step in ["mirror status old --wait 60s", "verify", "mirror promote old"] {
+        say(&copy, step)?;
+    }
+    assert_eq!(values(&copy)?, format!("{COMMITTED}after the skip\n"));
     copy.finish().and(source.finish())
 }

@@ -1,29 +1,38 @@
 //! A restore of objects whose cluster has had an unclean election.
 
 use hawser_model::metadata::{TopicFolder, TornTransaction};
-use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_model::{
+    LeaderEpoch, LogPosition, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp,
+};
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_tiering::{MemoryStore, NewObject, Reply, Tiering, TopicDescription, Withheld, Write};
 
 use super::*;
 
-/// An object for each record of these producers, and then for each one's commit marker.
-fn upload(folder: &Path, producers: &[u64], withheld: &Withheld) -> Result<()> {
-    let (epoch, time) = (ProducerEpoch::new(0), Timestamp::new(1));
-    let ids = producers.iter().map(|&it| ProducerId::new(it));
-    let records = ids.clone().map(|id| {
-        let stamp = Stamp { id, epoch, sequence: Some(Sequence::ZERO) };
-        Builder::new().transactional(stamp).record(time, None, Some(b"scan")).finish()
-    });
-    let markers =
-        ids.map(|id| Submitted::marker(id, epoch, Outcome::Commit, Default::default(), time));
+const TIME: Timestamp = Timestamp::new(1);
+
+fn record(producer: u64) -> Option<Submitted> {
+    let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(0));
+    let batch = Builder::new().transactional(Stamp { id, epoch, sequence: Some(Sequence::ZERO) });
+    Some(batch.record(TIME, None, Some(b"scan")).finish())
+}
+
+fn commit(producer: u64) -> Option<Submitted> {
+    let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(0));
+    Some(Submitted::marker(id, epoch, Outcome::Commit, Default::default(), TIME))
+}
+
+/// An object for each of these offsets, of a log that has `more` after them.
+fn upload(folder: &Path, log: &[Option<Submitted>], more: u64, withheld: &Withheld) -> Result<()> {
+    let committed =
+        LogPosition { epoch: LeaderEpoch::new(0), end: Offset::new(log.len() as u64 + more) };
     let mut tiering = Tiering::new(Default::default(), Default::default());
     let (mut store, mut base) = (MemoryStore::default(), None);
-    for (at, batch) in (0..).map(Offset::new).zip(records.chain(markers)) {
-        let batches = vec![batch.place(at, LeaderEpoch::new(0), time)];
+    for (at, batch) in (0..).map(Offset::new).zip(log.to_vec()) {
+        let batches = Vec::from_iter(batch.map(|it| it.place(at, LeaderEpoch::new(0), TIME)));
         let chunks = vec![Chunk { range: at..at + 1, batches }];
-        let (aborted, committed, cluster, topic, configs) = Default::default();
+        let (aborted, cluster, topic, configs) = Default::default();
         let write = Write {
             folder: TopicFolder { cluster, topic, generation: 0 },
             partition: 0,
@@ -56,9 +65,30 @@ fn a_restore_leaves_out_torn_transactions_and_keeps_those_around_them_whole() ->
         }]
     };
     let withheld = Withheld { hidden: at(1), in_doubt: at(2), ..Withheld::default() };
-    upload(store.path(), &[7, 1, 2, 7], &withheld)?;
+    upload(
+        store.path(),
+        &[[7, 1, 2, 7].map(record), [7, 1, 2, 7].map(commit)].concat(),
+        0,
+        &withheld,
+    )?;
     let cluster = start(store.path())?;
     say(&cluster, "restore scans --accept-loss")?;
     assert_eq!(say(&cluster, "consume scans --until end --format %o")?, "0\n3\n");
     cluster.finish()
+}
+
+#[test]
+fn a_transaction_that_may_go_on_beyond_a_gap_and_the_last_upload_is_not_restored_in_part()
+-> Result<()> {
+    let withheld = Withheld { marked_from: Offset::new(3), ..Withheld::default() };
+    // If all has been uploaded, the first producer's marker was in the gap.
+    for (more, offsets) in [(0, "0\n1\n3\n"), (2, "1\n3\n")] {
+        let store = tempfile::tempdir()?;
+        upload(store.path(), &[record(1), record(2), None, record(2), commit(2)], more, &withheld)?;
+        let cluster = start(store.path())?;
+        say(&cluster, "restore scans --accept-loss")?;
+        assert_eq!(say(&cluster, "consume scans --until end --format %o")?, offsets);
+        cluster.finish()?;
+    }
+    Ok(())
 }

@@ -1,0 +1,126 @@
+//! A source may no longer have the marker of a transaction that is open in the copy.
+
+use anyhow::{Context, Result, ensure};
+use hawser_harness::{Cluster, PATIENCE, retry_for, wait_until};
+use hawser_model::{ProducerEpoch, ProducerId, Sequence, Timestamp};
+use hawser_protocol::batch::{Builder, Stamp};
+use hawser_protocol::kafka::client::produce_request;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::{
+    EndTxnRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, TopicName,
+    TransactionalId,
+};
+
+use super::hazards::COMPACTED;
+use super::{mirror_of, records, values};
+use crate::client::{Connection, open_a_transaction};
+use crate::command_line::spoil;
+use crate::one_broker;
+use crate::shell::{command, feed, say};
+
+fn commit(source: &Cluster, lines: &str) -> Result<()> {
+    let mut kcat = hawser_stock::kcat()?;
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans", "-K=", "-Xtransactional.id=billing"]);
+    feed(&mut kcat, lines).map(drop)
+}
+
+fn billing() -> TransactionalId {
+    TransactionalId("billing".into())
+}
+
+fn new_producer(broker: &mut Connection) -> Result<Stamp> {
+    let find = FindCoordinatorRequest::default().with_key_type(1).with_key(billing().0);
+    let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
+    let init = init.with_transactional_id(Some(billing()));
+    let (id, epoch) = retry_for(PATIENCE, || {
+        broker.call(&find, 3)?;
+        let granted = broker.call(&init, 4)?;
+        let epoch = ProducerEpoch::from_wire(granted.producer_epoch);
+        ProducerId::from_wire(*granted.producer_id).zip(epoch).context("no producer id")
+    })?;
+    Ok(Stamp { id, epoch, sequence: Some(Sequence::ZERO) })
+}
+
+/// Writes a record of the key `a`, and leaves its transaction open.
+fn write(broker: &mut Connection, producer: &mut Stamp, value: Option<&[u8]>) -> Result<()> {
+    let batch = Builder::new().transactional(*producer);
+    let batch = batch.record(Timestamp::new(1), Some(b"a"), value).finish();
+    producer.sequence = producer.sequence.map(|it| it.plus(1));
+    let write = produce_request("scans", [(0, &batch)]).with_transactional_id(Some(billing()));
+    retry_for(PATIENCE, || {
+        let answer = broker.call(&write, 12)?;
+        ensure!(answer.responses[0].partition_responses[0].error_code == 0, "{answer:?}");
+        Ok(())
+    })
+}
+
+/// The offset of the first batch, of any kind, from this offset on.
+fn first_batch_from(broker: &mut Connection, offset: i64) -> Result<i64> {
+    let rows =
+        vec![FetchPartition::default().with_fetch_offset(offset).with_partition_max_bytes(1)];
+    let topic = FetchTopic::default().with_topic(TopicName("scans".into())).with_partitions(rows);
+    let answer = broker.call(&FetchRequest::default().with_topics(vec![topic]), 11)?;
+    let records = answer.responses[0].partitions[0].records.as_ref();
+    Ok(i64::from_be_bytes(*records.and_then(|it| it.first_chunk()).context("no batch")?))
+}
+
+#[test]
+fn a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_pause() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, &format!("{COMPACTED} --set delete.retention.ms=200"))?;
+    commit(&source, "a=kept\n")?;
+    let mut broker = Connection::to(source.bootstrap())?;
+    let mut producer = new_producer(&mut broker)?;
+    write(&mut broker, &mut producer, None)?;
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old")?;
+
+    // This aborts the deletion, at offset 3.
+    commit(&source, "b=next\n")?;
+    retry_for(PATIENCE, || {
+        feed(&mut command(&source, "produce scans --key-separator ="), "c=filler\n")?;
+        ensure!(first_batch_from(&mut broker, 2)? > 3, "the marker is not purged");
+        Ok(())
+    })?;
+
+    for step in
+        ["mirror resume old", "mirror status old --wait 60s", "verify", "mirror promote old"]
+    {
+        say(&copy, step)?;
+    }
+    assert_eq!(values(&copy)?.replace("filler\n", ""), "kept\nnext\n");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_forced_promotion_amid_a_transaction_from_before_a_loss_shows_no_part_of_it() -> Result<()> {
+    let (mut source, copy) = (one_broker().start()?, one_broker().start()?);
+    say(&source, "topic create scans --partitions 1")?;
+    let mut broker = Connection::to(source.bootstrap())?;
+    let mut producer = new_producer(&mut broker)?;
+    write(&mut broker, &mut producer, Some(b"debit"))?;
+    // The mirror will wait here, since this transaction stays open across the loss.
+    open_a_transaction(&mut broker, "holder", "undecided")?;
+    write(&mut broker, &mut producer, Some(b"credit"))?;
+    let end = EndTxnRequest::default().with_transactional_id(billing()).with_committed(true);
+    let end = end.with_producer_id(producer.id.to_wire().into());
+    let end = end.with_producer_epoch(producer.epoch.to_wire());
+    wait_until("the commit", || broker.call(&end, 5).is_ok_and(|it| it.error_code == 0))?;
+    retry_for(PATIENCE, || first_batch_from(&mut broker, 3))?;
+    for line in ["doomed\n", "last\n"] {
+        feed(&mut command(&source, "produce scans"), line)?;
+    }
+    source.down()?;
+    source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.up()?;
+    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    wait_until("the debit", || records(&copy, "scans").is_ok_and(|it| it.len() == 1))?;
+
+    say(&copy, "mirror promote old --force")?;
+
+    feed(&mut command(&copy, "produce scans"), "here\n")?;
+    wait_until("the abort", || values(&copy).is_ok_and(|it| it.contains("here")))?;
+    assert_eq!(values(&copy)?, "here\n");
+    copy.finish().and(source.finish())
+}

@@ -1,0 +1,132 @@
+use hawser_model::{LeaderEpoch, Timestamp};
+use hawser_protocol::batch::{Builder, Copied, Stamp, Submitted};
+
+use super::*;
+
+/// A word for each offset: a record `a` of that producer, its commit `a+` or abort `a-`, a plain record `.`, a
+/// hole `_`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
+fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
+    let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
+    let batches = (0..).map(Offset::new).zip(&words).filter_map(|(at, word)| {
+        let (id, (epoch, serial)) =
+            (ProducerId::new(word.as_bytes()[0].into()), Default::default());
+        let record = |it: Builder| it.record(time, None, None).finish();
+        let batch = match word.as_bytes() {
+            b"_" | b"?" => return None,
+            b"." => record(Builder::new()),
+            [_, b'+'] => Submitted::marker(id, epoch, Outcome::Commit, serial, time),
+            [_, b'-'] => Submitted::marker(id, epoch, Outcome::Abort, serial, time),
+            _ => record(Builder::new().transactional(Stamp { id, epoch, sequence: None })),
+        };
+        (at >= from).then(|| batch.place(at, LeaderEpoch::new(0), time))
+    });
+    let mut records = Vec::new();
+    batches.take(most).for_each(|it| it.write(&mut records));
+    let marked_from = words.iter().rposition(|it| *it == "?").map_or(0, |it| it + 1);
+    let [end, marked_from] = [words.len(), marked_from].map(|it| Offset::new(it as u64));
+    (
+        Copied::read(records.into(), (from, None), "old").unwrap().batches,
+        SourceLog { end, marked_from },
+    )
+}
+
+fn locate(copy: &[Batch]) -> OpenTransactions {
+    let mut open = BTreeMap::new();
+    for (id, header) in copy.iter().filter_map(|it| Some((producer_of(it)?, it.header))) {
+        match header.contents.kind {
+            Kind::Transactional => _ = open.entry(id).or_insert(header.base),
+            _ => _ = open.remove(&id),
+        }
+    }
+    OpenTransactions::new(open.into_iter().collect())
+}
+
+/// Continues a copy. Once it is beyond `crash_at`, it is cut back to there, and all is forgotten.
+fn go_on(copy: &str, source: &str, most: usize, crash_at: u64) -> Result<String, HaltCause> {
+    let (mut copy, mut crash_at) = (read(copy, Offset::ZERO, 99).0, Some(Offset::new(crash_at)));
+    let (mut open, mut crashed) = (locate(&copy), copy.len());
+    for _ in 0..99 {
+        let end = copy.last().map_or(Offset::ZERO, |it| it.header.end());
+        if let Some(at) = crash_at.take_if(|it| *it < end) {
+            crashed = crashed.max(copy.partition_point(|it| it.header.end() <= at));
+            copy.truncate(crashed);
+            open = locate(&copy);
+            continue;
+        }
+        let (batches, log) = read(source, open.search_from().unwrap_or(end), most);
+        match batches.last().map(|it| it.header.end()) {
+            None => return Ok(Vec::from_iter(copy.iter().map(word)).join(" ")),
+            Some(reached) if open.search_from().is_some() => open.search(&batches, reached, log),
+            Some(_) => copy.extend(open.admit(batches, log)?),
+        }
+    }
+    panic!("{source} is never copied")
+}
+
+fn word(batch: &Batch) -> String {
+    let id = producer_of(batch).map_or('.', |it| char::from(it.get() as u8));
+    match batch.header.contents.kind {
+        _ if batch.is_empty() => vec!["_"; batch.header.contents.span as usize].join(" "),
+        Kind::Marker { outcome: Outcome::Commit, .. } => format!("{id}+"),
+        Kind::Marker { outcome: Outcome::Abort, .. } => format!("{id}-"),
+        _ => id.into(),
+    }
+}
+
+/// Takes what was copied, what the source has now, and what the copy must become.
+fn check(stories: &[[&str; 3]]) {
+    for [copy, source, expected] in stories {
+        for (most, crash_at) in (1..12).flat_map(|most| (0..12).map(move |it| (most, it))) {
+            let outcome = go_on(copy, source, most, crash_at);
+            assert_eq!(outcome.as_deref(), Ok(*expected), "{source}, {most}, {crash_at}");
+        }
+    }
+}
+
+#[test]
+fn a_transaction_whose_abort_was_purged_is_not_committed_by_its_producers_next() {
+    check(&[
+        ["a", "_ _ a a+", "a a- a a+"],
+        ["a a .", "_ _ . _ _ a+ .", "a a . a- _ a+ ."],
+        ["a", "_ . . _ .", "a . . a- ."],
+        ["a b", "_ b _ b b+ a a+", "a b a- b b+ a a+"],
+    ]);
+}
+
+#[test]
+fn a_transaction_of_which_compaction_has_left_any_record_keeps_its_own_marker() {
+    check(&[
+        ["a . . a", "_ . . a _ a+", "a . . a _ a+"],
+        ["a", "_ a _ a+", "a a _ a+"],
+        ["", "a b _ a _ b a+ _ . b+", "a b _ a _ b a+ _ . b+"],
+    ]);
+}
+
+#[test]
+fn where_a_hole_is_too_small_a_substitute_replaces_a_marker_or_else_the_copy_halts() {
+    let go_on = |source| go_on("a b", source, 9, 99);
+    assert_eq!(go_on("_ _ _ a+ b b+").as_deref(), Ok("a b b- a- b b+"));
+    assert_eq!(go_on("_ _ _ a b a+ b+"), Err(HaltCause::Compacted));
+    assert_eq!(go_on("_ _ _ ."), Err(HaltCause::Compacted));
+}
+
+#[test]
+fn a_lost_marker_gets_a_substitute_with_the_sources_outcome() {
+    check(&[
+        ["", "a ? .", "a a+ ."],
+        ["", "a ? a a-", "a a+ a a-"],
+        ["", "a ? . . a", "a a+ . . a"],
+        ["", "a ? _ a- ? .", "a a+ _ a- _ ."],
+        ["a", "_ ? a a+", "a a- a a+"],
+        ["a b", "_ b ? ? a a+ b b-", "a b a- b+ a a+ b b-"],
+    ]);
+}
+
+#[test]
+fn a_transaction_from_before_a_loss_is_committed_only_after_its_last_batch() {
+    check(&[
+        ["", "a a a+ ? .", "a a a+ _ ."],
+        ["", "a b ? . a a+", "a b b+ . a a+"],
+        ["", "a _ a _ a ? .", "a _ a _ a a+ ."],
+    ]);
+}
