@@ -66,6 +66,10 @@ impl Comparison {
         Self { is_compacted, ..Self::default() }
     }
 
+    pub fn is_compacted(&self) -> bool {
+        self.is_compacted
+    }
+
     /// The offset from which this side is to be read now, if it is.
     pub fn wants(&self, side: Side) -> Option<Offset> {
         let reading = &self.sides[side as usize];

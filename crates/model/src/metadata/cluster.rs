@@ -389,6 +389,9 @@ impl Cluster {
 }
 
 impl Topic {
+    /// The config that gives [`Self::ever_compacted`]. It is given only when asked for alone, since no tool that
+    /// copies a topic's configs could set it.
+    pub const EVER_COMPACTED: &str = "hawser.ever.compacted";
     /// Holds consumer groups and their offsets.
     pub const GROUPS: &str = "__consumer_offsets";
     /// Holds the state of transactions.

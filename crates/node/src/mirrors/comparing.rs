@@ -5,7 +5,7 @@
 //! It has one read under way at a time, and holds a bounded amount of each side. Partitions that one side does not
 //! serve hold up no others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -16,8 +16,8 @@ use hawser_mirror::comparison::{Comparison, Side};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Key, Task};
 use hawser_mirror::survey::isolation_at;
-use hawser_mirror::topics::{self, Selector};
-use hawser_model::metadata::Halt;
+use hawser_mirror::topics::Selector;
+use hawser_model::metadata::{Halt, SourceTopicId};
 use hawser_model::{Offset, Timestamp};
 use hawser_protocol::peer::admin::MirrorChange;
 
@@ -46,12 +46,14 @@ struct Comparing<'a> {
     source: Remote,
     due: Vec<(Key, Task)>,
     underway: BTreeMap<Key, Underway>,
+    /// The topics that the source has compacted, although their tasks may not say so.
+    compacted: BTreeSet<SourceTopicId>,
     has_progressed: bool,
 }
 
 pub fn compare(worker: &Arc<Worker>, source: Remote, _: Selector) {
-    let (due, underway, has_progressed) = Default::default();
-    let mut it = Comparing { worker, source, due, underway, has_progressed };
+    let (due, underway, compacted, has_progressed) = Default::default();
+    let mut it = Comparing { worker, source, due, underway, compacted, has_progressed };
     while worker.cluster().is_some() {
         let assignment = worker.assignment.lock().clone();
         it.choose(&assignment);
@@ -90,7 +92,8 @@ impl Comparing<'_> {
             && let Some((key, task)) = self.due.pop()
         {
             if is_current(&key, &task) && trust.is_due(task.led, now) {
-                let (comparison, copy_end) = (Comparison::new(task.is_compacted), Offset::ZERO);
+                let is_compacted = task.is_compacted || self.compacted.contains(&key.0);
+                let (comparison, copy_end) = (Comparison::new(is_compacted), Offset::ZERO);
                 let new = Underway { task, began_at: now, has_begun: false, copy_end, comparison };
                 self.underway.entry(key).or_insert(new);
             }
@@ -154,9 +157,9 @@ impl Comparing<'_> {
     fn conclude(&mut self) -> Result<()> {
         let mut halts = Vec::new();
         self.underway.retain(
-            |_,
+            |&(id, _),
              Underway {
-                 task: Task { led, topic, is_compacted, .. },
+                 task: Task { led, topic, .. },
                  began_at,
                  has_begun,
                  copy_end,
@@ -171,10 +174,13 @@ impl Comparing<'_> {
                     Err(cause) => {
                         self.worker.trust.lock().doubt(led.partition, now());
                         let halt = (led.partition, (led.epoch, Halt { at: *copy_end, cause }));
-                        halts.extend(
-                            (*is_compacted || is_uncompacted(&mut self.source, topic))
-                                .then_some(halt),
-                        )
+                        // The source may have compacted the topic while this cluster did not look.
+                        match (!comparison.is_compacted()).then(|| self.source.has_compacted(topic))
+                        {
+                            None | Some(Ok(false)) => halts.push(halt),
+                            Some(Ok(true)) => _ = self.compacted.insert(id),
+                            Some(Err(_)) => {}
+                        }
                     }
                 }
                 self.has_progressed = true;
@@ -186,10 +192,4 @@ impl Comparing<'_> {
         }
         Ok(())
     }
-}
-
-/// The source may have begun to compact the topic since its comparison began.
-fn is_uncompacted(source: &mut Remote, topic: &str) -> bool {
-    let described = source.topic_configs(&[topic]);
-    described.is_ok_and(|it| it[0].error_code == 0 && !topics::is_compacted(&it[0].configs))
 }

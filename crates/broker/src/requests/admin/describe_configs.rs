@@ -8,7 +8,7 @@ use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
 use hawser_mirror::topics::origin_config;
 use hawser_model::dynamic::{self, DynamicSetting, Field, Kind, LOG_LEVEL, Values};
-use hawser_model::metadata::Origin;
+use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
 use hawser_protocol::kafka::messages::DescribeConfigsRequest;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
@@ -27,10 +27,6 @@ pub const TOPIC: i8 = 2;
 pub const BROKER: i8 = 4;
 pub const LOGGERS: i8 = 8;
 pub const GROUP: i8 = 32;
-
-/// What `hawser verify` asks of a topic. It is given only when asked for alone, since no tool that
-/// copies a topic's configs could set it.
-const EVER_COMPACTED: &str = "hawser.ever.compacted";
 
 const ROWS_PER_STEP: usize = 256;
 const BYTES_PER_STEP: usize = 1 << 20;
@@ -162,7 +158,7 @@ fn settings_of(
                 Some([only]) if only.as_str() == Origin::CONFIG => {
                     topic.map(|it| setting(only, origin_config(it), Source::Default)).collect()
                 }
-                Some([only]) if only.as_str() == EVER_COMPACTED => topic
+                Some([only]) if only.as_str() == Topic::EVER_COMPACTED => topic
                     .map(|it| setting(only, it.ever_compacted.to_string(), Source::Default))
                     .collect(),
                 _ => topic.flat_map(|it| of_topic(&it.settings)).collect(),

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use hawser_model::Offset;
+use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
@@ -66,7 +67,7 @@ fn compare_from(
 ) -> Result<Finding> {
     let (index, replicas) = (partition.partition_index, &partition.isr_nodes);
     let leader = brokers.connection(partition.leader_id)?;
-    let ever_compacted = leader.setting(Resource::Topic, topic, "hawser.ever.compacted")?;
+    let ever_compacted = leader.setting(Resource::Topic, topic, Topic::EVER_COMPACTED)?;
     let is_compacted = ever_compacted.as_deref() == Some("true");
     let mut latest = is_compacted.then(|| LatestRecords::new(replicas.len()));
     let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;

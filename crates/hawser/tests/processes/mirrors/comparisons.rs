@@ -31,6 +31,22 @@ fn a_tombstone_is_not_missed_if_its_retention_is_lowered_and_raised_during_a_pau
 }
 
 #[test]
+fn a_source_that_compacted_a_topic_only_during_a_pause_is_not_taken_for_truncated() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, &COMPACTED.replace("policy=compact", "policy=delete"))?;
+    feed(&mut command(&source, "produce scans --key-separator ="), "a=old\n")?;
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old")?;
+    say(&source, "topic settings scans --set cleanup.policy=compact")?;
+    write_until_compacted(&source, "a=new\n", |it| it.ends_with("old"))?;
+    say(&source, "topic settings scans --set cleanup.policy=delete")?;
+
+    say(&copy, "mirror resume old").and_then(|_| catch_up(&copy))?;
+    say(&copy, "verify").and_then(|_| say(&copy, "mirror promote old"))?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
 fn verify_compares_the_other_topics_of_a_source_that_has_deleted_or_stopped_serving_some()
 -> Result<()> {
     let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);

@@ -8,7 +8,9 @@ use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::messages::describe_acls_response::DescribeAclsResource;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
-use hawser_protocol::kafka::messages::describe_configs_response::DescribeConfigsResult;
+use hawser_protocol::kafka::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
@@ -187,6 +189,17 @@ impl Remote {
     /// One result for each topic, which may be an error.
     pub fn topic_configs(&mut self, topics: &[&str]) -> Result<Vec<DescribeConfigsResult>> {
         self.describe_topics(topics, None)
+    }
+
+    /// Whether the topic is compacted. Only a Hawser also says so of one that was.
+    pub fn has_compacted(&mut self, topic: &str) -> Result<bool> {
+        let now = self.topic_configs(&[topic])?.remove(0);
+        let ever = self.describe_topics(&[topic], Some(Topic::EVER_COMPACTED))?.remove(0);
+        check(now.error_code).and(check(ever.error_code))?;
+        let says_so = |it: &DescribeConfigsResourceResult| {
+            it.name.as_str() == Topic::EVER_COMPACTED && it.value.as_deref() == Some("true")
+        };
+        Ok(hawser_mirror::topics::is_compacted(&now.configs) || ever.configs.iter().any(says_so))
     }
 
     fn describe_topics(
