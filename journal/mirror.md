@@ -41,6 +41,7 @@ A fetcher keeps nothing. After any error it reads the last batch of the local lo
 
 - **That an old stamp is enough to expire a record.** Nothing counted as older than the cluster, and a migration's cluster is new. That floor is now set only when a salvage begins the count again.
 - **That a topic stays uncompacted while it is compared.** Torture seed 4605 turned compaction on meanwhile, and a sound copy stopped. The source is now asked again before such a halt, and a Hawser whether it has ever compacted the topic: it may have done so only during a pause.
+- **That a leader epoch which stays too low for 15 s shows a restore.** So does one stale listing before an outage, by reading. The source must now have given ten.
 - **That time can tell whether a hole held a tombstone.** A copy halted if it met a hole after more than `delete.retention.ms` behind, and each batch kept how much of that was left.
   That rule needed two fixes, still missed a setting that was lowered and raised again, and halted copies that lacked nothing. The comparison replaced it.
 

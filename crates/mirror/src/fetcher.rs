@@ -30,6 +30,8 @@ const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A source whose brokers all name an earlier leader epoch for longer has been restored from a backup.
 const LONGEST_STALE_LISTING: Duration = Duration::from_secs(15);
+/// It must have said so this often. Otherwise an outage after one stale listing would pass for a restore.
+const LEAST_STALE_LISTINGS: u64 = 10;
 
 /// A partition as the source names it.
 pub type Key = (SourceTopicId, u32);
@@ -78,6 +80,8 @@ pub struct Fetcher {
     /// The last error that an operator may have to mend, and whether any suggests a new leader at the source.
     trouble: Option<String>,
     wants_metadata: bool,
+    /// How often the source has listed its leaders. The caller counts that.
+    pub listings: u64,
 }
 
 struct Copying {
@@ -85,8 +89,8 @@ struct Copying {
     is_fetching: bool,
     /// It has a `last` batch until that has been compared with the source's.
     log: CopiedLog,
-    /// Since when the source has been in an earlier leader epoch than the copy.
-    outdated_since: Option<Timestamp>,
+    /// Since when, and since which listing, the source has been in an earlier leader epoch than the copy.
+    outdated_since: Option<(Timestamp, u64)>,
     /// The source's leader epoch of the last offset that was copied.
     last_epoch: Option<LeaderEpoch>,
     /// The copy has no offset yet, and is to begin wherever the source's log does.
@@ -199,13 +203,15 @@ impl Fetcher {
         let appended_at = it.log.last.map(|last| now - last.age);
         it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
         let is_outdated = it.last_epoch > Some(it.task.source_epoch);
-        it.outdated_since = it.outdated_since.or(Some(now)).filter(|_| is_outdated);
-        let (outdated_for, last) = (it.outdated_since.map(|since| now - since), it.last_offset());
+        it.outdated_since =
+            it.outdated_since.or(Some((now, self.listings))).filter(|_| is_outdated);
+        let is_restored = it.outdated_since.is_some_and(|(since, listing)| {
+            now - since > LONGEST_STALE_LISTING && self.listings >= listing + LEAST_STALE_LISTINGS
+        });
+        let last = it.last_offset();
         match it.last_epoch {
             _ if it.log.has_loss => self.halt(key, HaltCause::LostHere),
-            _ if outdated_for > Some(LONGEST_STALE_LISTING) => {
-                self.halt(key, HaltCause::Truncated(last))
-            }
+            _ if is_restored => self.halt(key, HaltCause::Truncated(last)),
             // Such a leader may be a deposed one, so nothing follows from its log being shorter.
             _ if is_outdated => {
                 self.complain(key, "the source is in an earlier leader epoch than the copy")

@@ -176,6 +176,9 @@ fn a_leader_of_an_earlier_epoch_is_not_asked_and_halts_the_copy_only_if_it_stays
     assert_eq!(rig.halt(), None);
     rig.now = rig.now + LONGEST_STALE_LISTING;
     rig.locate(copy());
+    assert_eq!(rig.halt(), None, "the source may have been down since");
+    rig.fetcher.listings += LEAST_STALE_LISTINGS;
+    rig.locate(copy());
     assert_eq!(rig.halt(), Some(HaltCause::Truncated(Offset::new(9))));
 }
 

@@ -77,6 +77,7 @@ fn reassign(
     }
     let names = Vec::from_iter(names);
     let (catalog, configs) = (source.catalog(Some(&names))?, source.topic_configs(&names)?);
+    *worker.listings.lock() += 1;
     let mut earlier = std::mem::take(fetchers);
     for (leader, tasks) in topics::tasks(cluster, name, own, (&catalog, &configs)) {
         let Some(address) = source.addresses().get(&leader) else { continue };
@@ -156,6 +157,7 @@ impl Fetching<'_> {
                     worker.trust.lock().find_empty(led, now());
                 }
             }
+            fetcher.listings = *worker.listings.lock();
             let lags = worker.lag_by_partition.lock();
             let closed = logs.iter().filter(|it| it.is_none()).count();
             *closed_since = closed_since.or(Some(now())).filter(|_| closed > 0);

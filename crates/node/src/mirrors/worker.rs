@@ -34,6 +34,8 @@ pub struct Worker {
     pub news: Condvar,
     pub has_news: Mutex<bool>,
     pub assignment: Mutex<Assignment>,
+    /// See [`hawser_mirror::fetcher::Fetcher::listings`].
+    pub listings: Mutex<u64>,
     pub trust: Mutex<Trust>,
     pub lag_by_partition: Mutex<Map<PartitionId, Lag>>,
     pub moved: Mutex<BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>>,
@@ -48,7 +50,7 @@ pub fn now() -> Timestamp {
 
 impl Worker {
     pub fn new(home: Arc<Home>, mirror: &Mirror, cluster: &Arc<Cluster>) -> Self {
-        let (news, has_news, assignment, trust, lag_by_partition, moved, troubles) =
+        let (news, has_news, assignment, listings, trust, lag_by_partition, moved, troubles) =
             Default::default();
         let (mirror, cluster) = (mirror.clone(), Some(Arc::clone(cluster)).into());
         Self {
@@ -58,6 +60,7 @@ impl Worker {
             news,
             has_news,
             assignment,
+            listings,
             trust,
             lag_by_partition,
             moved,
