@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use hawser_model::{LeaderEpoch, Offset};
 use hawser_protocol::batch::Copied;
-use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse};
@@ -12,6 +11,7 @@ use hawser_protocol::peer::backfill::Chunk;
 
 use crate::comparison::Excerpt;
 use crate::fetcher::Key;
+use crate::transactions::marked_from;
 
 /// Asks for `max_bytes` of each partition. `None` if there is none.
 pub fn request(
@@ -43,14 +43,6 @@ pub fn of(answer: FetchResponse, source: &str) -> impl Iterator<Item = (Key, Exc
             Some((key, excerpt(row, source)?))
         })
     })
-}
-
-/// See [`Fetched::marked_from`].
-pub(crate) fn marked_from(row: &PartitionData) -> Offset {
-    let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
-    field
-        .and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)))
-        .unwrap_or_default()
 }
 
 fn excerpt(row: PartitionData, source: &str) -> Option<Excerpt> {

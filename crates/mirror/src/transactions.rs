@@ -19,12 +19,22 @@ use std::collections::{BTreeMap, VecDeque};
 use hawser_model::metadata::HaltCause;
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{Batch, Kind, Outcome};
+use hawser_protocol::kafka::fetch::Fetched;
+use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
 /// What the source has said along with some batches.
 #[derive(Clone, Copy, Debug)]
 pub struct SourceLog {
     pub end: Offset,
     pub marked_from: Offset,
+}
+
+/// See [`Fetched::marked_from`].
+pub(crate) fn marked_from(row: &PartitionData) -> Offset {
+    let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
+    field
+        .and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)))
+        .unwrap_or_default()
 }
 
 #[derive(Default)]
