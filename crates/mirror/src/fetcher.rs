@@ -44,6 +44,8 @@ pub struct Task {
     pub source_epoch: LeaderEpoch,
     /// Whether either side may have been compacted.
     pub is_compacted: bool,
+    /// The source's `delete.retention.ms`.
+    pub marker_retention: Duration,
     /// Whether its application deletes records as soon as it has read them, so that no copy needs those.
     pub is_purged: bool,
     /// See [`hawser_model::metadata::Origin::trimmed`].

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
@@ -99,21 +100,22 @@ pub fn tasks(
     (source, described): (&Catalog, &[DescribeConfigsResult]),
 ) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
     let described = described.iter().filter(|it| it.error_code == 0);
-    let compacted = BTreeMap::from_iter(
-        described.map(|it| (it.resource_name.as_str(), is_compacted(&it.configs))),
-    );
+    let compaction = BTreeMap::from_iter(described.map(|it| {
+        (it.resource_name.as_str(), (is_compacted(&it.configs), marker_retention(&it.configs)))
+    }));
     let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
         let listed = source.get(&topic.name).filter(|it| it.id == id);
         if let Some((leader, source_epoch)) =
             listed.and_then(|it| *it.leaders.get(index as usize)?)
-            && let Some(&is_compacted) = compacted.get(topic.name.as_str())
+            && let Some(&(is_compacted, marker_retention)) = compaction.get(topic.name.as_str())
         {
             let task = Task {
                 led,
                 topic: Arc::from(topic.name.as_str()),
                 source_epoch,
                 is_compacted: is_compacted || topic.ever_compacted,
+                marker_retention,
                 is_purged: is_purged(topic),
                 was_trimmed: topic.mirrored().is_some_and(|it| it.trimmed.contains(&index)),
             };
@@ -125,8 +127,16 @@ pub fn tasks(
 
 /// From the source's own configs, since the copy's are out of date after a pause.
 pub fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
-    let policy = described.iter().find(|it| it.name.as_str() == "cleanup.policy");
-    policy.and_then(|it| it.value.as_deref()).is_some_and(|it| it.contains("compact"))
+    value_of(described, "cleanup.policy").is_some_and(|it| it.contains("compact"))
+}
+
+fn marker_retention(described: &[DescribeConfigsResourceResult]) -> Duration {
+    let millis = value_of(described, "delete.retention.ms").and_then(|it| it.parse().ok());
+    Duration::from_millis(millis.unwrap_or_default())
+}
+
+fn value_of<'a>(described: &'a [DescribeConfigsResourceResult], name: &str) -> Option<&'a str> {
+    described.iter().find(|it| it.name.as_str() == name)?.value.as_deref()
 }
 
 /// Kafka Streams deletes the records of its repartition topics a moment after it has read them. Nothing else

@@ -22,11 +22,13 @@ use hawser_protocol::batch::{Batch, Kind, Outcome};
 use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
-/// What the source has said along with some batches.
+/// What is known of the source as of some batches.
 #[derive(Clone, Copy, Debug)]
 pub struct SourceLog {
     pub end: Offset,
     pub marked_from: Offset,
+    /// Whether the copy has been behind for as long as compaction keeps a marker.
+    pub may_have_purged: bool,
 }
 
 /// See [`Fetched::marked_from`].
@@ -55,6 +57,16 @@ enum Standing {
     Marked,
     /// It needs a substitute for its marker, at this offset or later.
     Due(Outcome, Offset),
+}
+
+impl Standing {
+    /// The holes have had no offset for its substitute. It can go on only if its own marker is still to come.
+    fn do_without(&mut self, source: SourceLog) -> Result<(), HaltCause> {
+        let is_after_losses =
+            matches!(*self, Self::Due(Outcome::Abort, first) if first >= source.marked_from);
+        *self = Self::Kept;
+        if is_after_losses && !source.may_have_purged { Ok(()) } else { Err(HaltCause::Compacted) }
+    }
 }
 
 /// Goes through the source from `next` to `end`.
@@ -133,19 +145,20 @@ impl OpenTransactions {
                 }
             }
             if let Some(id) = producer_of(&batch) {
-                batch = self.apply(id, batch)?;
+                batch = self.apply(id, batch, source)?;
                 writers.push(id);
             }
             admitted.push(batch);
         }
         // Beyond the holes, a new leader would not know that a substitute is due.
         let end = admitted.last().map(|it| it.header.end());
-        let is_overdue = |it: &Standing| match it {
+        let is_overdue = |it: &&mut Standing| match it {
             Standing::Due(Outcome::Abort, _) => has_passed_hole,
             Standing::Due(Outcome::Commit, _) => end >= Some(source.marked_from),
             _ => false,
         };
-        if self.all.values().any(is_overdue) { Err(HaltCause::Compacted) } else { Ok(admitted) }
+        self.all.values_mut().filter(is_overdue).try_for_each(|it| it.do_without(source))?;
+        Ok(admitted)
     }
 
     /// The search without which this hole cannot be passed, if any.
@@ -208,8 +221,8 @@ impl OpenTransactions {
         }
     }
 
-    /// The substitute to put at this offset of a hole: that of the producer which writes again soonest. One that
-    /// could take the place of a marker comes last.
+    /// The substitute to put at this offset of a hole: that of the producer which writes again soonest. One whose
+    /// next batch is a marker comes last.
     fn most_due(&self, at: Offset, rest: &VecDeque<Batch>) -> Option<(ProducerId, Outcome)> {
         let due = self.all.iter().filter_map(|(&id, &it)| {
             let Standing::Due(outcome, from) = it else { return None };
@@ -227,20 +240,32 @@ impl OpenTransactions {
         due.min_by_key(|&(urgency, ..)| urgency).map(|(_, id, outcome)| (id, outcome))
     }
 
-    fn apply(&mut self, id: ProducerId, batch: Batch) -> Result<Batch, HaltCause> {
+    fn apply(
+        &mut self,
+        id: ProducerId,
+        batch: Batch,
+        source: SourceLog,
+    ) -> Result<Batch, HaltCause> {
         let Kind::Marker { outcome, .. } = batch.header.contents.kind else {
             let standing = self.all.entry(id).or_insert(Standing::Unchecked(batch.header.base));
-            // The holes have had too few offsets.
-            let is_late = matches!(*standing, Standing::Due(_, from) if from <= batch.header.base);
-            return if is_late { Err(HaltCause::Compacted) } else { Ok(batch) };
+            if matches!(*standing, Standing::Due(_, from) if from <= batch.header.base) {
+                standing.do_without(source)?;
+            }
+            return Ok(batch);
         };
         if id == ProducerId::ALL_COPIED {
             self.all.clear();
         }
-        Ok(match self.all.remove(&id) {
-            Some(Standing::Due(due, _)) if due != outcome => batch.substitute(id, due).0,
-            _ => batch,
-        })
+        match (self.all.remove(&id), outcome) {
+            (Some(Standing::Due(Outcome::Commit, _)), Outcome::Abort) => {
+                Ok(batch.substitute(id, Outcome::Commit).0)
+            }
+            // A substitute would not do here: a new leader that began after the hole would copy this commit.
+            (Some(mut due @ Standing::Due(Outcome::Abort, _)), Outcome::Commit) => {
+                due.do_without(source).map(|()| batch)
+            }
+            _ => Ok(batch),
+        }
     }
 }
 

@@ -103,6 +103,7 @@ fn answer(input: &[u8]) {
                 topic: "scans".into(),
                 source_epoch,
                 is_compacted,
+                marker_retention: Default::default(),
                 is_purged: false,
                 was_trimmed: true,
             },

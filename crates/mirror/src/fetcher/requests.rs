@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
@@ -175,7 +176,9 @@ impl Fetcher {
                 if self.partitions.get(&key).is_some_and(|it| it.is_fetching)
                     && !runs.contains_key(&key)
                 {
-                    runs.extend(self.take_row(key, row, source, sent_at).map(|run| (key, run)));
+                    runs.extend(
+                        self.take_row(key, row, source, (sent_at, now)).map(|run| (key, run)),
+                    );
                 }
             }
         }
@@ -204,7 +207,7 @@ impl Fetcher {
         key: Key,
         row: PartitionData,
         source: &str,
-        sent_at: Timestamp,
+        (sent_at, now): (Timestamp, Timestamp),
     ) -> Option<Run> {
         let bounds =
             Offset::from_wire(row.log_start_offset).zip(Offset::from_wire(row.high_watermark));
@@ -220,13 +223,19 @@ impl Fetcher {
                 return None;
             }
         };
-        let source_log = SourceLog { end, marked_from: marked_from(&row) };
+        let marked_from = marked_from(&row);
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
             (it.caught_up_at, it.source_end) = (Some(sent_at), None);
         }
         it.caught_up_at = it.caught_up_at(self.fetched_at);
+        let told = row.unknown_tagged_fields.get(&Ages::TAG.into()).cloned();
+        let ages = Ages::read(told.unwrap_or_default());
+        // This cluster's own time stands still while it is down.
+        let behind_for = it.caught_up_at.map_or(Duration::MAX, |at| now - at).max(ages.oldest());
+        let may_have_purged = behind_for >= it.task.marker_retention;
+        let source_log = SourceLog { end, marked_from, may_have_purged };
         if it.transactions.search_from().is_some() {
             match Copied::read_all(records, source) {
                 Ok(found) => {
@@ -272,9 +281,8 @@ impl Fetcher {
                 }
                 self.untrimmed.extend(it.is_untrimmed().then_some(key));
                 self.advanced.insert(key);
-                let told = row.unknown_tagged_fields.get(&Ages::TAG.into()).cloned();
                 let dating = match is_hawser(source) {
-                    true => Dating::Told(Ages::read(told.unwrap_or_default())),
+                    true => Dating::Told(ages),
                     false => Dating::ByTimestamp,
                 };
                 let run = Run {

@@ -53,6 +53,7 @@ impl Rig {
                     topic: "scans".into(),
                     source_epoch,
                     is_compacted,
+                    marker_retention: Default::default(),
                     is_purged: false,
                     was_trimmed: true,
                 },
