@@ -197,7 +197,10 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     /// The store answers that the command's own manifest, or its base, does not exist.
-    #[error("the object store lacks the partition's newest object")]
+    #[error(
+        "the object store lacks the partition's newest object. Check tiering.url, or give up the \
+         uploaded records with DeleteRecords"
+    )]
     NoManifest,
     #[error("the object store failed: {0}")]
     Unavailable(String),

@@ -131,7 +131,7 @@ impl Chore for Upload {
                     histories.into_iter().map(|it| it.uploaded).filter(|it| is_later(led, log, it));
                 let Some(later) = found.min_by_key(|it| distance(led, log, it)) else {
                     if is_ahead_of_metadata(led, log) {
-                        work.store.note_failure(work.env.view, describe_lack(led, log));
+                        work.store.note_failure(work.env.view, describe_lack(led, log.start()));
                     }
                     return Next::Retry;
                 };
@@ -140,6 +140,9 @@ impl Chore for Upload {
             }
             Err(Failure::NoManifest) => {
                 self.lacks_base = true;
+                if let Some(it) = led.uploaded().filter(|it| it.end > led.partition.start.offset) {
+                    work.store.note_failure(work.env.view, describe_lack(led, it.end));
+                }
                 return Next::Retry;
             }
             _ => return Next::Retry,
@@ -231,12 +234,10 @@ fn distance(led: Led, log: &Log, found: &Uploaded) -> (bool, bool, u64, u64) {
 }
 
 /// It may be the wrong store, so nothing is given up because a list lacks it.
-fn describe_lack(led: Led, log: &Log) -> String {
+fn describe_lack(led: Led, before: Offset) -> String {
     format!(
         "the object store lacks records of {}-{} before offset {}. Check tiering.url, or give them \
          up with DeleteRecords",
-        led.topic.name,
-        led.id.index,
-        log.start()
+        led.topic.name, led.id.index, before
     )
 }
