@@ -5,6 +5,8 @@
 //! All that is ever published is one log, which never forks, and no broker goes back along it.
 //! A partition has one leader in each epoch, and gains no holder that lacks committed records.
 
+mod abandoned;
+
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
@@ -59,6 +61,7 @@ pub struct Metadata {
     second_logs: Set<MetadataLogId>,
     /// How far the brokers' disks and processes have seen the metadata, while decisions may be lost.
     remembered: Option<Vec<Position>>,
+    abandoned: abandoned::Abandoned,
 }
 
 impl Metadata {
@@ -195,8 +198,9 @@ impl Checks {
         self.metadata.longest_setback.min(retention)
     }
 
+    /// A disaster is over once a controller is active, but its loss shows only in what that first publishes.
     pub(crate) fn may_lose_decisions(&self) -> bool {
-        self.metadata.may_lose_decisions || self.metadata.stray.is_some()
+        self.metadata.has_lost_decisions || self.metadata.stray.is_some()
     }
 
     pub(crate) fn note_remembered(&mut self, remembered: Option<Vec<Position>>) {
@@ -215,7 +219,7 @@ impl Checks {
 
     fn go_on_from(&mut self, next: Cluster) {
         let metadata = &mut self.metadata;
-        info!("metadata: nobody remembers the rest, so it goes on from {next:?}");
+        info!("metadata: the rest is forgotten or abandoned, so it goes on from {next:?}");
         self.coverage.count("metadata: decisions that no disk had seen were lost");
         metadata.stray_terms.retain(|&term| !next.descends_from(Position { term, index: 0 }));
         let (mut changes, mut states) = (take(&mut metadata.changes), take(&mut metadata.states));
@@ -258,6 +262,7 @@ impl Checks {
         if let Some(before) = metadata.applied.insert(heartbeat.clock.boot, now) {
             assert!(now.index >= before.index, "a broker went back from {before:?} to {now:?}");
         }
+        metadata.note_stored(heartbeat);
         if metadata.has_met_a_disaster {
             metadata.longest_leap = metadata.longest_leap.max(heartbeat.clock.suspension.length);
         }
@@ -338,6 +343,9 @@ impl Checks {
             self.metadata.note_stray(snapshot.metadata_log_id(), snapshot.position);
             self.metadata.stray = Some(snapshot.clone());
             self.forget_what_nobody_remembers();
+            if self.metadata.stray.is_some() && self.metadata.abandon_for(snapshot) {
+                self.go_on_from(snapshot.clone());
+            }
         } else if self.metadata.may_lose_decisions
             && is_apart
             && self.metadata.has_all_that_is_remembered(snapshot)

@@ -93,10 +93,8 @@ impl Budget {
 
     /// Books the harm, if it can be afforded.
     pub fn spend(&mut self, checks: &Checks, disk: DiskId, harm: Harm) -> bool {
-        let cluster = checks.cluster();
-        let (next_replica, openings) = (cluster.next_replica(), checks.openings(disk).len());
-        self.debts.push(Debt { harm, disk, next_replica, openings });
-        let mut partitions = cluster.partitions();
+        self.book(checks, disk, harm);
+        let mut partitions = checks.cluster().partitions();
         let affordable = partitions.all(|(id, it)| self.covers(checks, id, it))
             && !(self.is_impatient && harm == Harm::RestoreImage)
             && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap)
@@ -105,6 +103,19 @@ impl Budget {
             self.debts.pop();
         }
         affordable
+    }
+
+    /// Books the wipe that a refused disk has coming, whether or not it can be afforded.
+    pub fn write_off(&mut self, checks: &Checks, disk: DiskId) {
+        if !self.debts.iter().any(|it| (it.harm, it.disk) == (Harm::Wipe, disk)) {
+            self.book(checks, disk, Harm::Wipe);
+        }
+    }
+
+    fn book(&mut self, checks: &Checks, disk: DiskId, harm: Harm) {
+        let (next_replica, openings) =
+            (checks.cluster().next_replica(), checks.openings(disk).len());
+        self.debts.push(Debt { harm, disk, next_replica, openings });
     }
 
     pub fn spend_controller(&mut self, sim: &Sim, node: NodeId) -> bool {

@@ -49,6 +49,7 @@ impl Losses {
     }
 
     fn can_afford_on(&mut self, sim: &mut Sim, bay: Bay, disk: Option<DiskId>, harm: Harm) -> bool {
+        self.write_off_abandoned_disks(sim);
         let affordable = match bay {
             _ if self.dead == Some(bay) => false,
             Bay::Store(_) if harm == Harm::Failure => true,

@@ -68,8 +68,12 @@ impl Sim {
             }
             Effect::Exit(result) => {
                 let was_removed = self.checks.was_removed(node);
+                let memory = self.broker(node).machine.cluster().position;
                 assert!(
-                    result.is_ok() || was_removed || self.has_a_disk_of_another_cluster(node),
+                    result.is_ok()
+                        || was_removed
+                        || self.checks.is_abandoned(memory)
+                        || self.has_a_disk_of_another_cluster(node),
                     "a broker gave up: {result:?}"
                 );
                 self.coverage().count("node: stopped cleanly");

@@ -1,6 +1,6 @@
 //! `hawser controller recover`, and what the status says of it.
 
-use hawser_model::{MetadataLogId, NodeId};
+use hawser_model::{DiskId, MetadataLogId, NodeId};
 use hawser_protocol::peer::admin::{MetadataWait, Recovery, Request};
 
 use super::{Bay, Death, Sim};
@@ -60,6 +60,13 @@ impl Sim {
                 self.wipe(bay);
             }
         }
+    }
+
+    /// The disks that have seen a change which never counted, and which the controllers have gone on without.
+    pub(crate) fn abandoned_disks(&self) -> Vec<(Bay, DiskId)> {
+        let bays = self.setup.brokers().flat_map(|broker| self.bays(broker));
+        let disks = bays.filter_map(|bay| Some((bay, self.disk_in(bay)?)));
+        disks.filter(|it| self.checks.is_abandoned(self.checks.witnessed_by(it.1))).collect()
     }
 
     /// Why the controllers decide nothing, or refuse a broker, if a command ends that.

@@ -35,12 +35,17 @@ impl Sim {
     }
 
     pub fn with_seed(setup: Setup, seed: u64) -> Self {
+        let mut sim = Self::just_started(setup, seed);
+        sim.run_until_settled();
+        sim
+    }
+
+    /// Its nodes have yet to found the cluster.
+    pub fn just_started(setup: Setup, seed: u64) -> Self {
         if let Ok(level) = std::env::var("SIM_LOG") {
             log::print(level.parse().expect("SIM_LOG is info, debug or trace"));
         }
-        let mut sim = Self::new(setup, Dice::new(seed));
-        sim.run_until_settled();
-        sim
+        Self::new(setup, Dice::new(seed))
     }
 
     /// A change holds for controllers that start after it.

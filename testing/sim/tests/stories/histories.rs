@@ -278,31 +278,87 @@ fn a_broker_of_a_second_cluster_starts_anew_to_offer_a_disk_of_the_first() {
     assert_eq!(sim.consume(billing), ["scan"]);
 }
 
-/// See `journal/bugs/reckless-seeds-fail.md`.
-#[test]
-#[should_panic = "it is refused for good"]
-fn a_late_broker_that_alone_stored_a_change_which_never_counted_is_taken_back() {
-    let (mut sim, scans, _) = three_replicas();
-    sim.write(&Parcel::plain(scans, "scan"));
-    let backups = back_up_controllers(&mut sim);
+/// The controllers are restored to before a change that only A has stored, and go on without A.
+fn lose_a_change_that_never_counted(sim: &mut Sim, change: Request) {
+    let backups = back_up_controllers(sim);
     [B, C].into_iter().for_each(|node| sim.pause(node));
-    let edits = vec![("retention.ms".to_owned(), Edit::Set("-1".to_owned()))];
-    let topics = vec![ConfigChange { topic: scans.topic, replace_all: false, edits }];
-    let asked = sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+    let asked = sim.ask(A, change);
     sim.run_for(millis(500));
     assert_eq!(sim.answer_to(asked), None);
-    black_out_brokers(&mut sim);
-    restore_controllers(&mut sim, &backups);
-    start(&mut sim, &[&CONTROLLERS[..], &[B, C]].concat());
+    black_out_brokers(sim);
+    restore_controllers(sim, &backups);
+    start(sim, &[&CONTROLLERS[..], &[B, C]].concat());
     sim.run_until(|sim| sim.is_ready(B) && sim.is_ready(C));
+}
+
+fn keep_for_good(partition: PartitionId) -> Request {
+    let edits = vec![("retention.ms".to_owned(), Edit::Set("-1".to_owned()))];
+    let topics = vec![ConfigChange { topic: partition.topic, replace_all: false, edits }];
+    Request::AlterTopics { topics, validate_only: false }
+}
+
+/// See `journal/bugs/reckless-seeds-fail.md` for why it is not simply taken back.
+#[test]
+fn a_late_broker_that_alone_stored_a_change_which_never_counted_is_refused_until_it_is_emptied() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.write(&Parcel::plain(scans, "scan"));
+    lose_a_change_that_never_counted(&mut sim, keep_for_good(scans));
+    let seen = |sim: &Sim| {
+        Vec::from_iter(sim.bays(A).map(|bay| sim.checks.witnessed_by(sim.disk_in(bay).unwrap())))
+    };
+    let before = seen(&sim);
 
     for _ in 0..12 {
         sim.start(A);
         sim.run_for(seconds(10));
     }
+    let advice = status(&mut sim, B).metadata_wait.unwrap().text;
+    assert!(advice.starts_with("disks of broker 1 have another history"), "{advice}");
+    assert!(advice.contains("Empty those disks"), "{advice}");
+    assert_eq!(seen(&sim), before);
 
-    let refused = sim.refusal().is_some_and(|it| it.histories.iter().any(|it| it.0 == A));
-    assert!(!refused, "it is refused for good: {:?}", sim.refusal());
-    assert!(sim.is_ready(A));
-    assert_eq!(sim.consume(scans), ["scan"]);
+    sim.kill(A, Crash);
+    sim.bays(A).for_each(|bay| sim.wipe(bay));
+    sim.start(A);
+    resume_without_empty_disks(&mut sim);
+
+    sim.run_until(|sim| sim.is_ready(A) && sim.state(scans, A) == Some(InSync));
+    assert_eq!(sim.refusal(), None);
+    assert_eq!(sim.write(&Parcel::plain(scans, "next")), 1);
+    assert_eq!(sim.consume(scans), ["scan", "next"]);
+}
+
+/// The simulator found this as seed 1000006200002178.
+#[test]
+fn a_refused_broker_whose_disk_hangs_while_opening_does_not_unseat_the_active_controller() {
+    let (mut sim, scans, _) = three_replicas();
+    lose_a_change_that_never_counted(&mut sim, keep_for_good(scans));
+    let term = sim.cluster().position.term;
+
+    sim.drive(Bay::Data(A, 0)).pace = Pace::Hung;
+    sim.start(A);
+    sim.run_for(seconds(30));
+
+    assert_eq!(sim.cluster().position.term, term);
+    assert!(sim.refusal().unwrap().text.contains("If one hangs"));
+}
+
+/// The simulator found this fault of its own as seed 1000005700000627.
+#[test]
+fn a_cluster_that_no_broker_had_stored_is_forgotten_once_another_is_founded() {
+    let mut sim = Sim::just_started(Setup::default(), Sim::story_seed());
+    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+    sim.run_until(|sim| sim.has_an_active_controller());
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+    sim.run_until(|sim| sim.cluster().metadata_log_id().is_some());
+    let first = sim.cluster().metadata_log_id();
+    sim.kill(A, Blackout);
+    lose(&mut sim, &CONTROLLERS);
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
+
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.is_ready(A));
+
+    assert_ne!(sim.cluster().metadata_log_id(), first);
+    assert_eq!(sim.brokers_of_a_second_cluster(), []);
 }

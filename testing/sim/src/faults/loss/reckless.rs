@@ -9,12 +9,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::NodeId;
-use hawser_model::metadata::{ControllerState, Disk, DiskState, Position};
+use hawser_model::metadata::{ControllerState, Disk, DiskState, Position, Witness};
 use hawser_protocol::peer::admin::Recovery;
+use hawser_tiering::object_key;
 use tracing::info;
 
 use super::Losses;
 use crate::agenda::{Time, seconds};
+use crate::clients::requests;
 use crate::world::{Bay, Death, Pace, Sim};
 
 /// How long the operator watches a cluster without an active controller before reading the runbook.
@@ -87,12 +89,31 @@ impl Losses {
         sim.has_an_active_controller() && !(is_one_dead && are_all_needed) && !is_one_missed
     }
 
+    pub(super) fn write_off_abandoned_disks(&mut self, sim: &Sim) {
+        sim.abandoned_disks().iter().for_each(|it| self.budget.write_off(&sim.checks, it.1));
+    }
+
+    /// Keeps the controllers' history, once the status says that some disks have another.
+    fn empty_abandoned_disks(&mut self, sim: &mut Sim) {
+        if !sim.refusal().is_some_and(|it| it.text.contains("Empty those disks")) {
+            return;
+        }
+        self.write_off_abandoned_disks(sim);
+        for (bay, _) in sim.abandoned_disks().into_iter().filter(|it| self.dead != Some(it.0)) {
+            sim.coverage().count("operator: emptied a disk with a change that never counted");
+            sim.kill(bay.node(), Death::Crash);
+            sim.wipe(bay);
+        }
+    }
+
     /// See `docs/runbooks/disaster.md`.
     pub(super) fn follow_the_controllers_runbook(&mut self, sim: &mut Sim) {
         self.review_controllers(sim);
         if self.controllers.has_met_a_disaster {
             empty_a_joiner_that_has_another_log(sim);
+            repeat_a_lost_deletion(sim);
         }
+        self.empty_abandoned_disks(sim);
         recover_without_the_last_copy(sim, self.dead);
         let is_a_disk_hung = self.dead.is_some_and(|bay| sim.drive(bay).pace == Pace::Hung);
         let is_one_refused = self.controllers.has_met_a_disaster
@@ -153,7 +174,7 @@ impl Losses {
 }
 
 /// Runs `hawser controller recover` if the status names it, which it may only for a broker whose disk
-/// is gone, for changes of which nobody has a copy, or to give up a second cluster.
+/// is gone, for changes of which nobody has a copy, or to give up a second cluster or an abandoned history.
 fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait() else { return };
     // Only an emptied broker joins a second cluster, so what the first had on it is gone too.
@@ -162,9 +183,11 @@ fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
         |node: &NodeId| dead.is_some_and(|bay| bay.node() == *node) || emptied.contains(node);
     let first_log = sim.cluster().metadata_log_id();
     let of_the_first = wait.histories.iter().filter(|it| Some(it.1.metadata_log_id) == first_log);
-    if let Some(&(broker, _)) = of_the_first.max_by_key(|it| it.1.position) {
-        if sim.checks.has_had_a_second_cluster() {
-            sim.coverage().count("operator: gave up a second cluster");
+    let (abandoned, kept): (Vec<_>, Vec<&(NodeId, Witness)>) =
+        of_the_first.partition(|it| sim.checks.is_abandoned(it.1.position));
+    if let Some(&(broker, _)) = kept.into_iter().max_by_key(|it| it.1.position) {
+        if sim.checks.has_had_a_second_cluster() || !abandoned.is_empty() && !wait.is_refusal {
+            sim.coverage().count("operator: gave up a second cluster or history");
             sim.recover_controllers_without(Some(broker), is_gone);
         }
     } else if let Some(Recovery { without, undone, from: None }) = wait.recovery
@@ -194,6 +217,22 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
     {
         sim.coverage().count("operator: went on without a dead disk beside an emptied broker");
         sim.recover_controllers_without(None, |it| *it == owner);
+    }
+}
+
+/// Objects were deleted by a log start offset that was then lost. It might be the wrong store, so uploads
+/// and retention wait until an operator gives those records up.
+fn repeat_a_lost_deletion(sim: &mut Sim) {
+    let lost = sim.cluster().partitions().find_map(|(id, it)| {
+        let uploaded = &it.tiered.as_ref()?.uploaded;
+        let is_gone = !sim.checks.tiers.bucket.objects.contains_key(&object_key(uploaded.manifest));
+        (is_gone && it.start.offset < uploaded.end).then_some((id, uploaded.end))
+    });
+    if let Some((id, end)) = lost
+        && let Some(leader) = sim.leader(id).filter(|&it| sim.is_ready(it))
+    {
+        sim.coverage().count("operator: gave up records whose deletion was lost");
+        sim.begin(leader, &requests::delete_records(&sim.target(id), end), 2);
     }
 }
 
