@@ -243,6 +243,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A refused broker with a hung disk had the active controller replaced every two seconds](refused-broker-unseats-controllers.md)
 - [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)
 - [Busy cores slow a move](busy-cores-slow-a-move.md)
 - [Sorting delays writes on capped volumes more than it used to](sorting-delays-writes-on-capped-volumes.md)

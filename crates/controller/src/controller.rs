@@ -221,7 +221,8 @@ impl Controller {
         out: &mut Vec<Effect>,
     ) {
         let (testimony, image) = (Testimony::of(&said), self.quorum.image());
-        let is_ours = testimony.iter().flat_map(|it| &it.seen).all(|&it| image.accounts_for(it));
+        let seen = testimony.iter().flat_map(|it| &it.seen).copied();
+        let is_ours = seen.chain(of_sender(&said)).all(|it| image.accounts_for(it));
         let is_report = matches!(said, FromBroker::Register(_) | FromBroker::Heartbeat(_));
         match said {
             FromBroker::Metadata(cluster) => return self.quorum.take_broker_metadata(cluster),
