@@ -346,14 +346,19 @@ fn a_refused_broker_whose_disk_hangs_while_opening_does_not_unseat_the_active_co
 /// The simulator found this fault of its own as seed 1000005700000627.
 #[test]
 fn a_cluster_that_no_broker_had_stored_is_forgotten_once_another_is_founded() {
-    let mut sim = Sim::just_started(Setup::default(), Sim::story_seed());
+    (0..20).for_each(found_twice);
+}
+
+/// It matters whether a broker joins the second cluster before its controller's next step.
+fn found_twice(seed: u64) {
+    let mut sim = Sim::just_started(Setup { controllers: 1, ..Setup::default() }, seed);
     let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
     sim.run_until(|sim| sim.has_an_active_controller());
     bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
     sim.run_until(|sim| sim.cluster().metadata_log_id().is_some());
     let first = sim.cluster().metadata_log_id();
     sim.kill(A, Blackout);
-    lose(&mut sim, &CONTROLLERS);
+    lose(&mut sim, &CONTROLLERS[..1]);
     bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
 
     start_all(&mut sim);
