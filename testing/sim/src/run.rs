@@ -191,7 +191,8 @@ fn recover(sim: &mut Sim, storm: &mut Storm, goal: impl Fn(&mut Sim) -> Result<(
         let Err(lack) = goal(sim).and_then(|()| storm.are_controllers_back(sim)) else { return };
         info!("waiting, since {lack}");
         assert!(sim.now() - began < bound, "the cluster did not recover: {lack}");
-        pause += pause / 4;
+        // The operator takes at most one step of a runbook for each look.
+        pause = (pause + pause / 4).min(seconds(5));
     }
 }
 
