@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [Raising min ISR after a salvage let a released replica lead, with no loss accepted](raised-min-isr-hides-a-forgotten-isr.md)
 - [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
 - [A salvage did not wait for an unreadable disk that had the last copy of a change](salvage-passes-over-the-last-copy.md)

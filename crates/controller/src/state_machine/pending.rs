@@ -440,7 +440,11 @@ impl PendingImage {
 
     pub fn settle(&self, id: PartitionId, partition: &mut Partition) {
         let asked = self.cluster.topic(id.topic).expect("the topic is known").settings.min_isr;
-        let capped = |partition: &Partition| partition.replication_factor().min(asked.into()) as u8;
+        let capped = |it: &Partition| {
+            // A lost ISR went by the minimum of its own time, so that rises only once there is a leader.
+            let most = if it.evidence.may_list_former_holders { it.min_isr } else { u8::MAX };
+            it.replication_factor().min(asked.min(most).into()) as u8
+        };
         let view = self.view(id);
         let may_lead = |it: &&Replica| {
             it.state.is_holder()
@@ -450,6 +454,7 @@ impl PendingImage {
             partition.replicas.iter().filter(may_lead).map(|it| it.id).collect();
         partition.min_isr = capped(partition);
         rules::review(partition, &view);
+        partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
         partition.min_isr = capped(partition);
         let was_holder = |it: &Replica| !it.state.is_holder() || candidates.contains(&it.id);

@@ -159,3 +159,29 @@ fn overtake_a_salvage(restarts: usize) {
     sim.run_for(seconds(20));
     assert_whole(&mut sim, billing);
 }
+
+/// See `journal/bugs/raised-min-isr-hides-a-forgotten-isr.md`.
+#[test]
+fn a_min_isr_that_is_raised_after_a_salvage_does_not_let_a_released_replica_lead() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.run_for(seconds(1));
+    sim.kill(A, PowerLoss);
+    sim.write(&truck.pack("without A"));
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    let bays = Vec::from_iter([B, C].into_iter().flat_map(|node| sim.bays(node)));
+    bays.into_iter().for_each(|bay| sim.wipe(bay));
+    start_all(&mut sim);
+    sim.run_until(|sim| [A, B, C].iter().all(|&node| sim.is_ready(node)));
+
+    configure(&mut sim, A, scans, "min.insync.replicas", "3");
+    let asked = hawser_protocol::peer::admin::Resume { empty_disks: true, ..Default::default() };
+    _ = sim.operate(Operation::Resume(asked));
+    sim.run_for(seconds(10));
+    assert_eq!(sim.partition(scans).leader, None);
+
+    sim.checks.expect_loss_from(scans, hawser_model::Offset::ZERO);
+    resume_as_restored(&mut sim);
+    assert_eq!(sim.partition(scans).min_isr, 3);
+    assert!(sim.write(&Parcel::plain(scans, "after")) > 1 << 32);
+}
