@@ -175,6 +175,11 @@ impl Checks {
         self.metadata.is_second(log_id)
     }
 
+    /// Whether a disk or a process that has seen this position must be refused.
+    pub(crate) fn is_abandoned(&self, seen: Position) -> bool {
+        self.metadata.is_abandoned(seen)
+    }
+
     pub(crate) fn has_had_a_second_cluster(&self) -> bool {
         !self.metadata.second_logs.is_empty()
     }

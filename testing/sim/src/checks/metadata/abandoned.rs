@@ -12,7 +12,6 @@ use hawser_model::{Map, NodeId};
 use hawser_protocol::peer::control::Heartbeat;
 
 use super::Metadata;
-use crate::checks::Checks;
 
 #[derive(Default)]
 pub struct Abandoned {
@@ -45,12 +44,9 @@ impl Metadata {
         self.abandoned.histories.extend(is_abandoned.then_some(first..=self.cluster.position));
         is_abandoned
     }
-}
 
-impl Checks {
-    /// Whether a disk or a process that has seen this position must be refused.
-    pub(crate) fn is_abandoned(&self, seen: Position) -> bool {
-        self.metadata.abandoned.histories.iter().any(|it| it.contains(&seen))
-            && !self.cluster().descends_from(seen)
+    pub(super) fn is_abandoned(&self, seen: Position) -> bool {
+        self.abandoned.histories.iter().any(|it| it.contains(&seen))
+            && !self.cluster.descends_from(seen)
     }
 }
