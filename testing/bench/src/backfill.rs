@@ -28,8 +28,6 @@ use crate::unrest::{self, Unrest};
 /// The busy partition's replicas, and where they are after its move.
 const BUSY_HOLDERS: [BrokerId; 3] = [BrokerId(1), BrokerId(2), BrokerId(3)];
 const BUSY_TARGETS: [BrokerId; 3] = [BrokerId(1), BrokerId(2), BrokerId(4)];
-/// The seconds at the end of the calm that the backfill is compared with.
-const BASELINE_SECONDS: usize = 15;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 /// The moves are over once there has been none for this long.
@@ -53,10 +51,11 @@ pub struct Backfill {
     /// What is written to the busy replica meanwhile.
     #[arg(long, default_value_t = 20.0)]
     megabytes_per_second: f64,
-    /// How long the fleet runs beforehand, which is also how much history it has.
+    /// How long the fleet runs beforehand, which is also how much history it has. The backfill is
+    /// compared with the second half.
     #[arg(long, default_value_t = 30)]
     calm: u64,
-    /// How long the fleet runs afterwards.
+    /// How long the backfill may take. Only a bad day goes on once it is over.
     #[arg(long, default_value_t = 120)]
     seconds: u64,
     #[command(flatten)]
@@ -149,8 +148,7 @@ impl Backfill {
         let outcome = Outcome {
             system,
             course,
-            p99_ms_before: Second::sum(&calm[calm.len().saturating_sub(BASELINE_SECONDS)..])
-                .ack_ms(0.99),
+            p99_ms_before: Second::sum(&calm[calm.len() / 2..]).ack_ms(0.99),
             p99_ms_during: during.ack_ms(0.99),
             worst_ms_during: during.ack_ms(1.0),
             read_p99_ms_during: during.read_ms(0.99),
@@ -222,12 +220,15 @@ impl Backfill {
                 admin.reassign(topic, &[(0, BUSY_TARGETS.to_vec())])?;
             }
             let (seconds, unrest) = thread::scope(|scope| {
-                let unrest = scope.spawn(|| unrest::watch(fleet, end));
                 let order = scope.spawn(|| self.cause.order(rig, fleet, &layout));
-                let ended = self.await_end(fleet, || order.is_finished(), end);
-                order.join().expect("the order panicked")?;
-                let seconds = ended.map(|at| (at - began).as_secs_f64());
-                anyhow::Ok((seconds, unrest.join().expect("the watcher panicked")?))
+                let ended = scope.spawn(|| {
+                    let ended = self.await_end(fleet, || order.is_finished(), end);
+                    order.join().expect("the order panicked").map(|()| ended)
+                });
+                let goes_on = || self.cause == Cause::BadDay || !ended.is_finished();
+                let unrest = unrest::watch_while(fleet, end, goes_on)?;
+                let ended = ended.join().expect("the wait panicked")?;
+                anyhow::Ok((ended.map(|at| (at - began).as_secs_f64()), unrest))
             })?;
             let size = |it: u32| sizes.iter().map(|sizes| sizes[it as usize]).sum::<u64>() as f64;
             let afterwards = census::replicas(fleet)?;
@@ -262,6 +263,7 @@ impl Backfill {
             let replayed = scope.spawn(|| replay(fleet, replay_time));
             (team.once(follow), replayed.join().expect("the replay panicked"))
         });
+        fleet.end_early();
         let course = course?;
         Ok(Course { replayed_bytes: team.exchange(replayed)?.into_iter().sum(), ..course })
     }

@@ -25,7 +25,8 @@ mod tally;
 mod worker;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -83,6 +84,8 @@ pub struct Shared {
     readings: Vec<Mutex<Reading>>,
     /// By partition. Empty unless the two kinds are to be told apart.
     touched: Vec<bool>,
+    /// When the current run offers its last event.
+    end: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +112,7 @@ struct Run {
     pace: Pace,
     start: Micros,
     window: Range<Micros>,
+    end: Arc<AtomicU64>,
     grace: Micros,
     stampede: bool,
 }
@@ -151,6 +155,7 @@ impl Generator {
             acknowledged: (0..load.partitions).map(|_| Mutex::default()).collect(),
             readings: (0..load.partitions).map(|_| Mutex::default()).collect(),
             touched: Vec::new(),
+            end: Arc::default(),
             group,
             admin,
             topic,
@@ -191,7 +196,7 @@ impl Generator {
         let Self { shared, workers, readers, .. } = self;
         let (shared, stop) = (&*shared, &AtomicBool::new(false));
         let start = shared.team.exchange(shared.clock.now())?.into_iter().fold(0, Micros::max);
-        let run = &Run::new(plan, start);
+        let run = &Run::new(plan, start, shared.end.clone());
         let blank = || Tally::new(run.window.clone());
         let (tally, promised, result) = thread::scope(|scope| {
             scope.spawn(|| shared.keep_routes_fresh(stop));
@@ -233,6 +238,11 @@ impl Generator {
 }
 
 impl Shared {
+    /// Offers no further event in the current run.
+    pub fn end_early(&self) {
+        self.end.fetch_min(self.clock.now(), Relaxed);
+    }
+
     /// Over all runs so far.
     pub fn gigabytes_acknowledged(&self) -> f64 {
         let events: u64 = self.acknowledged.iter().map(|it| it.lock().digest.events).sum();
@@ -288,14 +298,16 @@ impl Shared {
 }
 
 impl Run {
-    fn new(plan: Plan, start: Micros) -> Self {
+    fn new(plan: Plan, start: Micros, end: Arc<AtomicU64>) -> Self {
         let from = start + micros(plan.lead_in);
         let window = from..from + plan.seconds * SECOND;
-        Self { pace: plan.pace, start, window, grace: micros(plan.grace), stampede: plan.stampede }
+        end.store(window.end, Relaxed);
+        let Plan { pace, stampede, .. } = plan;
+        Self { pace, start, window, end, grace: micros(plan.grace), stampede }
     }
 
     fn end(&self) -> Micros {
-        self.window.end
+        self.end.load(Relaxed)
     }
 }
 

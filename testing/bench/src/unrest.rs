@@ -23,9 +23,13 @@ pub struct Unrest {
 }
 
 pub fn watch(shared: &Shared, until: Instant) -> Result<Unrest> {
+    watch_while(shared, until, || true)
+}
+
+pub fn watch_while(shared: &Shared, until: Instant, goes_on: impl Fn() -> bool) -> Result<Unrest> {
     let look = || persist(|| shared.admin.layout(&shared.topic)).map(|it| it.partitions);
     let (first, mut elected, mut shrunk) = (look()?, BTreeSet::new(), BTreeSet::new());
-    while let Some(left) = until.checked_duration_since(Instant::now()) {
+    while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| goes_on()) {
         sleep(LOOK_INTERVAL.min(left));
         for (before, now) in first.iter().zip(look()?) {
             if now.leader_epoch > before.leader_epoch {
