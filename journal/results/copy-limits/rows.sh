@@ -1,0 +1,27 @@
+#!/bin/bash
+# Measures rows of journal/what-limits-a-copy.md, one cluster at a time, as root: rows.sh SYSTEM ROW...
+# SYSTEM is kafka, or the path of a Hawser binary. $BENCH is that of hawser-bench.
+name=$1; shift
+system="--systems hawser"
+[ "$name" = kafka ] && system="--systems kafka --set num.io.threads=4 --set socket.send.buffer.bytes=-1
+    --set socket.receive.buffer.bytes=-1 --set replica.socket.receive.buffer.bytes=-1
+    --set group.initial.rebalance.delay.ms=0 --set leader.imbalance.check.interval.seconds=5
+    --set broker.heartbeat.interval.ms=500 --set broker.session.timeout.ms=3000"
+fleet="--rate 12500 --event-bytes 8192" half="--rate 6250 --event-bytes 8192" light="--rate 2500 --event-bytes 8192"
+memory="--data ${MEMORY:-/dev/shm/b}" disk="--data ${DISK:-target}"
+for row; do
+    seconds=25
+    case $row in
+    move) options="move --gigabytes ${GIGABYTES:-2} --megabytes-per-second 50 $light --partitions 200 $disk" ;;
+    *-fast) options="${row%-*} $half --partitions 200 $disk" ;;
+    fill-cloud) options="fill $half --partitions 200 $memory --device cloud" ;;
+    *-cloud) options="${row%-*} $fleet --partitions 200 $memory --device cloud" ;;
+    *-slow) options="${row%-*} $light --partitions 70 $memory --device slow" ;;
+    return) options="return --rate 10000 $memory" ;;
+    bad-day) options="bad-day --rate 17000 --event-bytes 8192 --partitions 200 --gigabytes 0.2 --megabytes-per-second 5 $memory --device cloud" ;;
+    esac
+    out=${OUT:-$(mktemp -d)} began=$SECONDS
+    HAWSER_BIN=$name timeout "${LIMIT:-100}" "$BENCH" backfill $options --calm "${CALM:-12}" \
+        --seconds "${AFTER:-$seconds}" $system --out "$out" >"$out/log" 2>&1
+    echo "$row ($((SECONDS - began)) s)$(grep . "$out/log" | tail -1 | tr -s ' |' ' ' | cut -c1-110)"
+done
