@@ -10,15 +10,15 @@ system="--systems hawser"
 fleet="--rate 12500 --event-bytes 8192" half="--rate 6250 --event-bytes 8192" light="--rate 2500 --event-bytes 8192"
 memory="--data ${MEMORY:-/dev/shm/b}" disk="--data ${DISK:-target}"
 for row; do
-    seconds=25
+    seconds=24
     case $row in
-    move) options="move --gigabytes ${GIGABYTES:-2} --megabytes-per-second 50 $light --partitions 200 $disk" ;;
+    move) seconds=15 options="move --gigabytes ${GIGABYTES:-2} --megabytes-per-second 50 $light --partitions 200 $disk" ;;
     *-fast) options="${row%-*} $half --partitions 200 $disk" ;;
-    fill-cloud) options="fill $half --partitions 200 $memory --device cloud" ;;
+    fill-cloud) seconds=18 options="fill $half --partitions 200 $memory --device cloud" ;;
     *-cloud) options="${row%-*} $fleet --partitions 200 $memory --device cloud" ;;
     *-slow) options="${row%-*} $light --partitions 70 $memory --device slow" ;;
-    return) options="return --rate 10000 $memory" ;;
-    bad-day) options="bad-day --rate 17000 --event-bytes 8192 --partitions 200 --gigabytes 0.2 --megabytes-per-second 5 $memory --device cloud" ;;
+    return) seconds=35 options="return --rate 10000 $memory" ;;
+    bad-day) seconds=30 options="bad-day --rate 17000 --event-bytes 8192 --partitions 200 --gigabytes 0.2 --megabytes-per-second 5 $memory --device cloud" ;;
     esac
     out=${OUT:-$(mktemp -d)} began=$SECONDS
     HAWSER_BIN=$name timeout "${LIMIT:-100}" "$BENCH" backfill $options --calm "${CALM:-12}" \

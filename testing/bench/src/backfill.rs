@@ -174,7 +174,9 @@ impl Backfill {
     }
 
     fn fill_busy_partition(&self, rig: &Rig, fleet: &Load) -> Result<Generator> {
-        let load = Load { partitions: 1, producers: 1, ..fleet.clone() };
+        // Its reader gets a megabyte for each poll, and must keep up with the filling.
+        let poll_interval = Duration::from_millis(2);
+        let load = Load { partitions: 1, producers: 1, poll_interval, ..fleet.clone() };
         let (admin, holders) = (Admin::new(&rig.bootstrap())?, [BUSY_HOLDERS.to_vec()]);
         let settings = traffic::topic_settings(&load, LONG_RETENTION);
         let topic =
