@@ -25,7 +25,7 @@ use super::noise::{GRAVE, Noise};
 pub const INTERVAL: Duration = Duration::from_millis(100);
 /// How long after a live write another is expected.
 const LIVE_FOR: Duration = Duration::from_secs(1);
-/// A delay that exceeds the noise by less than this earns only a first cut.
+/// A delay that exceeds the noise by less than this earns only a first cut, and only near a known limit.
 const SLIGHT: Duration = Duration::from_millis(12);
 /// The first cut leaves this share of what was carried. The rest absorbs bursts.
 const FIRST_CUT: f64 = 0.91;
@@ -263,7 +263,12 @@ impl Governor {
             let is_innocent = self.lanes.iter().all(|it| it.is_innocent(self.live_bytes_per_s));
             // A queue takes a while to drain.
             let is_easing = self.is_strained() && delay < last - last / 5;
-            if recurring > tolerated && !is_easing && (is_grave || !is_innocent) {
+            // A copy's flushes delay writes slightly at any rate. A limit soon delays them by more.
+            let minded = match self.lanes.iter().all(Lane::is_near_no_limit) {
+                true => GRAVE.min(tolerated + SLIGHT),
+                false => tolerated,
+            };
+            if recurring > minded && !is_easing && (is_grave || !is_innocent) {
                 self.back_off(recurring, usages, now);
             } else if is_innocent || !self.is_strained() && !self.lanes.iter().any(Lane::is_probing)
             {
@@ -319,9 +324,13 @@ impl Lane {
         (live + self.used_bytes_per_s) * FIRST_CUT > self.carried_bytes_per_s
     }
 
-    fn is_racing(&self, live: f64) -> bool {
+    fn is_near_no_limit(&self) -> bool {
         let total = self.budget.total_bytes_per_s();
-        self.safe_bytes_per_s.is_none_or(|safe| total > WARY_UNTIL * safe) && self.is_rising(live)
+        self.safe_bytes_per_s.is_none_or(|safe| total > WARY_UNTIL * safe)
+    }
+
+    fn is_racing(&self, live: f64) -> bool {
+        self.is_near_no_limit() && self.is_rising(live)
     }
 
     /// Whether its work is too little to be the cause of a delay.

@@ -62,6 +62,10 @@ impl Transfer {
 struct Scene {
     device: Bucket,
     has_read_budget: bool,
+    /// With a refill at every step, it is a device that works off a queue.
+    steps_per_refill: u32,
+    /// Background writes make the device stand still for up to this long, at most every 25 ms.
+    flush: Duration,
     /// How many refills the bucket can save up, which hides its limit for a while.
     saved_refills: f64,
     /// The journal rests between commits while many clients write.
@@ -142,6 +146,8 @@ fn scene(device: Bucket, live_mb_per_s: fn(u32) -> f64, work: &[Work]) -> Scene 
     Scene {
         device,
         has_read_budget: false,
+        steps_per_refill: STEPS_PER_REFILL,
+        flush: Duration::ZERO,
         saved_refills: 0.0,
         steps_per_round: 8,
         live_mb_per_s,
@@ -150,6 +156,23 @@ fn scene(device: Bucket, live_mb_per_s: fn(u32) -> f64, work: &[Work]) -> Scene 
         is_hiccup: |_| false,
         measured_s,
     }
+}
+
+/// The first ten seconds of a copy to a cloud volume that has 71 MB/s to spare. The tests that use it are
+/// of traces in `journal/what-limits-a-copy.md`.
+fn copy_to_cloud(work: Work) -> Scene {
+    Scene {
+        saved_refills: 1.0,
+        work_from_s: 5,
+        measured_s: 5..15,
+        ..scene(CLOUD, |_| 60.0, &[work])
+    }
+}
+
+/// The same on a fast device that has no cap.
+fn copy_to_fast(work: Work) -> Scene {
+    let device = Bucket { bytes: 1500.0 * MB, ..FAST };
+    Scene { device, steps_per_refill: 1, saved_refills: 0.0, ..copy_to_cloud(work) }
 }
 
 impl Scene {
@@ -162,12 +185,14 @@ impl Scene {
         }));
         let mut commit = None::<(Transfer, Vec<Instant>)>;
         let (mut arrived, mut arrived_bytes, mut waits) = (Vec::new(), 0.0, Vec::new());
+        let mut flush = now..now;
         for step in 0..self.measured_s.end * STEPS_PER_S {
             now = now + STEP;
             // The refills are not in step with the pacer's intervals.
-            if step == 0 || step % STEPS_PER_REFILL == 130 {
+            if step == 0 || step % self.steps_per_refill == 130 % self.steps_per_refill {
                 let Bucket { operations, bytes } = self.device;
-                let full = Bucket { operations: operations / 10.0, bytes: bytes / 10.0 };
+                let refills = f64::from(STEPS_PER_S / self.steps_per_refill);
+                let full = Bucket { operations: operations / refills, bytes: bytes / refills };
                 buckets.resize(1 + usize::from(self.has_read_budget), full);
                 let refill = |left: f64, full: f64| full + left.min(full * self.saved_refills);
                 for Bucket { operations, bytes } in &mut buckets {
@@ -179,7 +204,11 @@ impl Scene {
                 waits.clear();
                 workers.iter_mut().for_each(|it| it.bytes = 0);
             }
-            if !(self.is_hiccup)(step / (STEPS_PER_S / 1000)) {
+            let is_writing = |it: &Worker| matches!(it.work, Work::Write(_)) && it.piece.is_some();
+            if now - flush.start >= 100 * STEP && workers.iter().any(is_writing) {
+                flush = now..now + self.flush * (draw(step) % 100) / 100;
+            }
+            if now >= flush.end && !(self.is_hiccup)(step / (STEPS_PER_S / 1000)) {
                 // The device serves in order of arrival.
                 let commit_at = commit.as_ref().map(|(it, _)| it.began_at);
                 let began_at = |it: &Worker| it.piece.as_ref().map(|it| it.began_at);
@@ -310,6 +339,16 @@ fn slight_delays_that_never_cease_do_not_pass_for_a_limit() {
         let repair = Scene { work_from_s: 5, measured_s: 10..40, ..repair };
         check(repair, |p99, rates| p99 <= 15 && rates[0] > 0.9 * 71.0);
     }
+}
+
+#[test]
+fn slight_delays_that_a_copy_causes_at_any_rate_do_not_pass_for_a_limit() {
+    for work in [REPAIR, MOVE] {
+        let cloud = Scene { flush: Duration::from_millis(8), ..copy_to_cloud(work) };
+        check(cloud, |p99, rates| p99 <= 20 && rates[0] > 0.8 * 71.0);
+    }
+    let fast = Scene { flush: Duration::from_millis(15), ..copy_to_fast(MOVE) };
+    check(fast, |p99, rates| p99 <= 25 && rates[0] > 500.0);
 }
 
 #[test]
