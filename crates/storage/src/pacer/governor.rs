@@ -270,8 +270,7 @@ impl Governor {
             };
             if recurring > minded && !is_easing && (is_grave || !is_innocent) {
                 self.back_off(recurring, usages, now);
-            } else if is_innocent || !self.is_strained() && !self.lanes.iter().any(Lane::is_probing)
-            {
+            } else if is_innocent || !self.lanes.iter().any(Lane::is_probing) {
                 self.noise.learn(delay);
             }
         }
