@@ -14,6 +14,7 @@ mod budget;
 mod governor;
 mod noise;
 mod spacing;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -308,7 +309,7 @@ impl Schedule {
             self.spacing.end_interval(
                 &past,
                 std::mem::take(&mut self.disks).max(1),
-                &self.governor,
+                &mut self.governor,
             );
         }
     }

@@ -5,7 +5,7 @@
 //! sets no ceiling: it always tries for more, gently where it last met a delay and quickly elsewhere.
 //! Each time that it meets the limit in the same place, it takes longer over the next try.
 //!
-//! Every machine also has delays that background work does not cause, its [`Noise`]. Longer ones that
+//! Every machine also has delays that background work does not cause, its [`Noise`] and [`Stalls`]. Others that
 //! recur are answered in steps: a small cut, then half, then all. Only grave ones are answered while
 //! the device is given far less than it has lately carried.
 //!
@@ -20,6 +20,7 @@ use hawser_model::Instant;
 
 use super::budget::{Budget, Class, Usage};
 use super::noise::{GRAVE, Noise};
+use super::stalls::Stalls;
 
 /// How often the rates are adjusted.
 pub const INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +73,7 @@ pub struct Governor {
     /// Whether the last interval that had a measurement had a delay that matters.
     is_delaying: bool,
     noise: Noise,
+    pub stalls: Stalls,
     /// The intervals since the last cut.
     since_cut: u32,
 }
@@ -125,6 +127,7 @@ impl Governor {
             delays: Default::default(),
             is_delaying: false,
             noise: Noise::default(),
+            stalls: Stalls::default(),
             since_cut: INTERVALS_TO_ESCALATE,
         }
     }
@@ -241,8 +244,9 @@ impl Governor {
             usage
         });
 
+        let is_chance = past.delay.is_some_and(|it| self.stalls.excuses(it > tolerated + SLIGHT));
         // The interval after a cut still has delays from before it.
-        let delay = past.delay.filter(|_| self.since_cut > 0);
+        let delay = past.delay.filter(|_| self.since_cut > 0 && !is_chance);
         self.since_cut = self.since_cut.saturating_add(passed);
         if let Some(delay) = delay {
             let [last, second] = self.delays;
@@ -297,13 +301,16 @@ impl Governor {
             [0, 1].map(|it| gives_way(usages[it], usages[1 - it]));
         let writes_are_suspect = writes.used_bytes_per_s > reads.used_bytes_per_s
             || writes.is_rising(live) && !reads.is_rising(live);
-        let has_cut = writes.cut(writes_give_way, delay, live, now);
+        let mut has_cut = writes.cut(writes_give_way, delay, live, now);
         if !has_cut
             || reads_give_way
             || !(writes_are_suspect || writes.patience > 1)
             || writes.cuts > 2
         {
-            reads.cut(reads_give_way, delay, live, now);
+            has_cut |= reads.cut(reads_give_way, delay, live, now);
+        }
+        if has_cut {
+            self.stalls.suspect();
         }
         // Only by running into the limit does the more urgent take a shared one from the other.
         for (own, other) in [(0, 1), (1, 0)] {

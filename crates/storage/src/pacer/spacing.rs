@@ -67,7 +67,7 @@ impl Spacing {
     }
 
     /// `disks` share the device, and each is spaced by itself.
-    pub fn end_interval(&mut self, past: &Interval, disks: u32, governor: &Governor) {
+    pub fn end_interval(&mut self, past: &Interval, disks: u32, governor: &mut Governor) {
         let seen = std::mem::take(&mut self.seen);
         if !seen.has_gathered {
             return *self = Self::default();
@@ -83,6 +83,7 @@ impl Spacing {
         if self.stalls_in_a_row == STALLS_IN_A_ROW {
             let least = (INTERVAL * disks / seen.commits).mul_f64(SLACK).min(LONGEST);
             *self = Self { least, ..Self::default() };
+            governor.stalls.suspect();
         } else if !has_stalled && (is_on_trial || !governor.is_contended()) {
             self.age = INTERVALS_TO_FORGET.min(self.age + 1);
             let boldness = f64::from(self.age) / f64::from(INTERVALS_TO_FORGET);

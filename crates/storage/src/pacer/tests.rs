@@ -351,6 +351,18 @@ fn slight_delays_that_a_copy_causes_at_any_rate_do_not_pass_for_a_limit() {
     check(fast, |p99, rates| p99 <= 25 && rates[0] > 500.0);
 }
 
+/// See `journal/bugs/copies-are-slow-on-a-shared-fast-device.md`.
+#[test]
+fn stalls_that_end_by_themselves_do_not_pass_for_a_limit() {
+    let now_and_then: fn(u32) -> bool = |ms| draw(ms / 100) % 100 < 7 && ms % 100 < 30;
+    let in_bursts = |ms| ms % 2700 < 400 && ms % 100 < 40;
+    for is_hiccup in [now_and_then, in_bursts] {
+        check(Scene { is_hiccup, ..copy_to_fast(MOVE) }, |_, rates| rates[0] > 500.0);
+    }
+    let cloud = Scene { is_hiccup: now_and_then, ..copy_to_cloud(MOVE) };
+    check(cloud, |p99, rates| p99 <= 35 && rates[0] > 0.8 * 71.0);
+}
+
 #[test]
 fn commits_that_wait_for_a_processor_do_not_slow_background_work() {
     let (mut now, mut pacer, ms) =
