@@ -84,6 +84,8 @@ struct Lane {
     /// The cuts in a row so far.
     cuts: u32,
     used_bytes_per_s: f64,
+    /// What its work gets whatever the budget.
+    least_bytes_per_s: f64,
     /// With the live writes, over about a second. The limit is at least that, whatever a pause suggests.
     carried_bytes_per_s: f64,
     most_carried_bytes_per_s: f64,
@@ -112,6 +114,7 @@ impl Governor {
             budget: Budget::new(first_bytes_per_s),
             first_bytes_per_s,
             used_bytes_per_s: 0.0,
+            least_bytes_per_s: Class::Bulk.least_bytes_per_s(),
             carried_bytes_per_s: 0.0,
             most_carried_bytes_per_s: 0.0,
             patience: 1,
@@ -237,6 +240,8 @@ impl Governor {
         let usages = self.lanes.each_mut().map(|lane| {
             let usage = lane.budget.end_interval();
             lane.used_bytes_per_s = rate(usage.bytes).midpoint(lane.used_bytes_per_s);
+            lane.least_bytes_per_s =
+                usage.class.map_or(lane.least_bytes_per_s, Class::least_bytes_per_s);
             let carried = rate(past.live_bytes + usage.bytes);
             lane.carried_bytes_per_s += (carried - lane.carried_bytes_per_s) / 10.0;
             let most = lane.most_carried_bytes_per_s * MOST_CARRIED_KEPT.powf(passed.into());
@@ -341,7 +346,7 @@ impl Lane {
 
     /// Whether its work is too little to be the cause of a delay.
     fn is_innocent(&self, live: f64) -> bool {
-        self.used_bytes_per_s <= 2.0 * Class::Bulk.least_bytes_per_s()
+        self.used_bytes_per_s <= self.least_bytes_per_s + Class::Bulk.least_bytes_per_s()
             || self.carried_bytes_per_s.max(live + self.used_bytes_per_s)
                 < FAR_BELOW * self.most_carried_bytes_per_s
     }
@@ -350,7 +355,7 @@ impl Lane {
     /// Returns false if there was next to nothing to cut.
     fn cut(&mut self, is_less_urgent: bool, delay: Duration, live: f64, now: Instant) -> bool {
         let used = self.used_bytes_per_s.min(self.budget.spare_bytes_per_s());
-        if used <= Class::Bulk.least_bytes_per_s() {
+        if used <= self.least_bytes_per_s {
             return false;
         }
         let carried =
