@@ -375,12 +375,7 @@ impl Lane {
             safe => {
                 let is_confirmed = safe.is_some_and(|it| (total / it - 1.0).abs() < SAME_PLACE);
                 let patience = MOST_PATIENCE.min(self.patience * PATIENCE_PER_CONFIRMATION);
-                self.patience = match is_confirmed {
-                    true => patience,
-                    // Where few live writes can be delayed, a false limit costs more than a second try.
-                    false if delay > SLIGHT && live > used / 4.0 => PATIENCE_PER_CONFIRMATION,
-                    false => 1,
-                };
+                self.patience = if is_confirmed { patience } else { 1 };
                 self.safe_bytes_per_s = Some(total.max(used / 2.0));
             }
         }

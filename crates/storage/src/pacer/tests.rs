@@ -371,6 +371,13 @@ fn a_stall_while_a_repair_has_only_its_least_rate_sets_no_limit() {
 }
 
 #[test]
+fn a_limit_that_has_shown_only_once_is_soon_tried_again() {
+    let is_hiccup = |ms| (5600..5900).contains(&ms) && ms % 100 < 25;
+    let repair = Scene { is_hiccup, live_mb_per_s: |_| 40.0, ..copy_to_fast(REPAIR) };
+    check(repair, |_, rates| rates[0] > 200.0);
+}
+
+#[test]
 fn commits_that_wait_for_a_processor_do_not_slow_background_work() {
     let (mut now, mut pacer, ms) =
         (Instant::default(), Pacer::on(Device::default()), Duration::from_millis);
