@@ -397,8 +397,7 @@ impl Lane {
         self.ample_intervals =
             if is_hungry { 0 } else { self.ample_intervals.saturating_add(passed) };
         if self.ample_intervals >= INTERVALS_TO_FORGET * self.patience {
-            self.patience = 1;
-            (total, self.safe_bytes_per_s) = (total.max(live + self.first_bytes_per_s), None);
+            (self.patience, self.safe_bytes_per_s) = (1, None);
         } else if is_hungry && may_grow {
             total = total.max(live * FIRST_CUT);
             // Nobody waits for optional work, so once it gets a fair rate more is not worth a delay.
@@ -421,6 +420,9 @@ impl Lane {
                 .min(LARGEST_STEP_BYTES_PER_S.max(spare / 2.0 - SMALL_VOLUME_BYTES_PER_S));
             total += (growth * total.max(Class::Repair.least_bytes_per_s())).min(most);
             total = self.safe_bytes_per_s.map_or(total, |safe| total.max(total.midpoint(safe)));
+        }
+        if self.safe_bytes_per_s.is_none() {
+            total = total.max(live + self.first_bytes_per_s);
         }
         self.budget.set(total, live, now);
     }

@@ -378,6 +378,12 @@ fn a_limit_that_has_shown_only_once_is_soon_tried_again() {
 }
 
 #[test]
+fn the_live_writes_that_come_with_a_new_replica_do_not_use_up_its_budget() {
+    let live_mb_per_s = |second| if second < 5 { 0.0 } else { 30.0 };
+    check(Scene { live_mb_per_s, ..copy_to_cloud(MOVE) }, |_, rates| rates[0] > 0.75 * 101.0);
+}
+
+#[test]
 fn commits_that_wait_for_a_processor_do_not_slow_background_work() {
     let (mut now, mut pacer, ms) =
         (Instant::default(), Pacer::on(Device::default()), Duration::from_millis);
