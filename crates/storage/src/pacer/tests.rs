@@ -351,6 +351,13 @@ fn slight_delays_that_a_copy_causes_at_any_rate_do_not_pass_for_a_limit() {
     check(fast, |p99, rates| p99 <= 25 && rates[0] > 500.0);
 }
 
+#[test]
+fn slight_delays_that_outlast_a_cut_do_not_bring_one_cut_after_another() {
+    let is_hiccup = |ms| (5600..5900).contains(&ms) && ms % 100 < 45;
+    let cloud = Scene { is_hiccup, flush: Duration::from_millis(8), ..copy_to_cloud(MOVE) };
+    check(cloud, |_, rates| rates[0] > 0.5 * 71.0);
+}
+
 /// See `journal/bugs/copies-are-slow-on-a-shared-fast-device.md`.
 #[test]
 fn stalls_that_end_by_themselves_do_not_pass_for_a_limit() {
