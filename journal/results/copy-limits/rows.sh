@@ -9,6 +9,8 @@ system="--systems hawser"
     --set broker.heartbeat.interval.ms=500 --set broker.session.timeout.ms=3000"
 fleet="--rate 12500 --event-bytes 8192" half="--rate 6250 --event-bytes 8192" light="--rate 2500 --event-bytes 8192"
 memory="--data ${MEMORY:-/dev/shm/b}" disk="--data ${DISK:-target}"
+# The CPU seconds that a virtual machine's host has withheld. A run that lacks many is void.
+stolen() { awk '/^cpu /{print int($9 / 100)}' /proc/stat; }
 for row; do
     seconds=24
     case $row in
@@ -18,10 +20,10 @@ for row; do
     *-cloud) options="${row%-*} $fleet --partitions 200 $memory --device cloud" ;;
     *-slow) options="${row%-*} $light --partitions 70 $memory --device slow" ;;
     return) seconds=35 options="return --rate 10000 $memory" ;;
-    bad-day) seconds=30 options="bad-day --rate 17000 --event-bytes 8192 --partitions 200 --gigabytes 0.2 --megabytes-per-second 5 $memory --device cloud" ;;
+    bad-day) seconds=22 options="bad-day --rate 17000 --event-bytes 8192 --partitions 200 --gigabytes 0.2 --megabytes-per-second 5 $memory --device cloud" ;;
     esac
-    out=${OUT:-$(mktemp -d)} began=$SECONDS
+    out=${OUT:-$(mktemp -d)} began=$SECONDS before=$(stolen)
     HAWSER_BIN=$name timeout "${LIMIT:-100}" "$BENCH" backfill $options --calm "${CALM:-12}" \
         --seconds "${AFTER:-$seconds}" $system --out "$out" >"$out/log" 2>&1
-    echo "$row ($((SECONDS - began)) s)$(grep . "$out/log" | tail -1 | tr -s ' |' ' ' | cut -c1-110)"
+    echo "$row ($((SECONDS - began)) s, $(($(stolen) - before)) stolen)$(grep . "$out/log" | tail -1 | tr -s ' |' ' ' | cut -c1-110)"
 done
