@@ -490,6 +490,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
 - [librdkafka's consumer deadlocks if a blackout follows a change of leader](librdkafka-reader-deadlocks-at-a-blackout.md), by a fault of its own
+- [Java's new consumer loses its next subscription if it is fenced while leaving](java-consumer-loses-its-next-subscription.md), by a fault of its own
 - [Java's producer can commit before it has sent its last records](java-commits-before-its-last-records.md), by a fault of its own
 - [librdkafka's abort waits for a retry that it never sends](librdkafka-abort-waits-for-a-retry.md), by a fault of its own
 - [Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear](guesses-delay-a-login.md)

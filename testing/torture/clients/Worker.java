@@ -299,8 +299,14 @@ public class Worker {
                 try {
                     poll(name, consumer);
                 } catch (IllegalStateException error) {
-                    if (!protocol.equals("consumer") || !error.getMessage().startsWith("Cannot set a new position")) throw error;
+                    if (!protocol.equals("consumer")) throw error;
                     error.printStackTrace();
+                    if (error.getMessage().startsWith("Consumer is not subscribed")) {
+                        // If it was fenced while leaving, the end of that leave clears the next subscription.
+                        consumer.subscribe(List.of(SCANS), listener);
+                        continue;
+                    }
+                    if (!error.getMessage().startsWith("Cannot set a new position")) throw error;
                     // The new consumer's own threads can race at a change of leader, and the poll
                     // may have dropped records. Reading it all again skips nothing.
                     listener.onPartitionsAssigned(consumer.assignment());
