@@ -75,7 +75,7 @@ The verdicts are model-labelled. Each cured seed passes with its cure.
 | 1000005600002148 | A generation had two leaders | An answer was held for 1.4 s, and the group was gone afterwards. The check now dates it from its request |
 | 1000005600004106 | A partition stayed offline after a salvage | A right wait: an emptied holder and a restored one might have gone on alone. The operator did not count the second |
 | 1000005500001521 | A broker exited for another history | **Open:** [a salvage raced an election](salvage-races-an-election.md) |
-| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. A cure would take such a broker back. `a_late_broker_that_alone_stored_a_change_which_never_counted_is_taken_back` shows that cause, and is expected to fail |
+| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. See below |
 
 The last class is not only reckless: ordinary seed 1531, one of CI's, showed it shortly before `6ec4c8e1`. A topic's config had changed 22 ms before a blackout and a restore of the controllers.
 On `7c89e398`, where that seed runs differently, CI's 2,500 pass.

@@ -263,3 +263,13 @@ fn the_search_for_a_retry_does_not_wait_behind_repairs_on_slow_disks() {
     assert!(others.iter().any(|&it| sim.partition(it).moving.is_some()), "the repairs are over");
     assert!(unanswered <= 5, "the producer was held up for {} s", 2 * unanswered);
 }
+
+/// See `journal/bugs/impatient-client-never-hears-of-a-long-search.md`.
+#[test]
+#[should_panic = "the search began again"]
+fn a_search_that_has_ended_is_not_repeated_for_a_client_that_missed_its_answer() {
+    let (mut sim, sent) = with_many_segments();
+    assert_eq!(sim.write(&sent[0]), 0);
+
+    assert_eq!(retry_slowly(&mut sim, &sent[0]), [Ok(0)], "the search began again");
+}
