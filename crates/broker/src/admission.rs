@@ -25,6 +25,7 @@
 //! for other clients keeps no ticket, and a claim lapses by itself. No lane waits for another lane's
 //! answers, so consumers and groups never queue behind producers.
 
+mod floor;
 mod turns;
 mod window;
 
@@ -361,7 +362,7 @@ impl<W> Admission<W> {
         match ticket.stage {
             Stage::Arriving(number) => return self.end_claim(number),
             _ if demand.lane == Lane::Write => {
-                self.window.answered(demand.cost(), ticket.since, now)
+                self.window.answered(demand.cost(), ticket.since, self.writes_wait(), now)
             }
             Stage::Admitted => self.step.admitted_bytes -= demand.step_bytes(),
             Stage::Delivered => {}

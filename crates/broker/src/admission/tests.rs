@@ -100,12 +100,28 @@ fn distant_replicas_are_not_taken_for_overload() {
     assert!(Rig::flooded(50e6, 220 * MS).run_for(Duration::from_secs(5)) > 0.95);
 }
 
-/// Open: `journal/bugs/slow-commits-starve-busy-producers.md`.
 #[test]
-#[should_panic(expected = "of what it can take")]
 fn commits_that_are_slow_whatever_the_window_do_not_cost_throughput() {
     let used = Rig::flooded(50e6, 400 * MS).run_for(Duration::from_secs(5));
     assert!(used > 0.8, "the cluster gets {used:.2} of what it can take");
+}
+
+#[test]
+fn the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards() {
+    let mut rig = Rig::flooded(30e6, 5 * MS);
+    for latency in [300 * MS, 550 * MS] {
+        rig.latency = latency;
+        rig.run_for(Duration::from_secs(30));
+        let used = rig.run_for(Duration::from_secs(60));
+        assert!(used > 0.85, "the cluster gets {used:.2} of what it can take at {latency:?}");
+
+        rig.latency = 5 * MS;
+        rig.run_for(Duration::from_secs(20));
+        for _ in 0..100 {
+            assert!(rig.run_for(500 * MS) > 0.95);
+            assert!(rig.busy_until - rig.now < 2 * QUEUE_TIME);
+        }
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! It is the one feedback loop on clients, and does not know whether the limit is a processor, a
 //! link or a disk. Late answers draw it toward what the cluster answers in the target time. Answers
-//! that come sooner widen it.
+//! that come sooner widen it. Its [`Floor`] holds it open where narrowing it gains nothing.
 //!
 //! # Invariant
 //!
@@ -13,24 +13,19 @@ use std::time::Duration;
 
 use hawser_model::Instant;
 
-/// The window is drawn to more than is answered in the target time, by what this rate carries in the
-/// configured time. That keeps it open, and gives equal shares to leaders that compete for the same
-/// followers.
+use super::floor::{Answer, Floor};
+
+/// The window is drawn to more than is answered in the target time, by what this rate carries in that
+/// time. That keeps it open, and gives equal shares to leaders that compete for the same followers.
 const EXTRA_BYTES_PER_S: f64 = (16 << 20) as f64;
-/// Where even the fastest write is slow, as between distant replicas, a narrow window would only cost
-/// throughput. So the target is at least twice that write's time, up to this multiple of the setting.
-const MOST_STRETCH: u32 = 2;
-/// The fastest write is forgotten gradually: its time grows by this fraction of the time that passes.
-const FORGETTING: f64 = 0.01;
 /// Fewer late arrivals than this point to slow clients, and not to a saturated link.
 const MANY_LATE_ARRIVALS: f64 = 8.0;
 
 pub struct Window {
     bytes: f64,
     most_bytes: f64,
-    queue_time: Duration,
-    /// How long the fastest recent write took, as of the latest answer.
-    fastest: (Duration, Instant),
+    target: Duration,
+    floor: Floor,
     answered_bytes: u64,
 }
 
@@ -42,13 +37,13 @@ pub struct Mark {
 }
 
 impl Window {
-    pub fn new(most_bytes: u64, queue_time: Duration) -> Self {
-        let (most_bytes, fastest) = (most_bytes as f64, Default::default());
-        Self { bytes: most_bytes, most_bytes, queue_time, fastest, answered_bytes: 0 }
+    pub fn new(most_bytes: u64, target: Duration) -> Self {
+        let (most_bytes, floor) = (most_bytes as f64, Floor::default());
+        Self { bytes: most_bytes, most_bytes, target, floor, answered_bytes: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes as u64
+        self.bytes.max(self.floor.bytes()).min(self.most_bytes) as u64
     }
 
     pub fn is_narrow(&self) -> bool {
@@ -59,12 +54,15 @@ impl Window {
         Mark { time: now, answered_bytes: self.answered_bytes }
     }
 
-    /// Records the answer to a write that was admitted at `since`.
-    pub fn answered(&mut self, bytes: u64, since: Mark, now: Instant) {
-        let (wait, (fastest, as_of)) = (now - since.time, self.fastest);
-        self.fastest = (wait.min(fastest + (now - as_of).mul_f64(FORGETTING)), now);
+    /// Records the answer to a write that was admitted at `since`. `others_wait` says that writes are
+    /// being held back.
+    pub fn answered(&mut self, bytes: u64, since: Mark, others_wait: bool, now: Instant) {
         self.answered_bytes += bytes;
-        let time_to_spare = 1.0 - wait.div_duration_f64(self.target());
+        let took = now - since.time;
+        let in_flight_bytes = (self.answered_bytes - since.answered_bytes) as f64;
+        let answer = Answer { bytes: bytes as f64, took, in_flight_bytes, others_wait };
+        self.floor.answered(&answer, self.bytes() as f64, self.target, now);
+        let time_to_spare = 1.0 - took.div_duration_f64(self.target);
         if time_to_spare < 0.0 {
             self.narrow(bytes, since, now);
         } else {
@@ -85,13 +83,9 @@ impl Window {
     /// hardly moves the window, and a window's worth of them moves it most of the way.
     fn narrow(&mut self, bytes: u64, since: Mark, now: Instant) {
         let answered_meanwhile = (self.answered_bytes - since.answered_bytes) as f64;
-        let enough = EXTRA_BYTES_PER_S * self.queue_time.as_secs_f64()
-            + answered_meanwhile * self.target().div_duration_f64(now - since.time);
+        let enough = EXTRA_BYTES_PER_S * self.target.as_secs_f64()
+            + answered_meanwhile * self.target.div_duration_f64(now - since.time);
         let weight = (2.0 * bytes as f64 / enough).min(1.0);
         self.bytes = self.most_bytes.min(self.bytes + (enough - self.bytes) * weight);
-    }
-
-    fn target(&self) -> Duration {
-        (2 * self.fastest.0).clamp(self.queue_time, self.queue_time * MOST_STRETCH)
     }
 }
