@@ -93,7 +93,7 @@ impl Breadth {
         let pids = rig.pids().into_iter().map(|(_, pid)| pid).collect();
         let (mut driver, mut rows) = (Driver::start(&properties, pids)?, Vec::new());
         // The first round lets the JVMs compile their hot paths, and is not reported.
-        for scale in [self.scale / 3.0, self.scale] {
+        for scale in [self.scale.min(1.0) / 3.0, self.scale] {
             rows.clear();
             for step in families.iter().flat_map(|it| it.steps(scale)) {
                 match step {

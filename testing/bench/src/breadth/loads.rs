@@ -17,6 +17,8 @@ pub enum Family {
     /// Clients that wait for each write, transaction or offset commit.
     Requests,
     Compaction,
+    /// Compaction of one replica with five million keys. It has 50 million at --scale 10.
+    Keys,
     Move,
     /// Catch-up's first two rows, with TLS on every link of the brokers.
     Tls,
@@ -56,9 +58,9 @@ impl Family {
             }
             topic(shape, records, steps)
         };
-        let compaction = |name: &str, size: u32, records: u32, keys: u32| {
+        let compaction = |name: &str, shape: &str, records: u32, keys: u32| {
             let settings = "segment.bytes=16777216 min.cleanable.dirty.ratio=0.01";
-            let shape = format!(" partitions=1 size={size} keys={} {settings}", count(keys));
+            let shape = format!(" partitions=1{shape} keys={} {settings}", count(keys));
             topic(&shape, records, vec![Step::Order(bulk("")), row(name, "compact")])
         };
         let repeated = |(kind, clients, pause_ms): (&str, u32, u32)| {
@@ -94,9 +96,12 @@ impl Family {
                 vec![topic("", 0, loops.map(repeated).into())]
             }
             Self::Compaction => vec![
-                compaction("compaction, 1 KiB, few keys", 1024, 400_000, 20_000),
-                compaction("compaction, 100 B, many keys", 100, 3_000_000, 1_500_000),
+                compaction("compaction, 1 KiB, few keys", "", 400_000, 20_000),
+                compaction("compaction, 100 B, many keys", " size=100", 3_000_000, 1_500_000),
             ],
+            Self::Keys => {
+                vec![compaction("compaction, 8 B", " size=8 replicas=1", 7_500_000, 5_000_000)]
+            }
             Self::Move => {
                 let moving = row("move of a cold replica", "move");
                 let steps = vec![Step::Order(bulk("")), Step::Evict, moving];
