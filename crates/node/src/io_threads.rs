@@ -20,10 +20,9 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use hawser_storage::fs::processor_wait;
 use tokio::runtime::Handle;
 
-use self::autoscaler::{Autoscaler, Load, busy_cores};
+use self::autoscaler::{Autoscaler, Load};
 use crate::metrics::Metrics;
 use crate::pace::Rest;
 use crate::{shortage, threads};
@@ -133,35 +132,20 @@ impl IoThreads {
     }
 
     async fn cpu_times(&self) -> CpuTimes {
-        let (taken, home) = (Instant::now(), ThreadTimes::of_this_thread());
-        let mut network = ThreadTimes::default();
+        let (taken, home) = (Instant::now(), threads::processor_time());
+        let mut network = Duration::ZERO;
         for thread in self.network.iter().filter_map(OnceLock::get) {
-            let times =
-                thread.spawn(async { ThreadTimes::of_this_thread() }).await.unwrap_or_default();
-            network.running += times.running;
-            network.waiting += times.waiting;
+            network += thread.spawn(async { threads::processor_time() }).await.unwrap_or_default();
         }
         CpuTimes { taken, home, network }
     }
 }
 
+/// The CPU time that the threads have used so far.
 struct CpuTimes {
     taken: Instant,
-    home: ThreadTimes,
-    network: ThreadTimes,
-}
-
-/// How long threads have run so far, and how long they have waited for a core.
-#[derive(Clone, Copy, Default)]
-struct ThreadTimes {
-    running: Duration,
-    waiting: Duration,
-}
-
-impl ThreadTimes {
-    fn of_this_thread() -> Self {
-        Self { running: threads::processor_time(), waiting: processor_wait() }
-    }
+    home: Duration,
+    network: Duration,
 }
 
 impl CpuTimes {
@@ -169,35 +153,6 @@ impl CpuTimes {
         let cores = |now: Duration, then| {
             now.saturating_sub(then).div_duration_f64(self.taken - earlier.taken)
         };
-        let busy = |now: ThreadTimes, then: ThreadTimes| {
-            busy_cores(cores(now.running, then.running), cores(now.waiting, then.waiting))
-        };
-        Load { home: busy(self.home, earlier.home), network: busy(self.network, earlier.network) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// After a second in which the home thread ran, and waited for a core, this long.
-    fn network_threads_after(running_ms: u64, waiting_ms: u64) -> usize {
-        let (taken, idle) = (Instant::now(), ThreadTimes::default());
-        let [running, waiting] = [running_ms, waiting_ms].map(Duration::from_millis);
-        let before = CpuTimes { taken, home: idle, network: idle };
-        let home = ThreadTimes { running, waiting };
-        let after = CpuTimes { taken: taken + Duration::from_secs(1), home, network: idle };
-        Autoscaler::new(3).review(after.load_since(&before))
-    }
-
-    #[test]
-    fn a_saturated_thread_gets_help_although_it_has_to_share_its_core() {
-        assert_eq!(network_threads_after(600, 0), 0);
-        assert_eq!(network_threads_after(600, 350), 1);
-    }
-
-    #[test]
-    fn a_thread_that_hardly_gets_a_core_is_given_no_more_rivals() {
-        assert_eq!(network_threads_after(300, 700), 0);
+        Load { home: cores(self.home, earlier.home), network: cores(self.network, earlier.network) }
     }
 }

@@ -24,7 +24,7 @@ pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
 pub use memory::{Damage, Image, MemoryFileSystem};
 pub use overlay::OverlayFileSystem;
-pub use real::{RealFileSystem, processor_wait};
+pub use real::RealFileSystem;
 pub use shortage::{RetryingFileSystem, is_shortage};
 
 /// One disk's folder. Running out of free space is [`io::ErrorKind::StorageFull`].

@@ -1,7 +1,7 @@
 //! Decides how many network threads the load calls for.
 //!
-//! It goes by how long the threads are busy: running, or waiting for a core, which on a small machine
-//! they share with the threads of the disks.
+//! It goes by the CPU time that the threads get, not by how much work waits for them. So a machine
+//! with no core to spare never adds threads, which could only slow it further.
 //!
 //! # Invariant
 //!
@@ -15,13 +15,7 @@ const EASY: f64 = 0.65;
 /// How many reviews in a row must find the load that low before a thread is removed.
 const EASY_REVIEWS: u32 = 10;
 
-/// The load of threads that run, and wait for a core, for these shares of the time. Waits count only
-/// up to the time that is run, since on a machine far short of cores more threads would only slow it.
-pub fn busy_cores(running: f64, waiting: f64) -> f64 {
-    running + waiting.min(running)
-}
-
-/// In [`busy_cores`].
+/// CPU use, in cores.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub home: f64,

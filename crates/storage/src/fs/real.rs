@@ -128,19 +128,6 @@ impl Directory {
     }
 }
 
-/// How long the calling thread has waited for a core so far. Zero where the kernel does not tell.
-pub fn processor_wait() -> Duration {
-    thread_local! {
-        static STATISTICS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok();
-    }
-    let nanoseconds = STATISTICS.with(|file| {
-        let mut line = [0; 80];
-        let size = file.as_ref()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..size]).ok()?.split(' ').nth(1)?.parse().ok()
-    });
-    Duration::from_nanos(nanoseconds.unwrap_or(0))
-}
-
 impl FileSystem for RealFileSystem {
     fn lock(&self) -> io::Result<Claim> {
         let directory = Directory::open(&self.path)?;
@@ -209,7 +196,15 @@ impl FileSystem for RealFileSystem {
     }
 
     fn processor_wait(&self) -> Duration {
-        processor_wait()
+        thread_local! {
+            static STATISTICS: Option<fs::File> = fs::File::open("/proc/thread-self/schedstat").ok();
+        }
+        let nanoseconds = STATISTICS.with(|file| {
+            let mut line = [0; 80];
+            let size = file.as_ref()?.read_at(&mut line, 0).ok()?;
+            str::from_utf8(&line[..size]).ok()?.split(' ').nth(1)?.parse().ok()
+        });
+        Duration::from_nanos(nanoseconds.unwrap_or(0))
     }
 
     fn space(&self) -> io::Result<Space> {
