@@ -20,6 +20,7 @@ const STEP: f64 = 1.2;
 const SETTLING_COMMITS: u32 = 2;
 /// The room for writes that are not held back, as a multiple of what they take.
 const HEADROOM: f64 = 2.0;
+const SUSPENSION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Floor {
@@ -54,6 +55,11 @@ struct Means {
 }
 
 impl Floor {
+    /// No floor, and no trial for a while.
+    pub fn suspended(now: Instant) -> Self {
+        Self { sample: Sample { begins: now + SUSPENSION, ..Sample::default() }, ..Self::default() }
+    }
+
     pub fn bytes(&self) -> f64 {
         self.bytes
     }

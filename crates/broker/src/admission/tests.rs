@@ -125,6 +125,21 @@ fn the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwar
 }
 
 #[test]
+fn writes_that_arrive_late_narrow_even_a_window_that_is_held_open_for_slow_commits() {
+    let mut rig = Rig::flooded(50e6, 400 * MS);
+    let since = rig.queue.window.mark(rig.now);
+    rig.run_for(TIMEOUT);
+    assert!(rig.queue.window_bytes() > 10 << 20);
+
+    rig.queue.window.arrived_late(MIB as u64, since, rig.now);
+    rig.run_for(4 * TIMEOUT);
+    assert!(rig.queue.window_bytes() < 4 << 20);
+
+    rig.run_for(Duration::from_secs(30));
+    assert!(rig.run_for(Duration::from_secs(30)) > 0.85);
+}
+
+#[test]
 fn a_connection_that_asks_for_much_in_small_writes_is_not_light() {
     let (mut rig, mut busy) = (Rig::flooded(10e6, 5 * MS), Account::default());
     let passed = std::iter::from_fn(|| rig.queue.try_admit(write(1000), &mut busy, rig.now));

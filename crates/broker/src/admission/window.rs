@@ -77,6 +77,8 @@ impl Window {
         let least_bytes = if self.is_narrow() { 0.0 } else { self.bytes - longest_step };
         self.narrow(bytes, since, now);
         self.bytes = self.bytes.max(least_bytes);
+        // Its clients are close to giving up, so a trial would only add to their retries.
+        self.floor = Floor::suspended(now);
     }
 
     /// Records that `bytes` were late, having been on their way since `since`. A stray late write
