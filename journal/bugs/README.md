@@ -510,6 +510,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Heartbeats that arrive after a controller's restore can let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -4,7 +4,7 @@ Open. Found by campaigns of new seeds, in which most controllers lose their disk
 
     cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000
 
-Four classes of failure are open, and are marked so below. No campaign has come near 50,000 clean seeds, and each has still found a new class.
+Three classes of failure are open, and are marked so in the last table. No campaign has reached 50,000 clean seeds, and each has still found a new class.
 
 | code | first seed | passed | failed |
 |---|---|---|---|
@@ -35,8 +35,6 @@ Each was stopped early, and a run ends at its first failure. A seed replays only
 
 Not traced, since they do not replay on `3b39e540`: seeds 1000000990006256, in which a move did not end, 1000000770005330, in which a transactional producer did not finish in a siege of full disks,
 and 1000000880006506, in which the check found a fork: a change without records, which two controllers lost 1 ms after it was published.
-
-**Test.** That of [the salvage which races an election](salvage-races-an-election.md) is expected to fail.
 
 **On `f2528b53`,** 3 of 3,500 reckless seeds failed, and 2 of 3,000 ordinary ones. One of those was [a hung consumer](oversized-batches-hang-a-lagging-consumer.md), which is fixed. The others, each of which passes with its cure:
 
@@ -74,8 +72,8 @@ The verdicts are model-labelled. Each cured seed passes with its cure.
 | 5450000767, 5450001493, 1000005450005335 | Restarted controllers waited | [The new wait for a dead disk](salvage-passes-over-the-last-copy.md), beside a broker that was listed with no working one. The operator now ends it |
 | 1000005600002148 | A generation had two leaders | An answer was held for 1.4 s, and the group was gone afterwards. The check now dates it from its request |
 | 1000005600004106 | A partition stayed offline after a salvage | A right wait: an emptied holder and a restored one might have gone on alone. The operator did not count the second |
-| 1000005500001521 | A broker exited for another history | **Open:** [a salvage raced an election](salvage-races-an-election.md) |
-| 1000005500000889, 1000005600003837 | One broker was refused for good | **Open.** Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator does not do; in the first seed the checks then went by the lost branch's settings. See below |
+| 1000005500001521 | A broker exited for another history | The product: [a salvage raced an election](salvage-races-an-election.md) |
+| 1000005500000889, 1000005600003837 | One broker was refused for good | Restored controllers went on with most brokers. The last probably had a change that it alone had stored, and that so had never counted. The runbook has its disks emptied, which the simulated operator did not do; in the first seed the checks then went by the lost branch's settings. See below |
 
 The last class is not only reckless: ordinary seed 1531, one of CI's, showed it shortly before `6ec4c8e1`. A topic's config had changed 22 ms before a blackout and a restore of the controllers.
 On `7c89e398`, where that seed runs differently, CI's 2,500 pass.
@@ -84,5 +82,27 @@ On `7c89e398`, where that seed runs differently, CI's 2,500 pass.
 
 | seed | how it showed | cause and cure |
 |---|---|---|
-| 1000005700000997 | A replica lacked an abort marker | The product: [a second recovery of the controllers made the cluster time leap ahead](second-restore-expires-records-early.md), which can also delete acknowledged records early. The seed's case is fixed, and another is **open** |
-| 1000005700000627 | A partition stayed offline | **Open,** in the simulator. The only controller was emptied 22 ms after it had founded the cluster, before any broker had stored that, and all nodes founded another. The check held on to the first; why was not traced. So the operator emptied every broker, as of a second cluster, but not the controller. The partition rightly waited, with all its disks gone |
+| 1000005700000997 | A replica lacked an abort marker | The product: [a second recovery of the controllers made the cluster time leap ahead](second-restore-expires-records-early.md), which could also delete acknowledged records early |
+| 1000005700000627 | A partition stayed offline | The simulator. The only controller was emptied 22 ms after it had founded the cluster, before any broker had stored that, and all nodes founded another. The check held on to the first, since it stopped asking what the disks remembered once a controller was active, just before that published anything. So the operator emptied every broker, as of a second cluster, but not the controller. The partition rightly waited, with all its disks gone |
+
+**The refused broker stays refused.** A change that never counted has still been acted on: its broker may have records under topic and replica ids that the controllers have given out again, or under a lower min ISR.
+Nor can they tell that it never counted. To take the broker back would merge two histories. So the checks follow the controllers' branch if fewer than half of the brokers ever reported storing the first lost change,
+and the operator empties the refused disks, as the runbook says.
+
+**From `5de19797` on.** Each long campaign was stopped early, for a newer build.
+
+| code | first seed | passed | failed |
+|---|---|---|---|
+| `d0f890af` | 1000006100000000, and ordinary 6100000000 | 1,500 and 1,200 | 0 |
+| `5de19797` | 1000006200000000 | 9,892 | 5 |
+| with the cures of the first three seeds below | 1000006300000000 | 25,782 | 3 |
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000006200002178, 1000006200004793 | One broker was refused for good | As above. The first also showed [needless changes of controller](refused-broker-unseats-controllers.md) |
+| 1000006200005791 | A tiered partition expired nothing | Objects were deleted by a log start offset that only a wiped disk had stored. Uploads and retention then [wait for DeleteRecords](../tiering-in-the-cores.md). The broker now says so, and the operator sends it |
+| 1000006200009739 | A partition stayed offline after a salvage | A right wait, which the operator judged by a min ISR that had been raised since. [So did the product](raised-min-isr-hides-a-forgotten-isr.md), elsewhere |
+| 1000006200009837 | The same | The operator's looks had grown 20 s apart, and the time ran out at its last command. It now looks every 5 s |
+| 1000006300005013 | A producer never finished | **Open:** [it gave up before each search ended](impatient-client-never-hears-of-a-long-search.md) |
+| 1000006300013882 | One broker was refused for good | **Open,** with no test of its own. The operator agreed to go on without a broker, for its dead disk. The salvage then lacked a change that the broker's other disk had, probably since the salvager, a removed controller, did not hear it. The operator does not empty such a disk |
+| 1000006300018497 | A broker followed a second history | **Open:** [late heartbeats vouched for a restored controller](late-heartbeats-vouch-for-a-restored-controller.md) |

@@ -407,6 +407,21 @@ mod tests {
         assert!(TERMS_SKIPPED.contains(&(term - 4)), "it may vote again in term {}", term + 1);
     }
 
+    /// See `journal/bugs/late-heartbeats-vouch-for-a-restored-controller.md`.
+    #[test]
+    #[should_panic = "it went by their old word"]
+    fn the_late_word_of_brokers_that_have_restarted_since_does_not_count() {
+        let mut guard = Guard::new(NodeId::new(1000));
+        for tenths in 0..10 {
+            let now = Instant::default() + Duration::from_millis(100 * tenths);
+            [1001, 1002].into_iter().for_each(|it| guard.report(now, NodeId::new(it), report(1)));
+            BROKERS[1..].iter().for_each(|&opening| guard.take_testimony(now, opening, None));
+            hear(&mut guard, now, if tenths == 0 { &BROKERS } else { &BROKERS[..1] });
+            let term = guard.conclude(now, &report(1), &mut StdRng::seed_from_u64(0));
+            assert_eq!(term, None, "it went by their old word");
+        }
+    }
+
     #[test]
     fn witnesses_are_no_substitute_for_a_majority() {
         assert_eq!(survey(&[], &BROKERS), None);
