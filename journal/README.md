@@ -66,6 +66,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One schedule for each device](device-schedule.md)
 - [Backfill is paced by the kernel's round trips](link-pacing.md)
 - [A machine's usual delay is no limit](usual-delay.md)
+- [What limits a copy](what-limits-a-copy.md)
 - [Placement, repair and balance](placement.md)
 
 ## Groups, transactions and compaction

@@ -1,6 +1,8 @@
 # Copies are slow on a fast device that several brokers share
 
-Open. It loses nothing. Six brokers shared a device that wrote 1.7 GB/s, on an overloaded machine. A move of 4.5 GB did not end in 20 s, twice, nor a rebuild of 1.9 GB in 15 s ([the runs](../usual-delay.md#the-runs)).
+Open in part. It loses nothing. Six brokers shared a device that wrote 1.7 GB/s, and a move of 4.5 GB did not end in 20 s.
 
-Those runs were not traced. In an earlier trace, governors took delays of 30 ms for a limit of 30 MB/s, and needed seven seconds to double it. [The niceness](copy-takes-scarce-cores.md) may have a part too.
-`e9af6e4a` was not run beside them, so a regression is not ruled out. There is no test.
+**Cause.** [Traces](../what-limits-a-copy.md) showed the governor taking slight delays and passing stalls for the device's limit. That is cured in the model, where six tests in `storage/pacer/tests.rs` hold it, such as `stalls_that_end_by_themselves_do_not_pass_for_a_limit`.
+
+**What is left.** No gain has been shown on the real device: the one valid move since made 219 MB/s, beside 305 for `5c5b1b09`. Without any pacing it made 472.
+In one trace the device itself slowed for ten seconds, and delayed live writes by 20 to 50 ms, so the copy gave way. There is no test of that.
