@@ -155,6 +155,49 @@ heartbeats did not get through for 1.3 s. They share the link that drops packets
 **The aim of a light p99 within 250 ms is missed.** A light write no longer waits for its turn, but it waits behind the whole window on the disks and links.
 To have both, it would have to overtake there too, which was not built.
 
+## Commits that are slow whatever the window
+
+2027-01-08. On Tidewater the window [starved the busiest producers](bugs/slow-commits-starve-busy-producers.md). To its leader, a cluster that takes 400 ms over any write looks just like a saturated link
+with 400 ms of queue. Only a trial tells them apart. So the window has a floor (`broker/admission/floor.rs`, 7d8e2456), which moves by a fifth every three commits, toward the highest rate for each unit of wait.
+It replaces the stretch by the fastest write.
+
+The options ran in a throwaway model around the real window. Leaders share one queue, whose speed and latency drift. Each cell is the mean of three seeds, of 180 s. The constants were tuned on these same cases.
+
+| | twofold stretch, as it was | fourfold stretch | **the floor** |
+|---|---|---|---|
+| twice the load: p50/p99 once admitted, one leader | 302/344 | 548/625 | 183/254 |
+| three leaders on one bottleneck | 301/344 | 548/623 | 212/375 |
+| six | 302/343 | 549/623 | **411/635** |
+| three, with 7 MB/s each | 546/614 | 797/889 | 487/654 |
+| every write takes 220 ms; 400: share of the capacity used | 1.00; 0.27 | 1.00; 0.99 | 0.97; 0.91 |
+| 60% load, and writes take 200 ms on average, unevenly: longest backlog, s | 2.6 | 2.6 | 0.2 |
+| 300 ms; the same with more drift | 101; 89 | 101; 89 | 3.2; 2.3 |
+| 400 ms, drifting up to 560, on three leaders | 74 | 11 | **48** |
+
+- **A larger stretch** would have passed the bug's test. But a few quick writes blind it, and it lengthens every overload's queue.
+- **Sampling right after a step** used only 0.8 to 0.9 of the capacity at 220 ms. We take it that a step up lets in a burst, which queues behind itself. Waiting two commits cured it.
+- **Smaller steps down than up** drifted to the limit under overload: a median of 560 with three leaders.
+- **A stricter test for going up** kept six leaders at 217/373, but used only 0.87 at 220 ms. A leader's own step hardly moves a queue that many share, so it is the limit of five times the target that bounds that case.
+
+Real processes ran on four cores of a busy machine, with disks in memory, taking turns with `09256f72`. They show only large differences.
+
+    hawser-bench speed fleet --brokers 3 --producers 600 --rate 60000 --seconds 30      # and hawser fault slow --delay-ms 25, from the start
+    hawser-bench storm --shared-link --rate-per-broker 4000 --seconds 22
+    hawser-bench overload --rate 200000 --seconds 8 --set storage.journal_file_bytes=16MiB
+
+| | before | the floor |
+|---|---|---|
+| slow disks: thousands acknowledged | 48, 53, 50 | 59, 58, **47** |
+| p50. In every run over 1% was unanswered at the end | 1,892, 1,270, 1,565 | 709, 598, 1,122 |
+| a delay of 30 ms for 40 s, which makes commits of about 500: thousands | 36, 36 | 49, 43 |
+| storm: calm after, s | never, never, 7 | never, 6, 7 |
+| overload: thousands acknowledged | 74, 199, 170 | 88, 147, 202 |
+| light p99. Nothing failed over | 807, 410, 469 | 721, 618, 573 |
+
+With a delay of 30 ms, the old code and `clients.write_queue_time=1s` took all 60,000, so near its limit the floor is no match for that setting.
+Its first version calmed two storms after 12 s and never, against 9 and 6. That may have been noise, but since 31e24cc4 a write that arrives late suspends the floor for five seconds.
+Of longer floods at 240,000, one of each build ended in an error, probably for want of memory. The floods and storms on separate machines were not repeated.
+
 ## The rule
 
 A disk or a follower has failed once it is `broker.stall_timeout` behind with its work, on the clock that slows with the peers' disks. The excuse and

@@ -102,7 +102,7 @@ With the defaults the failover took 0.2 s, no other replica fell out of sync, an
 They were too many to trace one by one. The generators keep the longest of each second at each broker, which we matched with samples of the brokers' metrics.
 
 - **Defaults:** of 12,243, 9,442 came while their broker's admission queue was delaying requests, 1,952 included a retry, 837 had no sample, and 12 were none of these. 97% were of the busiest tenth of the producers.
-  **This is ours, and [an open bug](bugs/slow-commits-starve-busy-producers.md).**
+  **This was [our bug](bugs/slow-commits-starve-busy-producers.md).** These runs were not repeated after its fix.
 - **With the wider window:** of 14,668, 400 met the admission queue and 880 included a retry. The rest we put down to queues on machines without a core to spare: from the six brokers with the most, a bare echo took 71 to 185 ms.
   Followers fell out of sync hundreds of times, mostly on two of those, and some writes were refused for too few replicas. The eight longest waits all included such a refusal, or a timeout.
 - **At a fifth** there was one, at no fault and without a retry. We did not find its cause.

@@ -481,10 +481,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
+- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 
 ## Not fixed: no bug, or beyond any cure
 
+- [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
@@ -514,7 +515,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
-- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
