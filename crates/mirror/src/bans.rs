@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::Timestamp;
-use hawser_model::metadata::{Acl, Operation, Permission, Permits, ResourceKind};
+use hawser_model::metadata::{
+    Acl, Cluster, Matching, Operation, Permission, Permits, ResourceKind,
+};
 
 /// No cut-over keeps its applications waiting for longer, so an older ban is meant to last.
 const LONGEST_CUT_OVER: Duration = Duration::from_secs(24 * 3600);
@@ -49,6 +51,20 @@ pub fn close_the_source<'a>(bans: &[Acl], mut copies: impl Iterator<Item = &'a S
         && copies.all(is_closed)
 }
 
+/// Whether this would be a new ban here on none but promoted topics. The source has no say over those, and stays
+/// closed while other mirrors of it go on.
+pub fn is_left_behind(cluster: &Cluster, acl: &Acl) -> bool {
+    let Acl { pattern, rule, .. } = acl;
+    let names_one = pattern.matching == Matching::Literal && pattern.name != Acl::WILDCARD;
+    let covered = || cluster.topics().filter(|it| !it.is_internal() && pattern.covers(&it.name));
+    is_denial(acl)
+        && pattern.kind == ResourceKind::Topic
+        && (rule.operation == Operation::Write || rule.operation == Operation::All && names_one)
+        && !cluster.access().has(acl)
+        && covered().next().is_some()
+        && covered().all(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted))
+}
+
 /// The copied denials, of whatever age, that close one of the `copies` to every user.
 pub fn closing(permits: &Permits, copies: &[&str]) -> Vec<Acl> {
     let closes = |it: &&Acl| {
@@ -83,7 +99,7 @@ fn overlap(a: &Acl, b: &Acl) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{Matching, Pattern, Rule};
+    use hawser_model::metadata::{Pattern, Rule};
 
     use super::Operation::{All, Read, Write};
     use super::Permission::{Allow, Deny};

@@ -12,7 +12,6 @@
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
 //! | [`groups`] | which offsets of which groups are copied |
-//! | [`scope`] | which of the source's ACLs are copied, once some topics have been promoted |
 //! | [`bans`] | which changes of the source's ACLs may have been made for the cut-over |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
 
@@ -23,7 +22,6 @@ pub mod excerpts;
 pub mod fetcher;
 pub mod groups;
 pub mod progress;
-pub mod scope;
 pub mod survey;
 pub mod topics;
 pub mod transactions;

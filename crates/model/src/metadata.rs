@@ -15,7 +15,6 @@ mod evidence;
 mod mirror;
 mod partition;
 mod permits;
-mod promoted;
 mod quotas;
 mod record;
 mod reused_names;
@@ -43,7 +42,6 @@ pub use partition::{
     WriteOff, count_brokers,
 };
 pub use permits::Permits;
-pub use promoted::Promoted;
 pub use quotas::{Entity, EntityName, Quota, QuotaKind, Quotas, Rates};
 pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;

@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
-    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Promoted, Quota,
-    Record, ResourceKind, Topic,
+    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record,
+    ResourceKind, Topic,
 };
 use hawser_model::{LeaderEpoch, PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
@@ -124,11 +124,11 @@ fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
     if mirror.state != MirrorState::Promoted {
         let rights =
             mirror.permits.acls.iter().filter(|it| it.rule.permission == Permission::Allow);
-        let promoted = Promoted::of(pending.cluster());
-        // The applications of an earlier promotion may use rights to the cluster too.
-        let rights = rights.filter(|it| match it.pattern.kind {
-            ResourceKind::Cluster => promoted.is_empty(),
-            _ => !promoted.needs(it),
+        let is_promoted = |it: &&Topic| it.origin.as_ref().is_some_and(|it| it.is_promoted);
+        let live = Vec::from_iter(pending.cluster().topics().filter(is_promoted));
+        // The applications of an earlier promotion run here, and any group or transactional id may be theirs.
+        let rights = rights.filter(|Acl { pattern, .. }| {
+            !live.iter().any(|it| pattern.kind != ResourceKind::Topic || pattern.covers(&it.name))
         });
         let revoked = Vec::from_iter(rights.cloned().map(AccessChange::RemoveAcl));
         let lifted =
@@ -150,14 +150,8 @@ fn permit(pending: &mut PendingImage, name: &str, permits: Permits) -> Outcome {
         return reject(ErrorCode::InvalidRequest, why);
     }
     let (Permits { acls, quotas, .. }, old) = (&new.permits, &old.permits);
-    // The broker may not have heard of the latest promotion.
-    let promoted = Promoted::of(cluster);
+    let revoked = old.acls.difference(acls).cloned().map(AccessChange::RemoveAcl);
     let added = acls.iter().filter(|it| !cluster.access().has(it)).cloned();
-    if added.clone().any(|it| promoted.is_covered_by(&it.pattern)) {
-        return reject(ErrorCode::InvalidRequest, "a mirror adds no ACL to a promoted topic");
-    }
-    let revoked = old.acls.difference(acls).filter(|it| !promoted.needs(it));
-    let revoked = revoked.cloned().map(AccessChange::RemoveAcl);
     let access = revoked.chain(added.map(AccessChange::AddAcl)).map(|it| Record::Access(it.into()));
     let lifted = old.quotas.difference(quotas).map(|it| Quota { per_second: None, ..it.clone() });
     let is_due = |it: &&Quota| !old.quotas.contains(it) || !cluster.quotas().has(it);

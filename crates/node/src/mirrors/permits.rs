@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use hawser_broker::AclFields;
+use hawser_mirror::bans;
 use hawser_mirror::topics::{self, Selector};
-use hawser_mirror::{bans, scope};
 use hawser_model::metadata::{
-    Cluster, Entity, EntityName, Operation, Permission, Permits, Promoted, Quota, QuotaKind,
-    ResourceKind, Selection,
+    Cluster, Entity, EntityName, Operation, Permission, Permits, Quota, QuotaKind, ResourceKind,
+    Selection,
 };
 use hawser_protocol::kafka::messages::DescribeClientQuotasRequest;
 use hawser_protocol::peer::admin::MirrorChange;
@@ -43,11 +43,9 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
 pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<Option<Permits>> {
     let Some(mirror) = cluster.mirror(mirror) else { return Ok(None) };
     let (mut permits, _) = read(source, &mirror.selection)?;
+    permits.acls.retain(|it| !bans::is_left_behind(cluster, it));
     let copies = Vec::from_iter(topics::copies(cluster, &mirror.name).map(|(it, _)| &*it.name));
-    let promoted = Promoted::of(cluster);
-    permits.acls = scope::confine(permits.acls, &promoted, &copies, |it| cluster.access().has(it));
     permits.bans = bans::after(&mirror.permits, &permits, &copies, clock::now().wall);
-    permits.bans.retain(|(it, _)| !promoted.needs(it));
     let is_copied = permits == mirror.permits
         && permits.acls.iter().all(|it| cluster.access().has(it))
         && permits.quotas.iter().all(|it| cluster.quotas().has(it));

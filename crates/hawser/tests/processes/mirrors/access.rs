@@ -180,34 +180,6 @@ fn deleting_a_later_mirror_leaves_promoted_topics_their_rights() -> Result<()> {
 }
 
 #[test]
-fn a_later_mirror_neither_gives_nor_takes_a_right_to_a_promoted_topic() -> Result<()> {
-    let (source, copy) = pair_with_writers()?;
-    administer(&source, "acl add truck read --group sorters")?;
-    administer(&copy, "mirror promote scans")?;
-    administer(&copy, "acl remove thief write --topic scans")?;
-    administer(&source, "acl add truck write --topic bills")?;
-    follow_acls(&source, &copy, "bills")?;
-    assert_eq!(who_writes(&copy), [true, true, false]);
-
-    for words in [
-        "acl remove van write --topic scans",
-        "acl remove truck read --group sorters",
-        "acl add thief write --topic *",
-        "acl add * write --topic * --deny",
-    ] {
-        administer(&source, words)?;
-        administer(&copy, "mirror status bills --wait 60s")?;
-        assert_eq!(who_writes(&copy), [true, true, false], "{words}");
-    }
-    assert!(administer(&copy, "acl list")?.contains("Deny"));
-
-    administer(&copy, "mirror promote bills")?;
-    assert!(administer(&copy, "acl list")?.contains("sorters"));
-    feed(&mut copy.hawser("thief", "produce bills"), "1\n")?;
-    copy.finish().and(source.finish())
-}
-
-#[test]
 fn a_promotion_names_and_keeps_a_ban_that_is_older_than_its_mirror() -> Result<()> {
     let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
     administer(&source, "acl add * write --topic scans --deny")?;
