@@ -27,4 +27,4 @@ To accept the empty commit of the first case would turn its error into the silen
 **What an application can do.** Call `flush()` before `commitTransaction()`. By the source, a `sendOffsetsToTransaction` after the last `send` does as well, since it waits for the network thread.
 
 **Not known.** Which other versions have the race, what it does under transactions v1, and how often it strikes on a machine that is not overloaded.
-A torn transaction was seen only with the forced pause. No test covers this. The tests' `Client.java` does not flush before a commit, so it is exposed.
+A torn transaction was seen only with the forced pause. No test covers this. `aborts java` died of it again at a load average of 117, so the tests' `Client.java` now flushes before a commit.

@@ -38,7 +38,11 @@ public class Client {
             input().forEach(line -> {
                 switch (line.split(" ")[0]) {
                     case "begin" -> producer.beginTransaction();
-                    case "commit" -> producer.commitTransaction();
+                    case "commit" -> {
+                        // Otherwise the client can send its EndTxn ahead of its last records.
+                        producer.flush();
+                        producer.commitTransaction();
+                    }
                     case "abort" -> {
                         producer.flush();
                         producer.abortTransaction();
