@@ -7,7 +7,8 @@
 //!
 //! # Invariant
 //!
-//! No transaction is committed in the copy unless the source has committed it, nor before its last batch.
+//! No transaction is committed in the copy unless the source has committed it, nor before its last batch. One whose
+//! records are gone is aborted only while no tombstone of it can have been purged. Otherwise the copy halts.
 //!
 //! [`marked_from`]: hawser_model::metadata::Partition::marked_from
 
@@ -27,7 +28,7 @@ use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 pub struct SourceLog {
     pub end: Offset,
     pub marked_from: Offset,
-    /// Whether the copy has been behind for as long as compaction keeps a marker.
+    /// Whether the copy has been behind for as long as compaction keeps a tombstone.
     pub may_have_purged: bool,
 }
 
@@ -49,24 +50,14 @@ pub struct OpenTransactions {
 enum Standing {
     /// The source may have removed its records, which begin at this offset, since they were copied.
     Unchecked(Offset),
-    /// The source has kept a record of it, although a hole follows.
-    Kept,
+    /// The source has kept a record of it, although a hole follows. That holds for one read.
+    Kept(Offset),
     /// It is committed, and its marker is being sought. Its batches reach at least to this offset.
     Sought(Offset),
     /// Its producer's next marker is a commit.
     Marked,
     /// It needs a substitute for its marker, at this offset or later.
     Due(Outcome, Offset),
-}
-
-impl Standing {
-    /// The holes have had no offset for its substitute. It can go on only if its own marker is still to come.
-    fn do_without(&mut self, source: SourceLog) -> Result<(), HaltCause> {
-        let is_after_losses =
-            matches!(*self, Self::Due(Outcome::Abort, first) if first >= source.marked_from);
-        *self = Self::Kept;
-        if is_after_losses && !source.may_have_purged { Ok(()) } else { Err(HaltCause::Compacted) }
-    }
 }
 
 /// Goes through the source from `next` to `end`.
@@ -137,6 +128,11 @@ impl OpenTransactions {
                 if self.search.is_some() {
                     break;
                 }
+                // An abort leaves the same log as a commit whose tombstones have been purged.
+                let is_gone = |it: &Standing| matches!(it, Standing::Due(Outcome::Abort, _));
+                if source.may_have_purged && self.all.values().any(is_gone) {
+                    return Err(HaltCause::Compacted);
+                }
                 has_passed_hole = true;
                 if let Some((id, outcome)) = self.most_due(batch.header.base, &rest) {
                     let remainder;
@@ -145,19 +141,25 @@ impl OpenTransactions {
                 }
             }
             if let Some(id) = producer_of(&batch) {
-                batch = self.apply(id, batch, source)?;
+                batch = self.apply(id, batch)?;
                 writers.push(id);
             }
             admitted.push(batch);
         }
         // Beyond the holes, a new leader would not know that a substitute is due.
         let end = admitted.last().map(|it| it.header.end());
-        let is_overdue = |it: &&mut Standing| match it {
-            Standing::Due(Outcome::Abort, _) => has_passed_hole,
-            Standing::Due(Outcome::Commit, _) => end >= Some(source.marked_from),
-            _ => false,
-        };
-        self.all.values_mut().filter(is_overdue).try_for_each(|it| it.do_without(source))?;
+        for it in self.all.values_mut() {
+            match *it {
+                Standing::Due(Outcome::Abort, _) if has_passed_hole => {
+                    return Err(HaltCause::Compacted);
+                }
+                Standing::Due(Outcome::Commit, _) if end >= Some(source.marked_from) => {
+                    return Err(HaltCause::Compacted);
+                }
+                Standing::Kept(first) if has_passed_hole => *it = Standing::Unchecked(first),
+                _ => {}
+            }
+        }
         Ok(admitted)
     }
 
@@ -177,7 +179,7 @@ impl OpenTransactions {
             return Some(Search { next, end: at });
         }
         if at < source.marked_from {
-            let kept = self.all.values_mut().filter(|it| **it == Standing::Kept);
+            let kept = self.all.values_mut().filter(|it| matches!(it, Standing::Kept(_)));
             kept.for_each(|it| *it = Standing::Sought(at));
         }
         let mut ahead = rest.iter();
@@ -202,7 +204,7 @@ impl OpenTransactions {
         let Some(it) = producer_of(batch).and_then(|id| self.all.get_mut(&id)) else { return };
         *it = match (*it, header.contents.kind) {
             (Standing::Unchecked(first), Kind::Transactional) if header.base >= first => {
-                Standing::Kept
+                Standing::Kept(first)
             }
             (Standing::Sought(_), Kind::Transactional) if header.base < source.marked_from => {
                 Standing::Sought(header.end())
@@ -216,8 +218,10 @@ impl OpenTransactions {
     }
 
     fn keep(&mut self, id: ProducerId) {
-        if let Some(it @ Standing::Unchecked(_)) = self.all.get_mut(&id) {
-            *it = Standing::Kept;
+        if let Some(it) = self.all.get_mut(&id)
+            && let Standing::Unchecked(first) = *it
+        {
+            *it = Standing::Kept(first);
         }
     }
 
@@ -240,16 +244,11 @@ impl OpenTransactions {
         due.min_by_key(|&(urgency, ..)| urgency).map(|(_, id, outcome)| (id, outcome))
     }
 
-    fn apply(
-        &mut self,
-        id: ProducerId,
-        batch: Batch,
-        source: SourceLog,
-    ) -> Result<Batch, HaltCause> {
+    fn apply(&mut self, id: ProducerId, batch: Batch) -> Result<Batch, HaltCause> {
         let Kind::Marker { outcome, .. } = batch.header.contents.kind else {
             let standing = self.all.entry(id).or_insert(Standing::Unchecked(batch.header.base));
             if matches!(*standing, Standing::Due(_, from) if from <= batch.header.base) {
-                standing.do_without(source)?;
+                return Err(HaltCause::Compacted);
             }
             return Ok(batch);
         };
@@ -261,9 +260,7 @@ impl OpenTransactions {
                 Ok(batch.substitute(id, Outcome::Commit).0)
             }
             // A substitute would not do here: a new leader that began after the hole would copy this commit.
-            (Some(mut due @ Standing::Due(Outcome::Abort, _)), Outcome::Commit) => {
-                due.do_without(source).map(|()| batch)
-            }
+            (Some(Standing::Due(Outcome::Abort, _)), Outcome::Commit) => Err(HaltCause::Compacted),
             _ => Ok(batch),
         }
     }

@@ -234,7 +234,7 @@ impl Fetcher {
         let ages = Ages::read(told.unwrap_or_default());
         // This cluster's own time stands still while it is down.
         let behind_for = it.caught_up_at.map_or(Duration::MAX, |at| now - at).max(ages.oldest());
-        let may_have_purged = behind_for >= it.task.marker_retention;
+        let may_have_purged = it.task.is_compacted && behind_for >= it.task.marker_retention;
         let source_log = SourceLog { end, marked_from, may_have_purged };
         if it.transactions.search_from().is_some() {
             match Copied::read_all(records, source) {

@@ -4,7 +4,7 @@ use hawser_protocol::batch::{Builder, Copied, Stamp, Submitted};
 use super::*;
 
 /// A word for each offset: a record `a` of that producer, its commit `a+` or abort `a-`, a plain record `.`, a
-/// hole `_`, a recent one `~`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
+/// hole `_`, an old one `!`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
 fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
     let batches = (0..).map(Offset::new).zip(&words).filter_map(|(at, word)| {
@@ -12,7 +12,7 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
             (ProducerId::new(word.as_bytes()[0].into()), Default::default());
         let record = |it: Builder| it.record(time, None, None).finish();
         let batch = match word.as_bytes() {
-            b"_" | b"~" | b"?" => return None,
+            b"_" | b"!" | b"?" => return None,
             b"." => record(Builder::new()),
             [_, b'+'] => Submitted::marker(id, epoch, Outcome::Commit, serial, time),
             [_, b'-'] => Submitted::marker(id, epoch, Outcome::Abort, serial, time),
@@ -26,7 +26,7 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let [end, marked_from] = [words.len(), marked_from].map(|it| Offset::new(it as u64));
     (
         Copied::read(records.into(), (from, None), "old").unwrap().batches,
-        SourceLog { end, marked_from, may_have_purged: words.contains(&"_") },
+        SourceLog { end, marked_from, may_have_purged: words.contains(&"!") },
     )
 }
 
@@ -111,20 +111,33 @@ fn a_hole_that_is_too_small_for_the_substitutes_halts_the_copy() {
     assert_eq!(go_on("_ _ _ ."), Err(HaltCause::Compacted));
 }
 
+/// The hole's last offset may have had the abort of `b`.
 #[test]
-fn a_hole_that_is_too_small_halts_no_copy_if_no_marker_can_have_been_purged_yet() {
-    let go_on = |source| go_on("a b", source, 9, 99);
-    assert_eq!(go_on("~ ~ ~ a b a+ b+").as_deref(), Ok("a b a- a b a+ b+"));
-    assert_eq!(go_on("~ ~ ~ .").as_deref(), Ok("a b a- ."));
-    assert_eq!(go_on("~ ~ ? a b a+ b+"), Err(HaltCause::Compacted));
+fn a_hole_that_is_too_small_is_not_passed_if_it_only_seems_recent() {
+    for source in ["_ _ _ a b a+ b+", "_ _ ? a b a+ b+"] {
+        assert_eq!(go_on("a b", source, 9, 99), Err(HaltCause::Compacted));
+    }
 }
 
-/// See `journal/bugs/small-hole-hides-a-purged-marker.md`. The hole's last offset had the abort of `b`.
 #[test]
-#[should_panic = "an aborted record is committed"]
-fn a_hole_that_is_too_small_is_not_passed_if_it_only_seems_recent() {
-    let copy = go_on("a b", "~ ~ ~ a b a+ b+", 9, 99);
-    assert_ne!(copy.as_deref(), Ok("a b a- a b a+ b+"), "an aborted record is committed");
+fn a_transaction_that_may_have_committed_a_purged_tombstone_halts_the_copy() {
+    for source in ["! ! a a+", "! ! a a-", "! ! .", "! . ! a+"] {
+        for most in 1..5 {
+            assert_eq!(go_on("a", source, most, 99), Err(HaltCause::Compacted), "{source}");
+        }
+    }
+    check(&[["a", "! a ! a+", "a a _ a+"], ["a", "! a+ ! .", "a a+ _ ."]]);
+}
+
+#[test]
+fn a_transaction_that_has_passed_one_hole_is_searched_for_again_at_the_next() {
+    let mut open = OpenTransactions::default();
+    let (batches, log) = read("a _ .", Offset::ZERO, 9);
+    assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(3));
+
+    let (batches, log) = read("! ! . ! a a-", Offset::new(3), 9);
+    assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(0));
+    assert_eq!(open.search_from(), Some(Offset::ZERO));
 }
 
 #[test]

@@ -203,7 +203,7 @@ impl fmt::Display for Halt {
             }
             HaltCause::Compacted => f.write_str(
                 "the copy has records that the source has cancelled; it may have compacted away tombstones \
-                 or markers before they were copied",
+                 or markers before they were copied, as when a copy falls behind delete.retention.ms",
             ),
             HaltCause::Unreadable => f.write_str(
                 "the source's next batch is corrupt, over 100 MiB, or of a format from before Kafka 0.11",

@@ -12,7 +12,7 @@ use hawser_protocol::kafka::messages::{
 };
 
 use super::hazards::COMPACTED;
-use super::{mirror_of, records, values};
+use super::{expect_status, mirror_of, records, values};
 use crate::client::{Connection, open_a_transaction};
 use crate::command_line::spoil;
 use crate::one_broker;
@@ -54,6 +54,14 @@ fn write(broker: &mut Connection, producer: &mut Stamp, value: Option<&[u8]>) ->
     })
 }
 
+fn end(broker: &mut Connection, producer: Stamp, is_committed: bool) -> Result<()> {
+    let end =
+        EndTxnRequest::default().with_transactional_id(billing()).with_committed(is_committed);
+    let end = end.with_producer_id(producer.id.to_wire().into());
+    let end = end.with_producer_epoch(producer.epoch.to_wire());
+    wait_until("the outcome", || broker.call(&end, 5).is_ok_and(|it| it.error_code == 0))
+}
+
 /// The offset of the first batch, of any kind, from this offset on.
 fn first_batch_from(broker: &mut Connection, offset: i64) -> Result<i64> {
     let rows =
@@ -64,10 +72,10 @@ fn first_batch_from(broker: &mut Connection, offset: i64) -> Result<i64> {
     Ok(i64::from_be_bytes(*records.and_then(|it| it.first_chunk()).context("no batch")?))
 }
 
-#[test]
-fn a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_pause() -> Result<()> {
+/// Returns a source that has purged a deletion and its marker, and a paused copy that has only the deletion.
+fn purge_a_deletion(is_committed: bool) -> Result<(Cluster, Cluster)> {
     let source = one_broker().start()?;
-    say(&source, &format!("{COMPACTED} --set delete.retention.ms=200"))?;
+    say(&source, &format!("{COMPACTED} --set delete.retention.ms=0"))?;
     commit(&source, "a=kept\n")?;
     let mut broker = Connection::to(source.bootstrap())?;
     let mut producer = new_producer(&mut broker)?;
@@ -75,13 +83,38 @@ fn a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_paus
     let copy = mirror_of(&source)?;
     say(&copy, "mirror pause old")?;
 
-    // This aborts the deletion, at offset 3.
+    // The marker is at offset 3.
+    end(&mut broker, producer, is_committed)?;
     commit(&source, "b=next\n")?;
     retry_for(PATIENCE, || {
         feed(&mut command(&source, "produce scans --key-separator ="), "c=filler\n")?;
         ensure!(first_batch_from(&mut broker, 2)? > 3, "the marker is not purged");
         Ok(())
     })?;
+    Ok((source, copy))
+}
+
+#[test]
+fn a_copy_halts_before_the_hole_that_hides_the_commit_of_a_purged_tombstone() -> Result<()> {
+    let (source, copy) = purge_a_deletion(true)?;
+
+    say(&copy, "mirror resume old")?;
+
+    expect_status(&copy, "may have compacted away tombstones")?;
+    assert_eq!(records(&copy, "scans")?.len(), 2, "it has copied on");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_pause() -> Result<()> {
+    let (source, mut copy) = purge_a_deletion(false)?;
+    // So the copy cannot know that it was behind for too long.
+    copy.kill(1)?;
+    say(&source, "topic settings scans --set delete.retention.ms=77777777")?;
+    wait_until("the config", || {
+        say(&source, "topic settings scans").is_ok_and(|it| it.contains("77777777"))
+    })?;
+    copy.restart(1)?;
 
     for step in
         ["mirror resume old", "mirror status old --wait 60s", "verify", "mirror promote old"]
@@ -102,10 +135,7 @@ fn a_forced_promotion_amid_a_transaction_from_before_a_loss_shows_no_part_of_it(
     // The mirror will wait here, since this transaction stays open across the loss.
     open_a_transaction(&mut broker, "holder", "undecided")?;
     write(&mut broker, &mut producer, Some(b"credit"))?;
-    let end = EndTxnRequest::default().with_transactional_id(billing()).with_committed(true);
-    let end = end.with_producer_id(producer.id.to_wire().into());
-    let end = end.with_producer_epoch(producer.epoch.to_wire());
-    wait_until("the commit", || broker.call(&end, 5).is_ok_and(|it| it.error_code == 0))?;
+    end(&mut broker, producer, true)?;
     retry_for(PATIENCE, || first_batch_from(&mut broker, 3))?;
     for line in ["doomed\n", "last\n"] {
         feed(&mut command(&source, "produce scans"), line)?;
