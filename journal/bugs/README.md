@@ -519,5 +519,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
-- [A mirror can miss a purged marker in a small hole, if it misjudges how long it was behind](small-hole-hides-a-purged-marker.md)
+- [A mirror can abort a committed tombstone, if it misjudges how long it was behind](copy-aborts-a-purged-tombstone.md)
 - [With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)

@@ -19,16 +19,17 @@ If none is, it was aborted or wholly replaced, and the copy puts an abort of its
 
 **Cost.** Two more fetches at such a hole. A fetch of compacted history is cut after its last hole, so that the next needs none.
 
-**Limits.** If a fetch's holes have too few offsets for the substitutes, the partition halts, provided that it [has been behind](small-hole-hides-a-purged-marker.md) for `delete.retention.ms`. So does a missed tombstone.
+**Limits.** The partition halts if a fetch's holes have too few offsets for the substitutes, or if a transaction's records are gone and [the copy has been behind](copy-aborts-a-purged-tombstone.md) for `delete.retention.ms`. So it does at a missed tombstone.
 
 **Wrong guess.** That holes are hardly ever too small, so that each such one could halt the copy. They often are, where a pass of compaction has ended just beyond the copy.
+`1dbc1606` therefore passed those that seemed recent. That could show aborted records if the copy misjudged its lag, so the needless halts are back.
 
-**Measured.** Producers aborted half of their transactions on four compacted partitions, while the mirror was paused again and again, for up to 2.5 s.
+**Measured.** Producers aborted half of their transactions on four compacted partitions, while the mirror was paused again and again, for up to 2.5 s. The present rule halts at least as often as the second row's, and was not measured.
 
 | build | producers | `delete.retention.ms` | pauses | after which the copy showed aborted records | halted partitions |
 |---|---|---|---|---|---|
 | before | 6 | 100 | 19 | 8 | 15 |
 | halts at each hole that is too small | 6; 30; 30 | 100; 100; a day | 45; 33; 33 | 0 | 0; 1; 3 |
-| final | 6; 30; 30 | 100; 100; a day | 21; 28; 43 | 0; 0; 0 | 0; 3; 0 |
+| `1dbc1606` | 6; 30; 30 | 100; 100; a day | 21; 28; 43 | 0; 0; 0 | 0; 3; 0 |
 
 **Tests.** `a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_pause` gave the same halt before. Those in `crates/mirror/src/transactions/tests.rs` try every size of fetch, and a change of leader at every offset.
