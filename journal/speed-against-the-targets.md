@@ -2,7 +2,121 @@
 
 2027-01-08. Current. **Most targets are missed.** *Before* is `5c5b1b09`, and Kafka is 4.4.0. The tables are the only record of these runs. The first section is the standing of writes, reads and compaction. From [Method](#method) on, *now* is `bf444413`, unless a section names another commit.
 
-## Writes, reads and compaction at `2f2c448f`
+## The standing, at `a31aaffd`
+
+Waits are in ms. What limits each row was [measured at `2f2c448f`](what-limits-a-write.md).
+
+| | turns: now, before, Kafka | target | result | what limits it |
+|---|---|---|---|---|
+| fleet at 60,000: CPU | 3, 3, 3 | 0.125 of Kafka's | **missed**: 0.28, 0.28, 0.30 | The commits' system calls take 1.9 cores of the 2.9 allowed |
+| p50 | 3, 3, 3 | Kafka's | **missed**: 1.5, 1.4, 1.5 times | 3 ms of the broker's sleeps, and 4.5 of fsyncs |
+| p99 | 3, 3, 3 | half of Kafka's | **missed**: 2.8, 0.39, 0.69 times | Half of Kafka's is 13 to 25, and our median 13 to 16 |
+| highest rate on fast disks | 3, 3, 3, for 4 s | 6 times Kafka's, or 85% of the device | **not shown**: 200,000, the most offered, passed each time, before too. Kafka passed 140,000, 140,000 and 60,000 | The device's lasting 450 MB/s allow about 145,000 |
+| cloud volumes | 3, **0**, 3, for **5 s** | about 200,000 for five minutes | **not shown**: it passed for 5 s. The only long run, below, missed | The busiest volume writes 97 to 98% of its cap, so sorting falls behind |
+| firehose | 3, 3, 3 | Kafka's rate, or 90% of the device | **missed**: 0.62, 0.60, 0.52 of Kafka's; 90, 83, 80% of fio's | The device. Kafka had 11 to 15 GB of dirty pages |
+| its CPU | 3, 3, 3 | 2.8 s/GB | **missed**: 5.3, 5.0, 5.5 | The page cache and the sockets' copies |
+| a lone write | 3, **2**, 3 | twice the roofline, or 0.7 | **missed**: 1.7, 4.1, 1.4 | Two fsyncs take 0.37, 0.37, 0.35. Without a device a write takes 0.5 to 1.1, the Java client included |
+| after a hiccup | 3, 3, **0**, at `2f2c448f` on a busy machine | as before within 2 s | **met** | |
+| other rows of `breadth` | 3, **2**, 3 | Kafka's rate and CPU | By medians, **met** for producing, transactions and commits. Of seven reads, five **miss** the rate, by up to 19%, and three the CPU. Pausing writers miss the rate by 3%, and a move the CPU by 9% | Each batch that is read is copied and verified. Pausing writers wait for fsyncs |
+| compaction | 3, **2**, 3 | twice Kafka's | **missed**: 1.4 times with few keys, 1.5 with many | Nearly half of a pass waits for the device |
+| | 3, **0**, **0** | linear to 50 million keys | **met** | |
+| twice the load | 3, **0**, 3, for 5 s | keeps 90%, and fails nothing over | **met**: at least 114% of 200,000, and no new epoch or smaller ISR | |
+
+**The gaps are our mistake.** We left a limit of 300 s on each part of the script. It ended all three five-minute runs on cloud volumes seconds before their figures, and *before*'s short runs there and its third turn of `breadth`.
+No history was replayed. The VMs and Kafka's tuning were as under [Method](#method), and no two clusters ran at once.
+
+### Writes
+
+    hawser-bench speed fleet --retention 86400 --seconds 4 --rate 60000,140000,200000
+    hawser-bench speed firehose --seconds 4
+    hawser-bench speed fleet --device cloud --data /dev/shm/b --seconds 5 --rate 200000,400000
+
+Hawser's warm-ups were 5, 0 and 0 s, and Kafka's 20, 5 and 10. In the three turns the VM waited 35, 5 and 39 CPU seconds for its host, and fio wrote 2,675, 2,415 and 2,112 MB/s.
+
+| | now | before | Kafka |
+|---|---|---|---|
+| 60,000: p50 | 13.3, 13.2, 15.7 | 13.8, 14.3, 14.7 | 9.0, 9.5, 10.4 |
+| p99 | 70, 20, 29 | 32, 34, 23 | 25, 50, 43 |
+| cores | 6.4, 6.2, 6.7 | 6.3, 6.4, 6.5 | 23.1, 22.5, 22.6 |
+| 140,000: p50 | 20, 20, 26 | 21, 21, 23 | 22, 20, 42 |
+| p99 | 43, 45, 50 | 46, 58, 68 | 86, 78, 150 |
+| cores | 9.8, 9.5, 10.8 | 9.5, 9.1, 10.0 | 22.8, 23.1, 21.9 |
+| 200,000: p50 | 20, 21, 23 | 28, 29, 31 | 91, 60, 77 |
+| p99 | 33, 37, 44 | 62, 62, 56 | 155, 106, 144 |
+| cores | 11.7, 11.7, 12.4 | 10.3, 10.2, 11.1 | 23.7, 23.1, 22.5 |
+| firehose: MB/s | 800, 665, 565 | 721, 618, 521 | 1280, 1115, 1080 |
+| cores | 4.2, 3.3, 3.1 | 4.6, 3.8, 3.6 | 11.6, 10.4, 12.1 |
+| cloud volumes at 200,000: p50 | 18, 17, 18 | | 123, 80, 100 |
+| p99 | 32, 31, 36 | | 198, 142, 177 |
+| CPU for an event, µs | 48, 46, 49 | | 108, 113, 114 |
+| busiest volume, MB/s | 129, 127, 129 | | 121, 132, 117 |
+| dirty pages, MB | 3, 1, 3 | | 7665, 6209, 8439 |
+| unsorted MB, growing | 662, 676, 666 | | |
+| at 400,000: thousands acknowledged | 228, 229, 233 | | 400, 400, 397 |
+| dirty pages, MB | 58, 65, 64 | | 10768, 10395, 11387 |
+
+### The fleet's CPU
+
+At 140,000, `2f2c448f` had taken 36 to 69% more than before. Above it is 3, 4 and 8%, though 12 to 15% at 200,000. These runs of 5 s had fresh clusters, on a VM whose memory had been touched:
+
+| cores at 140,000 | now | before |
+|---|---|---|
+| all | 9.2, 9.4, 9.5 | 8.9, 9.4, 9.5 |
+| network threads | 4.4, 4.5, 4.5 | 4.0, 4.4, 4.4 |
+| journals | 3.1, 3.0, 3.0 | 3.0, 3.1, 2.7 |
+| brokers' own threads | 1.8, 1.7, 1.9 | 1.9, 1.9, 2.1 |
+
+Their profiles are flat and alike, so nothing was changed. As the first run on an untouched VM, the same load took 13.3 cores, and the copy into the page cache 1.26 of them in place of 0.06.
+*Now* had always run first, which may explain some of the earlier gap. It does not explain why *before* then took only 7.3. No sorting fell within the profiles, and its backlog was not looked into.
+
+### Stock clients
+
+    hawser-bench breadth --turns 1 --scale 0.25      # without keys
+    hawser-bench breadth keys --turns 1 --scale 10      # and 1
+
+*Now* had `--set broker.tail_bytes=16MiB`. The first two turns were of `09256f72`, on another VM. **The second is disturbed:** that VM waited 53 CPU seconds during our run, and 336 during Kafka's. Kafka's JVMs were hardly warm.
+Rates are in MB or steps a second, and CPU in seconds a GB or µs a step.
+
+| | now | Kafka | before | CPU now | Kafka | before |
+|---|---|---|---|---|---|---|
+| one partition, 1 MB batches | 336, 272, 316 | 157, 92, 199 | 358, 339 | 5.16, 6.02, 4.53 | 20, 28, 13 | 6.64, 6.56 |
+| one partition, 16 KiB batches | 31, 13, 34 | 7.57, 3.09, 8.22 | 28, 22 | 57, 73, 44 | 320, 620, 259 | 57, 34 |
+| large batches: produce | 484, 360, 479 | 356, 140, 373 | 437, 491 | 5.03, 6.08, 4.56 | 12, 22, 14 | 6.25, 5.99 |
+| large batches: the rest after that |  |  |  | 0.91, 1.04, 0.95 | 3.69, 4.82, 3.65 | 0.78, 0.56 |
+| large batches: cached read | 995, 662, 1164 | 1008, 703, 1108 | 904, 1070 | 0.78, 1.09, 0.69 | 0.78, 1.09, 0.61 | 1.04, 0.74 |
+| large batches: 8 readers | 3366, 1364, 3197 | 3945, 2338, 3909 | 2910, 3382 | 1.03, 1.27, 0.98 | 1.16, 1.01, 0.72 | 1.27, 1.10 |
+| large batches: cold read | 933, 420, 950 | 936, 695, 887 | 770, 1068 | 1.17, 1.82, 1.35 | 1.00, 1.39, 1.09 | 1.52, 1.13 |
+| one-record batches: produce | 52, 15, 49 | 12, 3.22, 13 | 36, 39 | 64, 85, 56 | 1132, 1655, 1098 | 60, 57 |
+| one-record batches: the rest after that |  |  |  | 5.47, 5.47, 3.13 | 19, 23, 20 | 4.17, 3.65 |
+| one-record batches: cached read | 469, 364, 546 | 690, 326, 495 | 552, 599 | 1.82, 2.61, 1.82 | 1.82, 2.61, 0.52 | 1.56, 1.56 |
+| one-record batches: 8 readers | 1140, 926, 1411 | 1064, 849, 2922 | 1253, 1380 | 1.76, 1.79, 1.30 | 0.65, 0.85, 0.62 | 1.66, 1.40 |
+| one-record batches: cold read | 698, 471, 307 | 578, 417, 609 | 520, 240 | 0.78, 1.04, 1.82 | 1.04, 1.56, 1.56 | 0.78, 2.61 |
+| 8 live readers | 275, 107, 177 | 144, 36, 216 | 233, 208 | 9.51, 13, 11 | 23, 34, 19 | 15, 12 |
+| zstd | 628, 346, 628 | 619, 226, 584 | 562, 709 | 4.10, 5.66, 3.58 | 9.64, 17, 9.51 | 4.17, 4.56 |
+| lz4 | 1055, 815, 1028 | 852, 263, 756 | 1078, 1088 | 3.45, 3.97, 2.99 | 5.40, 9.96, 6.90 | 3.84, 3.58 |
+| 100-byte records | 365, 171, 355 | 233, 122, 243 | 352, 346 | 6.00, 9.07, 6.13 | 12, 19, 12 | 7.73, 7.33 |
+| one client's writes a second | 593, 209, 713 | 778, 216, 549 | 299, 364 | 1659, 2956, 1362 | 1832, 6037, 2743 | 1378, 1891 |
+| 100 pausing clients' writes | 1743, 1627, 1804 | 1822, 1467, 1794 | 1761, 1741 | 991, 952, 889 | 1499, 1791, 1833 | 633, 776 |
+| one client's transactions | 143, 60, 162 | 15, 13, 14 | 78, 37 | 9167, 14444, 7541 | 44167, 76364, 52727 | 7797, 15000 |
+| 32 clients' transactions | 2736, 1505, 3055 | 615, 182, 567 | 1832, 763 | 1113, 1449, 1026 | 14848, 25741, 16659 | 1064, 1177 |
+| one client's offset commits | 641, 619, 657 | 714, 344, 573 | 310, 100 | 1746, 1656, 1599 | 2100, 4419, 2593 | 1674, 2500 |
+| 64 clients' offset commits | 21330, 19845, 21201 | 12970, 3050, 14789 | 13197, 6656 | 139, 149, 140 | 846, 2678, 852 | 143, 115 |
+| compaction, 1 KiB, few keys | 460, 458, 530 | 364, 224, 318 | 52, 52 | 2.40, 2.50, 1.73 | 10, 19, 14 | 4.03, 3.65 |
+| compaction, 100 B, many keys | 203, 225, 201 | 133, 125, 137 | 45, 44 | 8.25, 7.91, 7.57 | 22, 23, 26 | 20, 19 |
+| move of a cold replica | 477, 509, 546 | 518, 426, 359 | 318, 330 | 2.97, 3.05, 2.77 | 2.73, 2.30, 2.85 | 2.42, 2.11 |
+| TLS: produce | 288, 320, 309 | 164, 131, 157 | 210, 415 | 11, 10, 9.90 | 41, 45, 42 | 11, 7.94 |
+| TLS: the rest after that |  |  |  | 0.95, 1.04, 0.95 | 4.73, 7.68, 5.43 | 0.78, 0.61 |
+| TLS: cached read | 351, 430, 439 | 458, 393, 527 | 480, 467 | 1.82, 1.61, 1.30 | 3.30, 4.04, 3.34 | 1.26, 1.26 |
+| compaction, 5 million keys | 151, 134, 134 | | | 6.18, 6.83, 6.99 | | |
+| 50 million | 156, 169, 173 | | | 6.12, 5.78, 5.61 | | |
+
+| one client's | p50 now | Kafka | before | p99 now | Kafka | before |
+|---|---|---|---|---|---|---|
+| write | 1.66, 4.13, 1.37 | 1.14, 3.55, 1.53 | 3.29, 2.73 | 2.23, 11, 2.01 | 4.47, 17, 8.50 | 3.98, 3.28 |
+| transaction | 6.96, 17, 6.20 | 71, 67, 75 | 13, 23 | 11, 28, 8.47 | 77, 96, 78 | 16, 45 |
+| offset commit | 1.50, 1.57, 1.42 | 1.26, 2.57, 1.53 | 3.11, 9.97 | 2.98, 3.47, 3.30 | 4.11, 11, 6.53 | 7.01, 11 |
+
+## Earlier, at `2f2c448f`
 
 [Another entry](what-limits-a-write.md) has the measurements of what limits each row, and the attempts. Waits are in ms.
 
@@ -47,7 +161,7 @@ The VM and Kafka's tuning are as under Method. Warm-ups were 5 s and none for Ha
 | firehose: MB/s | 777, 709 | 709, 640 | 1091, 1100 |
 | cores | 4.1, 3.7 | 4.6, 3.9 | 11.2, 11.2 |
 
-fio wrote 2,698 and 2,476 MB/s just before, so these runs met the device's faster speed. **The fleet takes more CPU than before:** a tenth at 60,000, and a half at 140,000. The cause was not looked for.
+fio wrote 2,698 and 2,476 MB/s just before, so these runs met the device's faster speed. **The fleet takes more CPU than before:** a tenth at 60,000, and a half at 140,000. That [did not happen again](#the-fleets-cpu).
 
 ### Cloud volumes, and overload
 
