@@ -57,7 +57,7 @@ Two of the VMs had busy hosts, which withheld up to eleven of their cores. **Onl
 | rebuild, cloud, 348 to spare | 86 91/514; **138 14/48** | 51 130/518; 57 159/94; 53 155/118; 57 178/31; 66 126/30 | no result; – 897/1221; – 481/4948; 271 717/1688 |
 | drain of 0.1 GB, slow, 463 | | 17 260/291; 16 243/272; 16 227/244 | 82 158/2687; 82 133/3539 |
 
-The traced builds ran once each:
+No row has three valid turns. A returned broker, a dead disk and the bad day were not run on these VMs. The traced builds ran once each:
 
 | changes | runs |
 |---|---|
