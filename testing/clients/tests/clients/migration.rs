@@ -7,14 +7,10 @@ use anyhow::Result;
 use hawser_harness::{Ports, binary, run};
 
 fn check(fixture: &str) -> Result<()> {
-    script("check", fixture)
-}
-
-fn script(action: &str, fixture: &str) -> Result<()> {
     let (ports, mut python) = (Ports::reserve(24)?, Command::new("python3"));
     python.env("PYTHONPATH", hawser_stock::python_path()?);
     python.arg(hawser_stock::root().join("crates/migrate/tests/fixtures/fixture.py"));
-    run(python.args([action, fixture, &ports.base().to_string()]).arg(binary()?)).map(drop)
+    run(python.args(["check", fixture, &ports.base().to_string()]).arg(binary()?)).map(drop)
 }
 
 #[test]
@@ -27,11 +23,7 @@ fn a_killed_cluster_of_either_earlier_release_is_migrated_whole() -> Result<()> 
     ["ab53891-killed", "upgraded-killed"].into_iter().try_for_each(check)
 }
 
-/// `HAWSER_REWRITE_FIXTURE=1` makes it anew, which is allowed only until level 4 has been released.
 #[test]
 fn a_killed_cluster_of_level_4_opens_whole() -> Result<()> {
-    if std::env::var_os("HAWSER_REWRITE_FIXTURE").is_some() {
-        script("make", "level-4-killed")?;
-    }
     check("level-4-killed")
 }
