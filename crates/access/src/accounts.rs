@@ -12,7 +12,7 @@ use std::sync::Arc;
 use hawser_model::metadata::{Access, ClusterSecret, Credential, ScramHash};
 
 use crate::scram::{self, SaltedPassword};
-use crate::{Proof, Secret, User, decoy, subject};
+use crate::{Offer, Proof, Secret, User, decoy, subject};
 
 /// What a node's configuration adds to the accounts in the cluster's metadata: the super users, and
 /// the admin's password.
@@ -37,9 +37,12 @@ struct Admin {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refused {
     Malformed,
+    NotOffered,
     /// The name is not kept, because it may be a password that was typed into the wrong field.
     UnknownUser,
     WrongPassword(Arc<str>),
+    /// Only PLAIN is offered, and nothing tells which of the user's two passwords is the later.
+    TwoPasswords(Arc<str>),
     /// The password was changed or removed while the login was under way.
     Revoked(Arc<str>),
 }
@@ -86,21 +89,42 @@ impl Accounts {
         Some(User { is_super: user.is_super || was_super, ..user })
     }
 
-    /// Checks a password that was sent in the clear. This is slow on purpose. If the user has
-    /// credentials for both hashes, it uses SHA-256, which is the cheaper.
+    /// Checks a password that was sent in the clear. This is slow on purpose, and a refusal takes as
+    /// long for any name.
     pub fn check_password(
         &self,
+        offer: &Offer,
         access: &Access,
         name: &str,
         password: &Secret,
     ) -> Result<User, Refused> {
-        // The admin and an unknown user take as long as the others do.
-        let own = access.account(name).filter(|_| self.admin_named(name).is_none());
-        let own = own.and_then(|account| account.credentials.keys().next().copied());
-        let usual = access.credential_forms().next().map(|form| form.hash);
-        let hash = own.or(usual).unwrap_or(ScramHash::Sha256);
-        let (user, credential) = self.credential(access, name, hash);
-        settle(user, scram::is_password(hash, &credential, password))
+        let check = |&hash| {
+            let (user, credential) = self.credential(access, name, hash);
+            settle(user, scram::is_password(hash, &credential, password))
+        };
+        let is_known = |it: &Result<_, _>| *it != Err(Refused::UnknownUser);
+        let mut verdict = Err(Refused::UnknownUser);
+        if offer.hashes.is_empty() {
+            // Either credential may be the one that was replaced, so the password must fit each.
+            let each = ScramHash::ALL.iter().map(check).filter(is_known);
+            let joined = each.reduce(|first, second| match (first, second) {
+                (Ok(user), Err(_)) | (Err(_), Ok(user)) => Err(Refused::TwoPasswords(user.name)),
+                (first, _) => first,
+            });
+            return joined.unwrap_or(verdict);
+        }
+        for found in offer.hashes.iter().map(check).filter(is_known) {
+            verdict = found;
+            if verdict.is_ok() {
+                break;
+            }
+        }
+        verdict
+    }
+
+    /// Whether this user's password is in the node's configuration.
+    pub fn is_admin(&self, name: &str) -> bool {
+        self.admin_named(name).is_some()
     }
 
     /// The user and its credential for `hash`. If there is no such credential, it returns a made-up
@@ -144,6 +168,10 @@ impl fmt::Display for Refused {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Malformed => write!(f, "its login was malformed"),
+            Self::NotOffered => write!(f, "its listener does not offer its mechanism"),
+            Self::TwoPasswords(user) => {
+                write!(f, "{user:?} has two different passwords; set its password again")
+            }
             Self::UnknownUser => write!(f, "it named no user who has a password for its mechanism"),
             Self::WrongPassword(user) => write!(f, "it gave a wrong password for {user:?}"),
             Self::Revoked(user) => write!(f, "the password of {user:?} changed during its login"),

@@ -40,7 +40,7 @@ impl Rights {
 
     /// `None` if the user's login has been revoked, so that it may make no request at all.
     pub fn of(user: &User, host: IpAddr, access: &Access) -> Option<Self> {
-        (!user.is_revoked(access)).then(|| match user.is_super {
+        (!user.is_revoked(access)).then(|| match user.is_unlimited(access) {
             true => Self::UNLIMITED,
             false => Self::granted(&user.name, host, access),
         })

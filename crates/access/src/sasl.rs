@@ -1,43 +1,11 @@
 //! The server's side of SASL authentication, for every supported mechanism.
 
-use hawser_model::metadata::{Access, ScramHash};
+use hawser_model::metadata::Access;
 
 use crate::accounts::settle;
+pub use crate::offer::Mechanism;
 use crate::scram::{Challenge, Greeting};
-use crate::{Accounts, Random, Refused, Secret, User};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Mechanism {
-    Scram(ScramHash),
-    Plain,
-    OAuthBearer,
-}
-
-impl Mechanism {
-    pub const ALL: [Self; 4] = [
-        Self::Scram(ScramHash::Sha256),
-        Self::Scram(ScramHash::Sha512),
-        Self::Plain,
-        Self::OAuthBearer,
-    ];
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Scram(ScramHash::Sha256) => "SCRAM-SHA-256",
-            Self::Scram(ScramHash::Sha512) => "SCRAM-SHA-512",
-            Self::Plain => "PLAIN",
-            Self::OAuthBearer => "OAUTHBEARER",
-        }
-    }
-
-    pub fn takes_password(&self) -> bool {
-        *self != Self::OAuthBearer
-    }
-
-    pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|known| known.name().eq_ignore_ascii_case(name))
-    }
-}
+use crate::{Accounts, Offer, Random, Refused, Secret, User};
 
 /// What the server must do after a client's first message.
 pub enum Step {
@@ -57,14 +25,23 @@ pub struct Proving {
     challenge: Box<Challenge>,
 }
 
+/// The user whose salt [`begin`] would answer this message with.
+pub fn challenged_user(mechanism: Mechanism, message: &[u8]) -> Option<String> {
+    mechanism.hash()?;
+    Some(Greeting::parse(str::from_utf8(message).ok()?)?.user)
+}
+
 /// Takes a client's first message.
 pub fn begin(
-    mechanism: Mechanism,
+    (offer, mechanism): (&Offer, Mechanism),
     message: &[u8],
     accounts: &Accounts,
     access: &Access,
     random: &Random,
 ) -> Result<Step, Refused> {
+    if !offer.mechanisms().contains(&mechanism) {
+        return Err(Refused::NotOffered);
+    }
     let message = str::from_utf8(message).map_err(|_| Refused::Malformed)?;
     let hash = match mechanism {
         Mechanism::Scram(hash) => hash,
@@ -120,13 +97,17 @@ impl Proving {
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::{AccessChange, ClusterSecret, SaltForm};
+    use hawser_model::metadata::{AccessChange, ClusterSecret, SaltForm, ScramHash};
 
     use super::*;
     use crate::Proof;
     use crate::scram::{Client, SaltedPassword, USUAL_ITERATIONS};
 
     const HASH: ScramHash = ScramHash::Sha512;
+
+    fn offer() -> Offer {
+        Offer::new(&Mechanism::ALL.into(), &Mechanism::ALL.into())
+    }
 
     struct Node(Accounts, Access);
 
@@ -152,7 +133,7 @@ mod tests {
 
         fn challenge(&self, greeting: &str, random: u8) -> (String, Proving) {
             match begin(
-                Mechanism::Scram(HASH),
+                (&offer(), Mechanism::Scram(HASH)),
                 greeting.as_bytes(),
                 &self.0,
                 &self.1,
@@ -173,8 +154,16 @@ mod tests {
         }
 
         fn plain(&self, message: &str) -> Result<User, Refused> {
-            match begin(Mechanism::Plain, message.as_bytes(), &self.0, &self.1, &[0; 32])? {
-                Step::Check { name, password } => self.0.check_password(&self.1, &name, &password),
+            match begin(
+                (&offer(), Mechanism::Plain),
+                message.as_bytes(),
+                &self.0,
+                &self.1,
+                &[0; 32],
+            )? {
+                Step::Check { name, password } => {
+                    self.0.check_password(&offer(), &self.1, &name, &password)
+                }
                 _ => panic!("PLAIN has one message, with a password"),
             }
         }
@@ -223,6 +212,27 @@ mod tests {
                 assert_eq!(shown.salt, salt_at(2, &access, name).salt);
                 assert_ne!(shown.salt, salt_at(1, &access, "lorry").salt);
             }
+        }
+    }
+
+    #[test]
+    fn a_password_in_the_clear_counts_only_as_far_as_its_credential_does() {
+        let Node(accounts, mut access) = Node::with_truck();
+        let (hash, user) = (ScramHash::Sha256, "truck".to_owned());
+        let old = SaltedPassword::derive(hash, &Secret::new("steam"), b"salt", USUAL_ITERATIONS);
+        access.apply(&AccessChange::Credential { user, hash, credential: Some(old.credential()) });
+        let (plain, weak, strong) =
+            (Mechanism::Plain, Mechanism::Scram(hash), Mechanism::Scram(HASH));
+        for (own, others, expected) in [
+            ([plain, strong], weak, [false, true]),
+            ([plain, weak], strong, [true, false]),
+            ([weak, strong], plain, [true, true]),
+            ([plain, plain], strong, [false, true]),
+            ([plain, plain], plain, [false, false]),
+        ] {
+            let offer = Offer::new(&own.into(), &[others].into());
+            let check = |it| accounts.check_password(&offer, &access, "truck", &Secret::new(it));
+            assert_eq!(["steam", "diesel"].map(|it| check(it).is_ok()), expected, "{offer:?}");
         }
     }
 

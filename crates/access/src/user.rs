@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::metadata::{Access, AccessVersion, Credential};
+use hawser_model::metadata::{Access, AccessVersion, Acl, Credential, Permission};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     /// The name as ACLs and quotas give it, without the `User:` prefix.
     pub name: Arc<str>,
     pub proof: Proof,
-    /// A super user may do anything, whatever the ACLs say.
+    /// A super user may do anything, whatever the ACLs say. But see [`Self::is_unlimited`].
     pub is_super: bool,
 }
 
@@ -19,6 +19,8 @@ pub struct User {
 pub enum Proof {
     /// Its listener asks for nothing.
     Nothing,
+    /// The node itself asks, for somebody whose rights it has checked.
+    OwnNode,
     Certificate,
     /// An OAuth token.
     Token {
@@ -36,14 +38,31 @@ pub enum Proof {
 }
 
 impl User {
-    /// The user of every connection while authentication is off.
+    pub const ANONYMOUS: &str = "ANONYMOUS";
+
+    /// The user of every connection to a node that asks nobody for a login.
     pub fn anonymous() -> Self {
-        Self { name: "ANONYMOUS".into(), proof: Proof::Nothing, is_super: true }
+        Self { name: Self::ANONYMOUS.into(), proof: Proof::Nothing, is_super: true }
     }
 
-    /// Whether the node's configuration alone says who this is and what it may do.
+    /// Whether no ACL binds this user. They bind a stranger once the cluster has users or ACLs, even
+    /// at a node whose own settings ask for no login.
+    pub fn is_unlimited(&self, access: &Access) -> bool {
+        let is_open = || {
+            access.accounts().next().is_none()
+                && access.acls().all(|it| Self::admits_strangers(&it))
+        };
+        self.is_super && (self.proof != Proof::Nothing || is_open())
+    }
+
+    /// Such an ACL leaves an open cluster open. It keeps clients working when logins are turned on.
+    pub fn admits_strangers(acl: &Acl) -> bool {
+        acl.user == Self::ANONYMOUS && acl.rule.permission == Permission::Allow
+    }
+
+    /// Whether this user is served by a node whose metadata may be out of date.
     pub fn needs_no_metadata(&self) -> bool {
-        self.is_super && !matches!(self.proof, Proof::Password { .. })
+        self.is_super && !matches!(self.proof, Proof::Password { .. } | Proof::OwnNode)
     }
 
     /// Whether the password that this user logged in with has been changed or removed since.

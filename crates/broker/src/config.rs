@@ -47,8 +47,10 @@ impl Config {
 /// What the broker needs to know about how its clients are authenticated.
 #[derive(Clone, Debug, Default)]
 pub struct Security {
-    /// Whether clients are authenticated at all. If they are not, there are no ACLs.
+    /// Whether clients are authenticated at all.
     pub authenticates: bool,
+    /// No listener offers SCRAM, but one offers PLAIN, which cannot tell two passwords apart.
+    pub has_only_plain: bool,
     /// The user whose password is in the configuration.
     pub admin: Option<String>,
     /// These two are the main listener's.

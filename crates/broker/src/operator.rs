@@ -27,9 +27,9 @@ pub fn ask(
     request: Request,
     in_doubt: impl FnOnce(&View, ProducerId) -> Vec<TransactionInDoubt>,
 ) {
-    // A deleted topic's name is free only once the leases of silent brokers have run out.
-    let is_creation = matches!(request, Request::CreateTopics { .. });
-    let timeout = if is_creation { TIMEOUT + LEASE } else { TIMEOUT };
+    // A deleted topic's name is free, and a right is gone, only once the leases of silent brokers have run out.
+    let awaits_leases = matches!(request, Request::CreateTopics { .. }) || request.may_revoke();
+    let timeout = if awaits_leases { TIMEOUT + LEASE } else { TIMEOUT };
     let checked = authorize(&env.view.cluster, rights, &request)
         .and_then(|()| check_settings(env.view, &request));
     let reply = match (checked, request, env.controller.wait(env.view.now())) {
@@ -127,6 +127,8 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
         Request::Tier(_) => {
             Err(Rejection::new(ErrorCode::InvalidRequest, "only brokers report uploads"))
         }
+        // It changes nothing, and is answered once earlier changes are in force.
+        Request::ChangeAccess(it) if it.is_empty() => rights.demand(Alter, Resource::Cluster),
         Request::ChangeAccess(_) => {
             let advice = "users and ACLs are changed through Kafka's requests only";
             Err(Rejection::new(ErrorCode::InvalidRequest, advice))

@@ -63,7 +63,7 @@ struct Answer {
     to: NodeId,
     id: AskId,
     reply: Reply,
-    changes_access: bool,
+    may_revoke: bool,
     must_count: bool,
 }
 
@@ -103,7 +103,7 @@ impl Active {
             uncommitted_registrations: BTreeMap::new(),
             decided: Vec::new(),
             held: VecDeque::new(),
-            leases: Leases::new(since, image.cluster.position.index),
+            leases: Leases::new(since, &image.cluster),
             counting: Counting::new(image.cluster.position.index),
             uncounted: BTreeMap::new(),
             refusals: Refusals::default(),
@@ -159,12 +159,12 @@ impl Active {
                 if must_count(&request) && !can_count(&quorum.image().cluster) => {}
             FromBroker::Ask { id, request, .. } if self.is_repeat(id, &request) => {
                 let reply = self.state_machine.pending().notes().reply(id);
-                let changes_access = matches!(request, Request::ChangeAccess(_));
+                let may_revoke = request.may_revoke();
                 self.decided.extend(reply.map(|reply| Answer {
                     to: from,
                     id,
                     reply,
-                    changes_access,
+                    may_revoke,
                     must_count: must_count(&request),
                 }));
             }
@@ -223,7 +223,7 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
-        let changes_access = matches!(request, Request::ChangeAccess(_));
+        let may_revoke = request.may_revoke();
         let must_count = must_count(&request);
         let mut reply = match request {
             Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),
@@ -232,7 +232,7 @@ impl Active {
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
-        self.decided.push(Answer { to: from, id, reply, changes_access, must_count });
+        self.decided.push(Answer { to: from, id, reply, may_revoke, must_count });
     }
 
     fn describe(&self, now: Instant, quorum: &Quorum) -> ActiveController {
@@ -407,12 +407,13 @@ impl Active {
             }
         }
         self.counting.advance(&image.cluster);
+        self.leases.follow(&image.cluster);
         let (position, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
         for (id, (_, answer)) in self.uncounted.extract_if(.., |_, it| self.counting.counts(it.0)) {
-            let Answer { to, reply, changes_access, .. } = answer;
+            let Answer { to, reply, may_revoke, .. } = answer;
             let answer = FromController::Answer { id, position, reply, metadata_log_id };
-            match changes_access {
-                true => self.leases.hold(now, id, position.index, Effect::tell(to, answer)),
+            match may_revoke {
+                true => self.leases.hold(now, id, Effect::tell(to, answer)),
                 false => out.push(Effect::tell(to, answer)),
             }
         }

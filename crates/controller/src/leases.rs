@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{AccessVersion, Cluster};
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::control::{AskId, FromBroker, LEASE};
 
@@ -33,6 +33,8 @@ pub struct Leases {
     /// The later ones.
     unconfirmed: VecDeque<u64>,
     last_awaited: u64,
+    /// The committed users and ACLs, and an index of the log that has them.
+    access: (AccessVersion, u64),
     answers: BTreeMap<AskId, HeldAnswer>,
     contacts: BTreeMap<NodeId, Contact>,
     /// Stands for each broker that this controller has not heard since it took over.
@@ -53,12 +55,32 @@ struct Contact {
 }
 
 impl Leases {
-    /// `inherited` is the index of the last change that earlier controllers made.
-    pub fn new(now: Instant, inherited: u64) -> Self {
-        let unheard = Contact { heard_at: now, steady_since: now };
-        let (in_force, confirmed, answers, contacts) = Default::default();
-        let (unconfirmed, last_awaited) = ([inherited].into(), inherited);
-        Self { in_force, confirmed, unconfirmed, last_awaited, answers, contacts, unheard }
+    /// `inherited` has every change that earlier controllers made.
+    pub fn new(now: Instant, inherited: &Cluster) -> Self {
+        let (unheard, index) =
+            (Contact { heard_at: now, steady_since: now }, inherited.position.index);
+        let (in_force, confirmed, access, answers, contacts) = Default::default();
+        let (unconfirmed, last_awaited) = ([index].into(), index);
+        let mut leases = Self {
+            in_force,
+            confirmed,
+            unconfirmed,
+            last_awaited,
+            access,
+            answers,
+            contacts,
+            unheard,
+        };
+        leases.follow(inherited);
+        leases
+    }
+
+    /// Notices a change of users or ACLs in the committed metadata, whatever has made it.
+    pub fn follow(&mut self, cluster: &Cluster) {
+        if self.access.0 != cluster.access().version() {
+            self.access = (cluster.access().version(), cluster.position.index);
+            self.await_index(cluster.position.index);
+        }
     }
 
     pub fn in_force(&self) -> u64 {
@@ -73,9 +95,10 @@ impl Leases {
         }
     }
 
-    /// The answer leaves once `index` is in force.
-    pub fn hold(&mut self, now: Instant, id: AskId, index: u64, answer: Effect) {
-        self.await_index(index);
+    /// The answer leaves once the committed users and ACLs are in force. So it also waits for an earlier
+    /// try of its request, which has left nothing to do.
+    pub fn hold(&mut self, now: Instant, id: AskId, answer: Effect) {
+        let index = self.access.1;
         self.answers.entry(id).or_insert(HeldAnswer { index, since: now, answer });
     }
 

@@ -1,47 +1,56 @@
-//! Authenticates users, for both the Kafka port and the HTTP port. It exists only if authentication
-//! is on.
+//! Authenticates users, for both the Kafka port and the HTTP port.
 //!
 //! # Invariant
 //!
-//! The authenticator has the latest users and ACLs that this node knows of. A client's password is never
+//! No password is called wrong, and no right is granted, by users and ACLs that may be out of date.
+//! A client's password is never
 //! hashed on a thread that serves connections, nor on more than a few cores at once. No client
 //! learns whether its password was right before the [`LoginThrottle`] allows it.
 
+mod barrier;
 pub mod jwks;
+mod lease;
 mod throttle;
 pub mod tokens;
 
 use std::fmt::Display;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
-use hawser_access::{Accounts, Proof, Refused, Rights, Secret, User};
-use hawser_model::metadata::{Access, AccessVersion, Cluster};
-use hawser_protocol::peer::control::LEASE;
-use parking_lot::{Mutex, RwLock};
+use hawser_access::{Accounts, Offer, Proof, Refused, Rights, Secret, User};
+use hawser_model::Now;
+use hawser_model::metadata::{Access, AccessVersion, Cluster, ClusterSecret};
+use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use self::barrier::Barrier;
 use self::jwks::Jwks;
+use self::lease::LeaseWord;
 use self::throttle::LoginThrottle;
 pub use self::tokens::BadToken;
 use crate::config::{Config, OAuth};
 use crate::metrics::Metrics;
+use crate::peers::Peers;
 use crate::{secrets, threads};
 
 /// How long a failed login waits for its answer, as in Kafka. It slows a client that retries at
 /// once.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 const MAX_HASHING_THREADS: usize = 4;
+/// How long a client waits for this node to become sure of its metadata. It covers a failover of the
+/// controller.
+const PATIENCE: Duration = Duration::from_millis(2500);
 
 pub struct Authenticator {
     known: RwLock<Known>,
     issuer: Option<(Arc<OAuth>, Jwks)>,
-    /// When this node last knew its users and ACLs to be in force.
-    vouched_at: Mutex<Option<Instant>>,
+    lease: LeaseWord,
+    /// It takes the place of the lease on a node without a broker.
+    barrier: Option<Barrier>,
     throttle: LoginThrottle,
     hashing_turns: Arc<Semaphore>,
     hashers: Handle,
@@ -52,18 +61,41 @@ pub struct Authenticator {
 struct Known {
     accounts: Arc<Accounts>,
     access: Access,
-    has_cluster_secret: bool,
+    secret: Option<ClusterSecret>,
+}
+
+/// Who tries to log in, and where.
+#[derive(Clone, Copy)]
+pub struct Caller<'a> {
+    pub address: IpAddr,
+    pub offer: &'a Offer,
+    /// It gives up for good if a login is broken off. So a password that was right when this node last
+    /// knew is let through, and the connection is closed at its first request.
+    pub needs_an_answer: bool,
+}
+
+/// Why a password has not let its client in.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NoLogin {
+    Wrong,
+    /// This node may have missed a change of the password. The client is to try another node.
+    Undecided,
+}
+
+/// Why a user may make no request.
+pub enum NoRights {
+    Revoked,
+    Undecided,
 }
 
 impl Authenticator {
+    /// A node without a broker gives its `peers`.
     pub fn start(
         config: &Config,
+        peers: Option<Arc<Peers>>,
         hashers: Handle,
         metrics: Arc<Metrics>,
-    ) -> Result<Option<Arc<Self>>> {
-        if !config.authenticates_clients() {
-            return Ok(None);
-        }
+    ) -> Result<Arc<Self>> {
         let security = &config.security;
         let mut accounts = Accounts::new(security.super_users.0.clone(), rand::random());
         if let Some(path) = &security.admin_password_file {
@@ -76,12 +108,13 @@ impl Authenticator {
             .as_ref()
             .map(|url| Jwks::start(url, &config.oauth, Arc::clone(&metrics)));
         let issuer = jwks.transpose()?.map(|jwks| (Arc::new(config.oauth.clone()), jwks));
-        Ok(Some(Self::new(accounts, issuer, hashers, metrics)))
+        Ok(Self::new(accounts, issuer, peers.map(Barrier::new), hashers, metrics))
     }
 
     fn new(
         accounts: Accounts,
         issuer: Option<(Arc<OAuth>, Jwks)>,
+        barrier: Option<Barrier>,
         hashers: Handle,
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
@@ -89,10 +122,11 @@ impl Authenticator {
             known: RwLock::new(Known {
                 accounts: Arc::new(accounts),
                 access: Access::default(),
-                has_cluster_secret: false,
+                secret: None,
             }),
             issuer,
-            vouched_at: Mutex::default(),
+            lease: LeaseWord::default(),
+            barrier,
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
@@ -100,38 +134,52 @@ impl Authenticator {
         })
     }
 
-    /// Takes over the users and ACLs if they are newer than the known ones. Both the broker and the
-    /// controller call this after each step.
+    /// Takes over the users and ACLs, even if a recovery has left them with a lower version. The broker
+    /// calls this after each step or, on a node without one, the controller does.
     pub fn learn(&self, cluster: &Cluster) {
         let (access, secret) = (cluster.access(), cluster.secret());
-        let is_news = |known: &Known| {
-            (access.version(), secret.is_some())
-                > (known.access.version(), known.has_cluster_secret)
-        };
-        if !is_news(&self.known.read()) {
-            return;
+        let is_same = |it: &Known| it.access.is_clone_of(access) && it.secret.as_ref() == secret;
+        if !is_same(&self.known.read()) {
+            let accounts = Arc::clone(&self.known.read().accounts);
+            let accounts = Arc::new(accounts.following(secret, access));
+            *self.known.write() =
+                Known { accounts, access: access.clone(), secret: secret.copied() };
         }
-        let accounts = Arc::clone(&self.known.read().accounts);
-        let accounts = Arc::new(accounts.following(secret, access));
-        let mut known = self.known.write();
-        if is_news(&known) {
-            *known =
-                Known { accounts, access: access.clone(), has_cluster_secret: secret.is_some() };
+        if let Some(barrier) = &self.barrier {
+            barrier.note_applied(cluster.metadata_log_id(), cluster.position);
         }
     }
 
-    /// The broker says after each step whether it has its lease. On a node without one, the
-    /// controller vouches for as long as it is part of a working quorum.
-    pub fn vouch(&self, has_lease: bool) {
-        *self.vouched_at.lock() = has_lease.then(Instant::now);
+    /// The broker says after each step whether it had metadata and its lease at `now`.
+    pub fn vouch(&self, now: Now, has_lease: bool) {
+        self.lease.give(now, has_lease);
     }
 
-    /// Whether this user may have lost a right without this node's knowing.
-    pub fn doubts(&self, user: &User) -> bool {
-        !user.needs_no_metadata() && self.vouched_at.lock().is_none_or(|at| at.elapsed() >= LEASE)
+    /// Whether this node knows of every change of users and ACLs that has been acknowledged.
+    async fn is_up_to_date(&self) -> bool {
+        match &self.barrier {
+            Some(barrier) => Box::pin(barrier.pass()).await,
+            None => self.lease.is_held().await,
+        }
     }
 
-    /// `None` if the user's login has been revoked.
+    /// Whether a verdict on this user's password can be relied on. Fails if there is to be no verdict.
+    async fn can_judge(&self, caller: Caller<'_>, name: &str) -> Result<bool, NoLogin> {
+        let is_admin = self.known.read().accounts.is_admin(name);
+        let is_sure = is_admin || self.is_up_to_date().await;
+        (is_sure || caller.needs_an_answer).then_some(is_sure).ok_or(NoLogin::Undecided)
+    }
+
+    /// The rights that a request which has arrived by now is served under.
+    pub async fn current_rights(&self, user: &User, host: IpAddr) -> Result<Rights, NoRights> {
+        let is_exempt = user.needs_no_metadata() && user.is_unlimited(&self.known.read().access);
+        if !is_exempt && !self.is_up_to_date().await {
+            return Err(NoRights::Undecided);
+        }
+        self.rights(user, host).ok_or(NoRights::Revoked)
+    }
+
+    /// As far as this node knows. `None` if the user's login has been revoked.
     pub fn rights(&self, user: &User, host: IpAddr) -> Option<Rights> {
         Rights::of(user, host, &self.known.read().access)
     }
@@ -145,46 +193,52 @@ impl Authenticator {
         self.known.read().accounts.certified(certificate)
     }
 
-    /// Takes a client's first message. `None` if it is malformed.
+    /// Takes a client's first message.
     pub async fn begin_login(
         &self,
-        client: IpAddr,
+        caller: Caller<'_>,
         mechanism: Mechanism,
         message: &[u8],
-    ) -> Option<Step> {
+    ) -> Result<Step, NoLogin> {
+        if let Some(name) = sasl::challenged_user(mechanism, message) {
+            self.can_judge(caller, &name).await?;
+        }
         let Known { accounts, access, .. } = self.known.read().clone();
-        let step = sasl::begin(mechanism, message, &accounts, &access, &rand::random());
-        self.note_outcome(client, step).await.ok()
+        let chosen = (caller.offer, mechanism);
+        let step = sasl::begin(chosen, message, &accounts, &access, &rand::random());
+        self.note_outcome(caller.address, step).await.or(Err(NoLogin::Wrong))
     }
 
     /// Verifies a SCRAM client's proof. Returns the user, and the final message to send to the
     /// client.
     pub async fn finish_login(
         &self,
-        client: IpAddr,
+        caller: Caller<'_>,
         proving: Proving,
         message: &[u8],
-    ) -> Option<(User, String)> {
+    ) -> Result<(User, String), NoLogin> {
         let name = proving.name.clone();
+        let is_sure = self.can_judge(caller, &name).await?;
         let verdict = proving.finish(message, &self.known.read().access);
-        self.release_verdict(client, &name, verdict).await
+        self.release_verdict(caller.address, &name, verdict, is_sure).await
     }
 
     /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
     /// thread costs no hashing.
     pub async fn check_password(
         self: &Arc<Self>,
-        client: IpAddr,
+        caller: Caller<'_>,
         name: String,
         password: Secret,
-    ) -> Option<User> {
-        let this = Arc::clone(self);
+    ) -> Result<User, NoLogin> {
+        let is_sure = self.can_judge(caller, &name).await?;
+        let (this, offer) = (Arc::clone(self), caller.offer.clone());
         let check = move || {
             let Known { accounts, access, .. } = this.known.read().clone();
-            (accounts.check_password(&access, &name, &password), name)
+            (accounts.check_password(&offer, &access, &name, &password), name)
         };
-        let (verdict, name) = self.in_turn(check).await?;
-        self.release_verdict(client, &name, verdict).await
+        let (verdict, name) = self.in_turn(check).await.ok_or(NoLogin::Undecided)?;
+        self.release_verdict(caller.address, &name, verdict, is_sure).await
     }
 
     /// Checks an OAuth token, whose user must be `named` if that is given.
@@ -225,9 +279,13 @@ impl Authenticator {
         client: IpAddr,
         name: &str,
         verdict: Result<T, Refused>,
-    ) -> Option<T> {
+        is_sure: bool,
+    ) -> Result<T, NoLogin> {
         self.throttle.await_turn(client, name, verdict.is_ok()).await;
-        self.note_outcome(client, verdict).await.ok()
+        match is_sure {
+            true => self.note_outcome(client, verdict).await.or(Err(NoLogin::Wrong)),
+            false => verdict.or(Err(NoLogin::Undecided)),
+        }
     }
 
     /// Logs and delays a refusal, and returns when the client may be told the outcome.
@@ -251,6 +309,41 @@ impl Authenticator {
     pub fn with_admin(password: &Secret) -> Arc<Self> {
         let password = Secret::new(password.expose());
         let accounts = Accounts::new(Default::default(), [0; 16]).with_admin("admin", password);
-        Self::new(accounts, None, Handle::current(), Arc::default())
+        Self::new(accounts, None, None, Handle::current(), Arc::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use hawser_model::metadata::{AccessChange, Credential, Record, ScramHash};
+
+    use super::*;
+
+    fn history_with(users: &[&str]) -> Cluster {
+        let mut cluster = Cluster::default();
+        for &user in users {
+            let (salt, stored_key, server_key) = Default::default();
+            let credential =
+                Credential { salt, iterations: NonZeroU32::MIN, stored_key, server_key };
+            let (user, hash, credential) = (user.into(), ScramHash::Sha512, Some(credential));
+            cluster
+                .apply(&Record::Access(AccessChange::Credential { user, hash, credential }.into()));
+        }
+        cluster
+    }
+
+    #[tokio::test]
+    async fn the_users_of_a_dropped_history_go_with_it_however_many_changes_it_had() {
+        for dropped in [&["leaver"][..], &["ann", "bob", "leaver"]] {
+            let node = Authenticator::with_admin(&Secret::new("root"));
+            node.learn(&history_with(dropped));
+
+            node.learn(&history_with(&["truck"]));
+
+            let access = node.known.read().access.clone();
+            assert_eq!(Vec::from_iter(access.accounts().map(|it| it.0)), ["truck"]);
+        }
     }
 }

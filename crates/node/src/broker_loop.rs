@@ -37,11 +37,11 @@ pub struct BrokerLoop {
     pub inspector: Inspector<Broker>,
     pub disks: Arc<Disks>,
     pub peers: Arc<Peers>,
-    pub authenticator: Option<Arc<Authenticator>>,
+    pub authenticator: Arc<Authenticator>,
     /// Notified when the broker is ready to accept clients.
     pub ready: Arc<Notify>,
     /// Notified when the command line must get through before that.
-    pub awaits_operator: Arc<Notify>,
+    pub awaits_operator: Option<Arc<Notify>>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -72,10 +72,9 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
-            if let Some(authenticator) = &self.authenticator {
-                authenticator.learn(broker.cluster());
-                authenticator.vouch(broker.has_lease());
-            }
+            self.authenticator.learn(broker.cluster());
+            let has_metadata = broker.cluster().metadata_log_id().is_some();
+            self.authenticator.vouch(now, has_metadata && broker.has_lease());
             self.answers.learn_key(broker.cluster());
             self.tiering.learn(broker.cluster());
             if let Some(values) = configs.news(broker.cluster()) {
@@ -120,9 +119,7 @@ impl BrokerLoop {
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),
-            // Without the metadata, a user's login would be refused, which is fatal to most clients.
-            Effect::AwaitsOperator if self.authenticator.is_some() => {}
-            Effect::AwaitsOperator => self.awaits_operator.notify_one(),
+            Effect::AwaitsOperator => self.awaits_operator.iter().for_each(|it| it.notify_one()),
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
         }

@@ -43,7 +43,7 @@ pub struct ControllerLoop {
     pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
     pub helpers: Handle,
-    pub authenticator: Option<Arc<Authenticator>>,
+    pub authenticator: Arc<Authenticator>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -131,14 +131,7 @@ impl ControllerLoop {
             if !is_broker {
                 self.lifecycle.set_impaired(controller.is_stalled());
                 configs.news(controller.cluster()).inspect(|it| crate::log::follow(it));
-            }
-            // Until the controller has caught up, its metadata may still let in a user who has
-            // since been deleted.
-            if let Some(authenticator) = self.authenticator.as_ref().filter(|_| has_caught_up) {
-                authenticator.learn(controller.cluster());
-                if !is_broker && controller.has_caught_up() {
-                    authenticator.vouch(true);
-                }
+                self.authenticator.learn(controller.cluster());
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

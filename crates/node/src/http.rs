@@ -70,6 +70,11 @@ fn forbid(why: impl Into<String>) -> Refusal {
     (StatusCode::FORBIDDEN, why.into())
 }
 
+fn out_of_touch() -> Refusal {
+    let why = "this node is out of touch with the cluster, so it serves only the admin";
+    (StatusCode::SERVICE_UNAVAILABLE, why.to_owned())
+}
+
 impl Http {
     /// Every POST must have a JSON body, which a browser does not send across origins without our
     /// consent.

@@ -5,13 +5,11 @@
 //! A connection gets in only by a kind of login that its own listener offers, whether it speaks Kafka's
 //! protocol or, as the command line also does, HTTP.
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use hawser_access::User;
-use hawser_access::sasl::Mechanism;
+use hawser_access::{Offer, User};
 use hawser_broker::ListenerId;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::JoinSet;
@@ -25,8 +23,7 @@ use crate::tls::Tls;
 pub struct Listener {
     pub id: ListenerId,
     pub tls: Option<Arc<Tls>>,
-    /// Empty if only certificates are accepted, or nothing is asked for.
-    pub mechanisms: BTreeSet<Mechanism>,
+    pub offer: Offer,
     /// Who every client is, if nothing is asked for.
     pub anonymous: Option<User>,
     /// Starts the task that serves a visit. It is set once the HTTP interface has started.
@@ -45,7 +42,7 @@ pub struct Visit {
 impl Listener {
     /// The main one comes first. A node without a broker has only that, for its HTTP port.
     pub fn all(config: &Config, metrics: &Metrics) -> Result<Vec<Arc<Self>>> {
-        let is_super = config.security.allow_unauthenticated || !config.authenticates_clients();
+        let is_super = !config.authenticates_clients();
         let used = config
             .client_listeners()
             .filter(|it| it.name.is_none() || config.has_role(Role::Broker));
@@ -53,7 +50,7 @@ impl Listener {
             Ok(Arc::new(Self {
                 id: ListenerId(id),
                 tls: Tls::start(config, settings, metrics)?,
-                mechanisms: settings.sasl.clone(),
+                offer: Offer::new(settings.sasl, &config.mechanisms()),
                 anonymous: (!settings.authenticates())
                     .then(|| User { is_super, ..User::anonymous() }),
                 http: OnceLock::new(),
@@ -70,9 +67,8 @@ impl Listener {
     }
 
     pub fn with_scram() -> Self {
-        Self {
-            mechanisms: hawser_model::metadata::ScramHash::ALL.map(Mechanism::Scram).into(),
-            ..Self::default()
-        }
+        let scram =
+            hawser_model::metadata::ScramHash::ALL.map(hawser_access::sasl::Mechanism::Scram);
+        Self { offer: Offer::new(&scram.into(), &scram.into()), ..Self::default() }
     }
 }

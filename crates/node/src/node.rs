@@ -75,7 +75,7 @@ struct Node<'a> {
     peers: Arc<Peers>,
     /// The main one comes first.
     listeners: Vec<Arc<Listener>>,
-    authenticator: Option<Arc<Authenticator>>,
+    authenticator: Arc<Authenticator>,
     helpers: Handle,
     tiering: Tiering,
     lifecycle: Lifecycle,
@@ -110,6 +110,7 @@ impl<'a> Node<'a> {
             broker: config.has_role(Role::Broker).then(Mailbox::new),
             controller: config.has_role(Role::Controller).then(Mailbox::new),
             status_query: Mailbox::new(),
+            answer: Default::default(),
         };
         let machines = Machines {
             broker: roles.broker.is_some().then(Inspector::new),
@@ -138,6 +139,15 @@ impl<'a> Node<'a> {
         let store = || {
             ControllerStore::new(config, owner.clone(), Arc::clone(&folders), roles.broker.clone())
         };
+        let peers = Peers::new(
+            config,
+            roles.clone(),
+            links,
+            listeners[0].tls.clone(),
+            secrets::node_secret(config)?,
+            Arc::clone(&metrics),
+        );
+        let to_ask = roles.broker.is_none().then(|| Arc::clone(&peers));
         Ok(Self {
             config,
             tiering: Tiering::start(config, Arc::clone(&metrics))?,
@@ -145,15 +155,13 @@ impl<'a> Node<'a> {
             owner,
             folders,
             boot: Nonce::new(rand::random()),
-            peers: Peers::new(
+            authenticator: Authenticator::start(
                 config,
-                roles.clone(),
-                links,
-                listeners[0].tls.clone(),
-                secrets::node_secret(config)?,
+                to_ask,
+                helpers.clone(),
                 Arc::clone(&metrics),
-            ),
-            authenticator: Authenticator::start(config, helpers.clone(), Arc::clone(&metrics))?,
+            )?,
+            peers,
             lifecycle: Lifecycle::new(config),
             helpers,
             roles,

@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use hawser_access::NodeSecret;
 use hawser_model::metadata::{Address, Controller};
 use hawser_model::{Map, NodeId, Nonce};
+use hawser_protocol::peer::control::FromController;
 use hawser_protocol::peer::{Channel, Hello, Message, status_query};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -43,6 +44,8 @@ pub struct Roles {
     pub broker: Option<Mailbox<hawser_broker::Event>>,
     pub controller: Option<Mailbox<hawser_controller::Event>>,
     pub status_query: Mailbox<(NodeId, status_query::Message)>,
+    /// On a node without a broker, the active controller's last answer.
+    pub answer: watch::Sender<Option<FromController>>,
 }
 
 /// Where each channel's links run.
@@ -151,6 +154,10 @@ impl Peers {
                  it; give this one another id, or stop the other first"
             )));
         }
+    }
+
+    pub fn answers(&self) -> watch::Receiver<Option<FromController>> {
+        self.roles.answer.subscribe()
     }
 
     pub fn controllers(&self) -> Vec<NodeId> {
@@ -270,6 +277,9 @@ impl Roles {
             }
             (false, _, Some(broker)) => {
                 broker.send(hawser_broker::Event::Message { from, message })
+            }
+            _ if let Message::ToBroker(answer @ FromController::Answer { .. }) = message => {
+                self.answer.send_replace(Some(answer));
             }
             _ => tracing::debug!(%from, "a message came for a role that this node lacks"),
         }

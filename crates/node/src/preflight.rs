@@ -29,7 +29,7 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 pub fn check(config: &Config) -> Result<()> {
     Listener::all(config, &Default::default())?;
     secrets::node_secret(config)?;
-    Authenticator::start(config, threads::spawn_pool("helper", 1)?, Arc::default())?;
+    Authenticator::start(config, None, threads::spawn_pool("helper", 1)?, Arc::default())?;
     for (setting, address) in config.ports() {
         Port::check(address, &setting)?;
     }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use hawser_access::sasl::{self, Mechanism, Step};
 use hawser_access::scram::Client;
-use hawser_access::{Accounts, Secret, http};
+use hawser_access::{Accounts, Offer, Secret, http};
 use hawser_model::metadata::{Access, ScramHash};
 
 use crate::{MIB, Target, join, split};
@@ -32,7 +32,8 @@ fn run(input: &[u8]) {
 }
 
 fn begin(mechanism: Mechanism, message: &[u8]) -> Option<Step> {
-    sasl::begin(mechanism, message, &ACCOUNTS, &Access::default(), &[1; 32]).ok()
+    let offer = Offer::new(&[mechanism].into(), &[].into());
+    sasl::begin((&offer, mechanism), message, &ACCOUNTS, &Access::default(), &[1; 32]).ok()
 }
 
 fn seeds() -> Vec<Vec<u8>> {

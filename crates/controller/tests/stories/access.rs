@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use hawser_controller::Settings;
 use hawser_model::metadata::{AccessChange, Credential, ScramHash};
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::admin::{MirrorChange, Request};
 use hawser_protocol::peer::control::LEASE;
 
 use crate::quorum::cut_apart;
@@ -110,4 +110,19 @@ fn no_controller_says_that_a_password_is_changed_while_most_brokers_refuse_conne
 
     world.start(A);
     assert!(changes_password(&mut world, 15));
+}
+
+/// The first try has removed the mirror, and the rights that it had copied.
+#[test]
+fn a_mirrors_deletion_is_answered_only_once_the_last_change_of_rights_is_in_force() {
+    let mut world = World::with_brokers(3);
+    world.run_for(seconds(20));
+    let (deletion, cut_at) = (Request::Mirror("old".into(), MirrorChange::Delete), world.now);
+    world.unplug(A);
+    assert!(world.try_ask(deletion.clone(), seconds(1)).is_some(), "no right has changed");
+    assert!(!changes_password(&mut world, 1));
+
+    assert!(world.try_ask(deletion, seconds(13)).is_some());
+
+    assert!(world.now - cut_at > LEASE + seconds(1));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use hawser_model::metadata::{Acl, Matching, Operation, Pattern, Permission, ResourceKind, Rule};
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::delete_acls_request::DeleteAclsFilter;
@@ -120,7 +120,7 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
     let user = match command {
         Command::List { name } => name,
         Command::Add(it) => add(&brokers, &it.acls()).map(|()| Some(it.name))?,
-        Command::Remove(it) => remove(&brokers, &it.acls()).map(|()| Some(it.name))?,
+        Command::Remove(it) => remove(&target, &brokers, &it.acls()).map(|()| Some(it.name))?,
     };
     let mut acls = list(&brokers)?;
     if let Some(user) = user {
@@ -169,9 +169,11 @@ fn add(brokers: &Brokers, acls: &BTreeSet<Acl>) -> Result<()> {
 }
 
 /// A mistyped name must not pass for a right that was revoked.
-fn remove(brokers: &Brokers, acls: &BTreeSet<Acl>) -> Result<()> {
-    let missing = Vec::from_iter(acls.difference(&list(brokers)?).cloned());
-    ensure!(missing.is_empty(), "nothing was removed, since there is no ACL to {}", missing[0]);
+fn remove(target: &Target, brokers: &Brokers, acls: &BTreeSet<Acl>) -> Result<()> {
+    if let Some(missing) = acls.difference(&list(brokers)?).next() {
+        target.await_revocations()?;
+        bail!("nothing was removed, since there is no ACL to {missing}");
+    }
     let filters = acls.iter().map(on_the_wire).map(|acl| {
         DeleteAclsFilter::default()
             .with_resource_type_filter(acl.resource_type)

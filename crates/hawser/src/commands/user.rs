@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, Read};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hawser_access::Secret;
 use hawser_access::sasl::Mechanism;
 use hawser_access::scram::{SaltedPassword, USUAL_ITERATIONS};
@@ -65,7 +65,10 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }
         Command::Delete { name } => {
             let user = list(&brokers)?.into_iter().find(|user| user.name == name);
-            let user = user.with_context(|| format!("there is no user {name:?}"))?;
+            let Some(user) = user else {
+                target.await_revocations()?;
+                bail!("there is no user {name:?}");
+            };
             let deletion = ScramCredentialDeletion::default().with_name(user.name.into());
             let deletions = user.hashes.iter().map(|&it| deletion.clone().with_mechanism(it as i8));
             alter(&brokers, &change.with_deletions(deletions.collect()))?;

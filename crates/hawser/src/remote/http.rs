@@ -130,11 +130,14 @@ impl Client {
         let client = scram::Client::new(hash, user, &rand::random());
         let greeting = http::scram_header(hash, &client.greeting());
         let request = self.agent.get(url).header(AUTHORIZATION, greeting);
-        let (head, _) = self.read(request.call())?;
+        let ((head, text), address) = (self.read(request.call())?, &self.address);
+        ensure!(head.status != StatusCode::SERVICE_UNAVAILABLE, "{address} says: {}", text.trim());
         let Some(challenge) = header(&head, WWW_AUTHENTICATE) else { return Ok(None) };
-        let (proof, expected_proof) = http::parse_scram_header(challenge)
-            .and_then(|(_, challenge)| client.prove(&challenge, password))
-            .with_context(|| format!("{} sent no valid SCRAM challenge", self.address))?;
+        let (_, challenge) = http::parse_scram_header(challenge)
+            .with_context(|| format!("{address} sent no valid SCRAM challenge: {}", text.trim()))?;
+        let (proof, expected_proof) = client
+            .prove(&challenge, password)
+            .with_context(|| format!("{address} sent no valid SCRAM challenge"))?;
         let authorization = http::scram_header(hash, &proof);
         Ok(Some(Signature { authorization, expected_proof: Some(expected_proof) }))
     }

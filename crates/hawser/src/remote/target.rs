@@ -213,6 +213,13 @@ impl Target {
         }
     }
 
+    /// Returns once no node goes by earlier users or ACLs. A command that finds nothing left to take
+    /// away calls it before it says so, since it may be repeating one that was interrupted.
+    pub fn await_revocations(&self) -> Result<()> {
+        let answer = self.ask(&Request::ChangeAccess(Vec::new()));
+        answer.map(drop).context("cannot tell whether every broker has heard of earlier changes")
+    }
+
     pub fn http(&self, address: &str) -> Result<http::Client> {
         http::Client::logging_in(address, &self.login)
     }

@@ -3,13 +3,16 @@
 mod audit;
 mod changes;
 mod commands;
+mod doors;
 mod every_request;
 mod http;
 mod in_doubt;
 mod listings;
+mod out_of_touch;
 mod producers;
 mod secrecy;
 mod stock_clients;
+mod strangers;
 mod walk;
 
 use std::fs;
@@ -85,12 +88,16 @@ pub struct Locked {
 
 impl Locked {
     pub fn start(shape: Builder) -> Result<Self> {
+        Self::offering("SCRAM-SHA-256,SCRAM-SHA-512,PLAIN", shape)
+    }
+
+    fn offering(mechanisms: &str, shape: Builder) -> Result<Self> {
         let secrets = tempfile::tempdir()?;
         let [admin, nodes] = ["admin", "nodes"].map(|name| secrets.path().join(name));
         fs::write(&admin, password("admin") + "\n")?;
         fs::write(&nodes, password("every-node-of-the-cluster"))?;
         let shape = shape
-            .set("security.sasl", "SCRAM-SHA-256,SCRAM-SHA-512,PLAIN")
+            .set("security.sasl", mechanisms)
             .set("security.admin_password_file", admin.display())
             .set("security.node_secret_file", nodes.display())
             .set("process.log_level", "trace");
@@ -144,15 +151,15 @@ impl Connection {
     }
 
     fn set_password(&mut self, user: &str, password: &str) -> Result<()> {
-        let salted = SaltedPassword::derive(
-            ScramHash::Sha512,
-            &Secret::new(password),
-            b"salt",
-            USUAL_ITERATIONS,
-        );
+        self.set_credential(user, ScramHash::Sha512, password)
+    }
+
+    fn set_credential(&mut self, user: &str, hash: ScramHash, password: &str) -> Result<()> {
+        let salted =
+            SaltedPassword::derive(hash, &Secret::new(password), b"salt", USUAL_ITERATIONS);
         let credential = ScramCredentialUpsertion::default()
             .with_name(name(user))
-            .with_mechanism(ScramHash::Sha512 as i8)
+            .with_mechanism(hash as i8)
             .with_iterations(USUAL_ITERATIONS.get() as i32)
             .with_salt("salt".into())
             .with_salted_password(salted.expose().to_vec().into());
@@ -162,9 +169,12 @@ impl Connection {
     }
 
     fn delete_user(&mut self, user: &str) -> Result<()> {
-        let credential = ScramCredentialDeletion::default()
-            .with_name(name(user))
-            .with_mechanism(ScramHash::Sha512 as i8);
+        self.delete_credential(user, ScramHash::Sha512)
+    }
+
+    fn delete_credential(&mut self, user: &str, hash: ScramHash) -> Result<()> {
+        let credential =
+            ScramCredentialDeletion::default().with_name(name(user)).with_mechanism(hash as i8);
         self.alter_users(
             &AlterUserScramCredentialsRequest::default().with_deletions(vec![credential]),
         )

@@ -153,6 +153,14 @@ impl Access {
         self.version
     }
 
+    /// Whether neither has changed since one was cloned from the other. Equal versions do not show
+    /// that, since two histories of the metadata count to the same numbers.
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        self.version == other.version
+            && self.accounts.ptr_eq(&other.accounts)
+            && self.grants.ptr_eq(&other.grants)
+    }
+
     pub fn account(&self, user: &str) -> Option<&Account> {
         self.accounts.get(user)
     }

@@ -14,14 +14,14 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_access::sasl::{Mechanism, Step};
 use hawser_access::{Proof, User};
-use hawser_broker::Greeting;
+use hawser_broker::{Greeting, minds_a_broken_login};
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::frames::begins_http;
-use crate::authenticator::{Authenticator, BadToken};
+use crate::authenticator::{Authenticator, BadToken, Caller, NoLogin};
 use crate::listener::Listener;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -119,31 +119,36 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         }
         let mut message = self.receive().await?;
         let (authenticator, client) = (self.authenticator, self.client);
-        let outcome = match authenticator.begin_login(client, mechanism, &message.bytes).await {
-            Some(Step::Challenge(challenge, proving)) => {
+        let version = message.header.as_ref().map(|it| it.version);
+        let needs_an_answer =
+            version.is_some_and(|it| minds_a_broken_login(self.software.as_ref(), it));
+        let caller = Caller { address: client, offer: &self.listener.offer, needs_an_answer };
+        let outcome = match authenticator.begin_login(caller, mechanism, &message.bytes).await {
+            Ok(Step::Challenge(challenge, proving)) => {
                 self.reply(&message, challenge, None).await?;
                 message = self.receive().await?;
-                authenticator.finish_login(client, proving, &message.bytes).await
+                authenticator.finish_login(caller, proving, &message.bytes).await
             }
-            Some(Step::Check { name, password }) => {
-                let checked = authenticator.check_password(client, name, password).await;
+            Ok(Step::Check { name, password }) => {
+                let checked = authenticator.check_password(caller, name, password).await;
                 checked.map(|user| (user, String::new()))
             }
-            Some(Step::Token { token, named }) => {
+            Ok(Step::Token { token, named }) => {
                 match authenticator.check_token(client, token, named).await {
-                    Ok(user) => Some((user, String::new())),
-                    // Java's client gives up at a refusal, but not when its connection closes.
-                    Err(BadToken::Undecided) => return Err(Failure::Refused),
+                    Ok(user) => Ok((user, String::new())),
+                    Err(BadToken::Undecided) => Err(NoLogin::Undecided),
                     Err(why) => return self.refuse(&message, why).await,
                 }
             }
-            None => None,
+            Err(why) => Err(why),
         };
         match outcome {
-            Some((user, final_message)) => {
+            Ok((user, final_message)) => {
                 self.reply(&message, final_message, Some(&user)).await.map(|()| user)
             }
-            None => self.refuse(&message, REFUSAL).await,
+            Err(NoLogin::Wrong) => self.refuse(&message, REFUSAL).await,
+            // Most clients give up at a refusal, but not when their connection closes.
+            Err(NoLogin::Undecided) => Err(Failure::Refused),
         }
     }
 
@@ -162,7 +167,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                 }
                 _ => return Err(Failure::OutOfTurn),
             };
-            let offered = &self.listener.mechanisms;
+            let offered = self.listener.offer.mechanisms();
             let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
             let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
             let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();

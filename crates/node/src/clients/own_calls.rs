@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
 use bytes::BytesMut;
-use hawser_access::User;
+use hawser_access::{Proof, User};
 use hawser_broker::{ConnectionId, Event, RequestId};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::{Request, split_request};
@@ -33,7 +33,7 @@ impl Clients {
         self.events.send(Event::Connected {
             connection,
             client,
-            user: User::anonymous(),
+            user: User { proof: Proof::OwnNode, ..User::anonymous() },
             listener: Default::default(),
         });
         let serial = pipeline.ask(&request.header, None);

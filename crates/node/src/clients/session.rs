@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hawser_access::sasl::{Mechanism, Step};
-use hawser_access::{Proof, User};
+use hawser_access::{Offer, Proof, User};
 use hawser_protocol::kafka::messages::{ApiKey, SaslHandshakeResponse};
 use hawser_protocol::kafka::{Request, RequestBody, Response};
 
 use super::frames::{End, Frame};
 use super::login::{self, MAX_TOKEN_FRAME_BYTES};
 use super::pipeline::Pipeline;
-use crate::authenticator::{Authenticator, BadToken};
+use crate::authenticator::{Authenticator, BadToken, Caller};
 
 const MECHANISM: Mechanism = Mechanism::OAuthBearer;
 
@@ -70,8 +70,10 @@ impl Session {
                 self.awaits_token = true;
             }
             (RequestBody::SaslAuthenticate(asked), true) => {
-                let step = authenticator.begin_login(client, MECHANISM, &asked.auth_bytes).await;
-                let Some(Step::Token { token, .. }) = step else { return Err(End::NotRenewed) };
+                let offer = &Offer::new(&[MECHANISM].into(), &[].into());
+                let caller = Caller { address: client, offer, needs_an_answer: false };
+                let step = authenticator.begin_login(caller, MECHANISM, &asked.auth_bytes).await;
+                let Ok(Step::Token { token, .. }) = step else { return Err(End::NotRenewed) };
                 let checked =
                     authenticator.check_token(client, token, Some(self.user.to_string())).await;
                 match &checked {

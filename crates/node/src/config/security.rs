@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use hawser_access::User;
 use hawser_access::sasl::Mechanism;
 
 use super::super_users::SuperUsers;
@@ -69,6 +70,11 @@ impl Config {
         self.client_listeners().any(|it| it.authenticates())
     }
 
+    /// Those that any listener offers.
+    pub(crate) fn mechanisms(&self) -> BTreeSet<Mechanism> {
+        self.client_listeners().flat_map(|it| it.sasl).copied().collect()
+    }
+
     fn authenticates_nodes(&self) -> bool {
         self.demands_node_secret() || self.tls.peer_ca.is_some() && !self.tls.peer_ca_optional
     }
@@ -79,7 +85,9 @@ impl Config {
 
     pub(crate) fn broker_security(&self) -> hawser_broker::Security {
         let Security { sasl, admin_user, admin_password_file, .. } = &self.security;
+        let with_passwords = self.mechanisms().into_iter().filter(Mechanism::takes_password);
         hawser_broker::Security {
+            has_only_plain: with_passwords.eq([Mechanism::Plain]),
             authenticates: self.authenticates_clients(),
             admin: admin_password_file.as_ref().map(|_| admin_user.clone()),
             tls: self.tls.certificate.is_some(),
@@ -93,11 +101,15 @@ pub fn check(config: &Config) -> Checked {
         &config.security;
     let (is_on, has_admin) = (config.authenticates_clients(), admin_password_file.is_some());
     let advice = "no password is asked for; set security.sasl too, with SCRAM or PLAIN";
-    let takes_passwords =
-        config.client_listeners().flat_map(|it| it.sasl).any(Mechanism::takes_password);
+    let takes_passwords = config.mechanisms().iter().any(Mechanism::takes_password);
     require(!has_admin || takes_passwords, "security.admin_password_file", advice)?;
     let advice = "nobody is asked who they are; set security.sasl or tls.client_ca too";
     require(is_on || super_users.is_empty(), "security.super_users", advice)?;
+    let advice =
+        "a client without a login is never a super user; take ANONYMOUS out, and grant it ACLs";
+    let has_strangers = config.client_listeners().any(|it| !it.authenticates());
+    let names_them = super_users.contains(User::ANONYMOUS);
+    require(!(has_strangers && names_them), "security.super_users", advice)?;
     let advice = "nobody could grant the first right; set this, or security.super_users";
     require(
         !is_on || has_admin || !super_users.is_empty(),

@@ -22,16 +22,16 @@ use hawser_model::Nonce;
 
 use super::listener::Visitor;
 use super::login::Login;
-use super::{Refusal, browsers, forbid, refuse};
+use super::{Refusal, browsers, forbid, out_of_touch, refuse};
 use crate::api;
-use crate::authenticator::Authenticator;
+use crate::authenticator::{Authenticator, NoRights};
 use crate::config::Config;
 use crate::listener::Listener;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
 pub struct Guard {
-    authenticator: Option<Arc<Authenticator>>,
+    authenticator: Arc<Authenticator>,
     own_names: BTreeSet<String>,
     listener: Arc<Listener>,
     /// How each path must end, on a port for Kafka clients.
@@ -42,7 +42,7 @@ impl Guard {
     pub fn new(
         config: &Config,
         listener: &Arc<Listener>,
-        authenticator: Option<Arc<Authenticator>>,
+        authenticator: Arc<Authenticator>,
     ) -> Self {
         let addresses = [&config.listen.http, config.advertised_kafka(), config.advertised_peer()];
         let names = addresses.iter().map(|it| &it.host).chain(&config.security.http_hosts);
@@ -88,37 +88,40 @@ impl Guard {
                 "this node is not known by that name; add it to security.http_hosts",
             ));
         }
-        let Some(authenticator) = self.authenticator.as_ref().filter(|_| !is_probe) else {
+        if is_probe {
             return Ok((User::anonymous(), Rights::UNLIMITED));
-        };
-        let Listener { anonymous, tls, mechanisms, .. } = &*self.listener;
+        }
+        let (Listener { anonymous, tls, offer, .. }, authenticator) =
+            (&*self.listener, &self.authenticator);
         let user = match anonymous {
             Some(user) => user.clone(),
             None if tls.is_some() && !visitor.is_encrypted && !visitor.address.is_loopback() => {
                 return Err(forbid("use https://, on this same port"));
             }
-            None => Login { authenticator, mechanisms, visitor, reply }.identify(request).await?,
+            None => Login { authenticator, offer, visitor, reply }.identify(request).await?,
         };
-        authorize(authenticator, &user, visitor, request)?;
+        let rights = authorize(authenticator, &user, visitor, request).await?;
         visitor.note_login();
+        if body.is_end_stream() {
+            return Ok((user, rights));
+        }
         let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
         *body = whole.map_err(refuse)?.into();
-        authorize(authenticator, &user, visitor, request).map(|rights| (user, rights))
+        authorize(authenticator, &user, visitor, request).await.map(|rights| (user, rights))
     }
 }
 
-fn authorize(
+async fn authorize(
     authenticator: &Authenticator,
     user: &User,
     visitor: &Visitor,
     request: &Parts,
 ) -> Result<Rights, Refusal> {
-    if authenticator.doubts(user) {
-        let why = "this node is out of touch with the cluster, so it serves only the admin";
-        return Err((StatusCode::SERVICE_UNAVAILABLE, why.to_owned()));
-    }
-    let revoked = || (StatusCode::UNAUTHORIZED, "that password is no longer valid".to_owned());
-    let rights = authenticator.rights(user, visitor.address).ok_or_else(revoked)?;
+    let rights = authenticator.current_rights(user, visitor.address).await;
+    let rights = rights.map_err(|why| match why {
+        NoRights::Revoked => (StatusCode::UNAUTHORIZED, "that password is no longer valid".into()),
+        NoRights::Undecided => out_of_touch(),
+    })?;
     // The rights that an admin request needs depend on its body, so the broker checks them.
     if !is_for_controller(request) {
         let only_reads = request.method.is_safe();

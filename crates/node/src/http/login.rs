@@ -5,19 +5,18 @@
 //! Basic authentication sends the password itself, so it is asked for and taken only where it
 //! cannot be overheard, or where the configuration allows that by offering PLAIN without TLS.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hawser_access::sasl::{Mechanism, Proving, Step, bearer_token};
-use hawser_access::{Secret, User, http};
+use hawser_access::{Offer, Secret, User, http};
 use hawser_model::metadata::ScramHash;
 
 use super::listener::Visitor;
-use super::{Refusal, forbid};
-use crate::authenticator::{Authenticator, BadToken};
+use super::{Refusal, forbid, out_of_touch};
+use crate::authenticator::{Authenticator, BadToken, Caller, NoLogin};
 
 const BASIC_CHALLENGE: &str = "Basic realm=\"Hawser\", charset=\"UTF-8\"";
 const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a password could be overheard; \
@@ -26,24 +25,24 @@ const NOT_IN_THE_CLEAR: &str = "this node has no TLS, so a password could be ove
 /// The login of one request.
 pub struct Login<'a> {
     pub authenticator: &'a Arc<Authenticator>,
-    pub mechanisms: &'a BTreeSet<Mechanism>,
+    pub offer: &'a Offer,
     pub visitor: &'a Visitor,
     /// Headers to add to the response.
     pub reply: &'a mut HeaderMap,
 }
 
-impl Login<'_> {
+impl<'a> Login<'a> {
     pub async fn identify(mut self, request: &Parts) -> Result<User, Refusal> {
         if let Some(certificate) = &self.visitor.certificate {
             let user = self.authenticator.certified(certificate);
             return user.ok_or(forbid("that certificate has no subject"));
         }
-        if self.mechanisms.is_empty() {
+        if self.offer.mechanisms().is_empty() {
             return Err(forbid("use https://, with a client certificate"));
         }
         let proving = self.visitor.scram.lock().take();
         let given = request.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-        if self.mechanisms.contains(&Mechanism::OAuthBearer)
+        if self.offer.mechanisms().contains(&Mechanism::OAuthBearer)
             && let Some(token) = given.and_then(bearer_token)
         {
             let checked = self.authenticator.check_token(self.visitor.address, token, None).await;
@@ -52,7 +51,7 @@ impl Login<'_> {
                 _ => (StatusCode::UNAUTHORIZED, why.to_string()),
             });
         }
-        if !self.mechanisms.iter().any(Mechanism::takes_password) {
+        if !self.offer.mechanisms().iter().any(Mechanism::takes_password) {
             self.add(header::WWW_AUTHENTICATE, "Bearer");
             return Err((StatusCode::UNAUTHORIZED, "give a token".to_owned()));
         }
@@ -68,23 +67,35 @@ impl Login<'_> {
             let advice = "give a user name and a password";
             return Err(self.ask(if self.may_ask_for_basic() { advice } else { NOT_IN_THE_CLEAR }));
         };
-        let checked = self.authenticator.check_password(self.visitor.address, name, password).await;
-        checked.ok_or_else(|| self.refuse())
+        let checked = self.authenticator.check_password(self.caller(), name, password).await;
+        checked.map_err(|why| self.refuse(why))
+    }
+
+    fn caller(&self) -> Caller<'a> {
+        Caller { address: self.visitor.address, offer: self.offer, needs_an_answer: false }
     }
 
     async fn begin_scram(&mut self, hash: ScramHash, greeting: &str) -> Refusal {
-        let (client, mechanism) = (self.visitor.address, Mechanism::Scram(hash));
-        let step = self.authenticator.begin_login(client, mechanism, greeting.as_bytes()).await;
-        let Some(Step::Challenge(challenge, proving)) = step else { return self.refuse() };
+        let (caller, mechanism) = (self.caller(), Mechanism::Scram(hash));
+        let step = self.authenticator.begin_login(caller, mechanism, greeting.as_bytes()).await;
+        let offered = self.offer.mechanisms();
+        let (challenge, proving) = match step {
+            Ok(Step::Challenge(challenge, proving)) => (challenge, proving),
+            _ if !offered.contains(&mechanism) => {
+                let names = Vec::from_iter(offered.iter().map(|it| it.name())).join(", ");
+                return self.ask(&format!("this listener offers only {names}"));
+            }
+            step => return self.refuse(step.err().unwrap_or(NoLogin::Wrong)),
+        };
         *self.visitor.scram.lock() = Some(proving);
         self.add(header::WWW_AUTHENTICATE, &http::scram_header(hash, &challenge));
         (StatusCode::UNAUTHORIZED, "answer the challenge on this connection".to_owned())
     }
 
     async fn finish_scram(&mut self, proving: Proving, proof: &str) -> Result<User, Refusal> {
-        let client = self.visitor.address;
-        let proven = self.authenticator.finish_login(client, proving, proof.as_bytes()).await;
-        let (user, own_proof) = proven.ok_or_else(|| self.refuse())?;
+        let proven =
+            self.authenticator.finish_login(self.caller(), proving, proof.as_bytes()).await;
+        let (user, own_proof) = proven.map_err(|why| self.refuse(why))?;
         self.add(http::AUTHENTICATION_INFO, &http::data_parameter(&own_proof));
         Ok(user)
     }
@@ -92,18 +103,21 @@ impl Login<'_> {
     fn may_ask_for_basic(&self) -> bool {
         self.visitor.is_encrypted
             || self.visitor.address.is_loopback()
-            || self.mechanisms.contains(&Mechanism::Plain)
+            || self.offer.mechanisms().contains(&Mechanism::Plain)
     }
 
-    fn refuse(&mut self) -> Refusal {
-        self.ask("wrong user name or password")
+    fn refuse(&mut self, why: NoLogin) -> Refusal {
+        match why {
+            NoLogin::Wrong => self.ask("wrong user name or password"),
+            NoLogin::Undecided => out_of_touch(),
+        }
     }
 
     fn ask(&mut self, why: &str) -> Refusal {
         if self.may_ask_for_basic() {
             self.add(header::WWW_AUTHENTICATE, BASIC_CHALLENGE);
         }
-        for hash in ScramHash::ALL {
+        for hash in self.offer.mechanisms().iter().filter_map(Mechanism::hash) {
             let scheme = Mechanism::Scram(hash).name();
             self.add(header::WWW_AUTHENTICATE, &format!("{scheme} realm=\"Hawser\""));
         }
@@ -132,13 +146,13 @@ mod tests {
     async fn visit(from: [u8; 4], path: &str) -> (StatusCode, bool) {
         let authenticator = &Authenticator::with_admin(&Secret::new("root"));
         let visitor = &Visitor::new(from.into(), None);
-        let mechanisms = &Listener::with_scram().mechanisms;
+        let offer = &Listener::with_scram().offer;
         let basic = format!("Basic {}", BASE64_STANDARD.encode("admin:root"));
         let request = axum::http::Request::get(path).header(header::AUTHORIZATION, basic);
         let (head, ()) = request.body(()).unwrap().into_parts();
         let mut reply = HeaderMap::new();
         let outcome =
-            Login { authenticator, mechanisms, visitor, reply: &mut reply }.identify(&head).await;
+            Login { authenticator, offer, visitor, reply: &mut reply }.identify(&head).await;
         let status = outcome.map_or_else(|refusal| refusal.0, |_| StatusCode::OK);
         (status, reply.values().any(|value| value == BASIC_CHALLENGE))
     }

@@ -62,7 +62,7 @@ impl Node<'_> {
             limits,
             Arc::clone(io_threads),
             events.clone(),
-            self.authenticator.clone(),
+            self.config.authenticates_clients().then(|| Arc::clone(&self.authenticator)),
             metrics,
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;
@@ -90,7 +90,8 @@ impl Node<'_> {
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, ports, Arc::clone(&awaits_operator)),
-            awaits_operator,
+            // Without the metadata no user could log in.
+            awaits_operator: (!self.config.authenticates_clients()).then_some(awaits_operator),
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,

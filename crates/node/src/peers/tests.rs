@@ -67,6 +67,7 @@ impl Node {
         config.listen.peer = Address { host: host.to_owned(), ..address };
         let (events, here) = (Mailbox::new(), Handle::current());
         let roles = Roles {
+            answer: Default::default(),
             broker: Some(Mailbox::new()),
             controller: Some(events.clone()),
             status_query: Mailbox::new(),

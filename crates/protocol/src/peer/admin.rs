@@ -99,6 +99,16 @@ impl Request {
             Self::DeleteTopics(_) | Self::ChangeAccess(_) | Self::SetQuotas(_) => false,
         }
     }
+
+    /// Whether it may take a right away, now or in an earlier try. It is then answered only once every
+    /// change of users and ACLs is in force, which can take longer than a lease.
+    pub fn may_revoke(&self) -> bool {
+        use MirrorChange::{Create, Follow, Halt, Pause, Resume};
+        match self {
+            Self::Mirror(_, it) => !matches!(it, Create(_) | Follow(_) | Halt(_) | Pause | Resume),
+            other => matches!(other, Self::ChangeAccess(_)),
+        }
+    }
 }
 
 /// The answer to a [`Request`]. Lists are in the order of the request.

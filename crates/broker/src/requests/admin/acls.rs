@@ -5,7 +5,7 @@ pub mod filter;
 use std::collections::BTreeMap;
 
 use hawser_access::Operation::{self, Alter, Describe};
-use hawser_access::Resource;
+use hawser_access::{Resource, User};
 use hawser_model::metadata::{Access, AccessChange, Acl, Pattern};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
@@ -46,8 +46,13 @@ macro_rules! filter {
 }
 
 fn authorize(admin: &Admin, operation: Operation) -> Checked<()> {
-    if !admin.view.config.security.authenticates {
-        let advice = "ACLs need authentication; set security.sasl or tls.client_ca";
+    authorize_if(admin.view.cluster.access().acls().next().is_some(), admin, operation)
+}
+
+fn authorize_if(needs_no_logins: bool, admin: &Admin, operation: Operation) -> Checked<()> {
+    if !admin.view.config.security.authenticates && !needs_no_logins {
+        let advice = "ACLs need authentication; set security.sasl or tls.client_ca. Until then \
+                      only User:ANONYMOUS can be granted rights";
         return Err(Rejection::new(ErrorCode::SecurityDisabled, advice));
     }
     admin.rights.demand(operation, Resource::Cluster)
@@ -112,10 +117,12 @@ fn describe_resource(pattern: &Pattern) -> DescribeAclsResource {
 }
 
 pub fn create(admin: &mut Admin, request: &CreateAclsRequest) -> Option<CreateAclsResponse> {
-    let permitted = authorize(admin, Alter);
+    let [for_strangers, for_others] = [true, false].map(|it| authorize_if(it, admin, Alter));
     let results = admin.change_access(request.creations.iter().map(|asked| {
-        permitted.clone()?;
-        Ok(vec![AccessChange::AddAcl(fields_of(asked).acl()?)])
+        let acl = fields_of(asked).acl();
+        let is_for_strangers = acl.as_ref().is_ok_and(User::admits_strangers);
+        if is_for_strangers { &for_strangers } else { &for_others }.clone()?;
+        Ok(vec![AccessChange::AddAcl(acl?)])
     }))?;
     let rows = results.iter().map(controller::on_the_wire).map(|(code, message)| {
         AclCreationResult::default().with_error_code(code).with_error_message(message)

@@ -68,7 +68,10 @@ pub fn alter(
     for asked in &request.upsertions {
         users.entry(&asked.name).or_default().push((asked.mechanism, Some(asked)));
     }
-    let (view, permitted) = (admin.view, admin.rights.demand(Alter, Resource::Cluster));
+    let (view, mut permitted) = (admin.view, admin.rights.demand(Alter, Resource::Cluster));
+    if view.config.security.has_only_plain {
+        permitted = admin.if_up_to_date(permitted)?;
+    }
     let lists =
         users.iter().map(|(user, it)| permitted.clone().and_then(|()| changes(view, user, it)));
     let results = admin.change_access(lists)?;
@@ -96,6 +99,13 @@ fn changes(view: &View, user: &str, requested: &CredentialChanges) -> Checked<Ve
             let advice = "change each of a user's mechanisms only once in a request";
             return Err(Rejection::new(ErrorCode::DuplicateResource, advice));
         }
+    }
+    // A user then has one password, whichever mechanism's name it is changed under.
+    let account =
+        view.cluster.access().account(user).filter(|_| view.config.security.has_only_plain);
+    for &hash in account.iter().flat_map(|it| it.credentials.keys()) {
+        let removal = AccessChange::Credential { user: user.to_owned(), hash, credential: None };
+        changes.entry(hash).or_insert(removal);
     }
     Ok(changes.into_values().collect())
 }

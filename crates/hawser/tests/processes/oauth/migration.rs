@@ -91,6 +91,8 @@ fn a_loaded_cluster_moves_to_tls_and_oauth_without_a_failed_write() -> Result<()
     say(&cluster, "status --wait 2m")?;
     let mut old = Writer::start_both("open", cluster.bootstrap(), Default::default())?;
 
+    say(&cluster, "acl add ANONYMOUS all --topic * --group * --transactional-id *")?;
+    say(&cluster, "acl add ANONYMOUS describe --cluster")?;
     roll(
         &mut cluster,
         &mut old,
@@ -98,7 +100,7 @@ fn a_loaded_cluster_moves_to_tls_and_oauth_without_a_failed_write() -> Result<()
         &say,
     )?;
 
-    retry_for(PATIENCE, || say(&cluster, "acl add truck write --topic scans"))?;
+    retry_for(PATIENCE, || as_boss(&cluster, "acl add truck write --topic scans"))?;
     let common = format!(
         "security.protocol=SASL_SSL\nsasl.mechanism=OAUTHBEARER\nsasl.oauthbearer.token.endpoint.url={}/token\n",
         issuer.url

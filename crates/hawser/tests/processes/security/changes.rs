@@ -92,11 +92,19 @@ fn a_broker_that_hears_no_other_node_stops_serving_users_who_may_have_been_shut_
     let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
     let mut admin = locked.log_in("admin")?;
     let list = with!(MetadataRequest { topics: None });
-    let is_served = || locked.log_in("truck").unwrap().call(&list, 12).is_ok();
+    let is_served = || match locked.log_in("truck") {
+        Ok(mut truck) => truck.call(&list, 12).is_ok(),
+        Err(why) => {
+            assert!(why.is::<std::io::Error>(), "the right password was refused: {why}");
+            false
+        }
+    };
+    let mut from_before = locked.log_in("truck")?;
     assert!(is_served());
 
     [1001, 2, 3].into_iter().try_for_each(|id| locked.cluster.pause(id))?;
     wait_until("the truck to be turned away", || !is_served())?;
+    assert!(from_before.call(&list, 12).is_err());
     admin.call(&ApiVersionsRequest::default(), 0)?;
 
     // Now most brokers agree that the controller is down, so nothing can have changed.

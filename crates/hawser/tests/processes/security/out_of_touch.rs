@@ -1,0 +1,97 @@
+//! Nodes that may have missed a change of users or ACLs.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, run, wait_until};
+use hawser_model::metadata::Operation::Describe;
+use hawser_protocol::peer::control::LEASE;
+
+use super::http::{login, status};
+use super::{Locked, on_cluster, one_broker, password};
+use crate::complaint_of;
+
+#[test]
+fn a_broker_without_its_lease_calls_no_password_wrong_or_right() -> Result<()> {
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    locked.cluster.pause(3)?;
+    locked.log_in("admin")?.add_user("van")?;
+    [1001, 1, 2].into_iter().try_for_each(|id| locked.cluster.pause(id))?;
+    locked.cluster.resume(3)?;
+
+    for user in ["van", "truck", "lorry"] {
+        assert_eq!(status(locked.cluster.node(3), "GET /", &[&login(user, &password(user))]), 503);
+        let outcome = locked.log_in_at(3, user).map(drop);
+        assert!(outcome.as_ref().is_err_and(|it| it.is::<std::io::Error>()), "{user}: {outcome:?}");
+    }
+    locked.log_in_at(3, "admin")?;
+
+    [1001, 1, 2].into_iter().try_for_each(|id| locked.cluster.resume(id))?;
+    wait_until("a login", || locked.log_in_at(3, "van").is_ok())?;
+    locked.finish()
+}
+
+#[test]
+fn nor_does_one_that_has_no_metadata_yet() -> Result<()> {
+    let mut locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    locked.cluster.terminate(3)?;
+    locked.cluster.pause(1001)?;
+    locked.cluster.spawn(3)?;
+    wait_until("its HTTP port", || locked.cluster.node(3).get("/health").is_ok())?;
+
+    let truck = login("truck", &password("truck"));
+    assert_eq!(status(locked.cluster.node(3), "GET /", &[&truck]), 503);
+
+    locked.cluster.resume(1001)?;
+    locked.cluster.wait_until_ready(3)?;
+    locked.finish()
+}
+
+/// It cannot tell this from being cut off, while the others acknowledge the user's deletion.
+#[test]
+fn a_controller_serves_no_user_from_the_moment_that_it_hears_no_other() -> Result<()> {
+    let locked = Locked::with_truck(one_broker().controllers(3))?;
+    locked.log_in("admin")?.set_acls(&[on_cluster(Describe)], &[])?;
+    let [truck, admin] = ["truck", "admin"].map(|user| login(user, &password(user)));
+    for alone in locked.cluster.controllers() {
+        wait_until("the user to be served", || status(alone, "GET /", &[&truck]) == 200)?;
+        let others = || locked.cluster.controllers().filter(|it| it.id != alone.id);
+
+        others().try_for_each(|it| locked.cluster.hold_still(it.id))?;
+
+        assert_eq!([&truck, &admin].map(|user| status(alone, "GET /", &[user])), [503, 200]);
+        others().try_for_each(|it| locked.cluster.resume(it.id))?;
+    }
+    locked.finish()
+}
+
+fn repetition_outlasts_the_lease(revocation: &str, listing: &str) -> Result<()> {
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    let hawser = |words| {
+        let mut command = locked.hawser("admin", words);
+        command.env("HAWSER_BOOTSTRAP", locked.cluster.node(1).kafka.as_ref().unwrap());
+        command
+    };
+    run(&mut hawser("acl add truck read --topic scans"))?;
+    let silent_since = Instant::now();
+    locked.cluster.hold_still(3)?;
+    let mut first = hawser(revocation).spawn()?;
+    wait_until("the change", || run(&mut hawser(listing)).is_ok_and(|it| !it.contains("truck")))?;
+    first.kill().and_then(|()| first.wait())?;
+
+    let said = complaint_of(&mut hawser(revocation));
+
+    assert!(said.contains("there is no") && silent_since.elapsed() > LEASE, "{said}");
+    locked.cluster.resume(3)?;
+    locked.finish()
+}
+
+#[test]
+fn a_repeated_deletion_of_a_user_waits_for_a_silent_brokers_lease() -> Result<()> {
+    repetition_outlasts_the_lease("user delete truck", "user list")
+}
+
+#[test]
+fn a_repeated_removal_of_an_acl_waits_for_a_silent_brokers_lease() -> Result<()> {
+    repetition_outlasts_the_lease("acl remove truck read --topic scans", "acl list")
+}

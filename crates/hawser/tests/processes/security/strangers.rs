@@ -1,0 +1,56 @@
+//! Clients without a login, in a cluster that has logins or ACLs.
+
+use anyhow::Result;
+use hawser_harness::{Ports, run};
+
+use super::http::status;
+use super::{Locked, one_broker};
+use crate::complaint_of;
+use crate::listeners::restart_with;
+use crate::shell::{command, feed, say};
+
+#[test]
+fn permission_for_an_open_port_makes_no_stranger_a_super_user() -> Result<()> {
+    let ports = Ports::reserve(1)?;
+    let open = format!("127.0.0.1:{}", ports.base());
+    let shape = one_broker().set("listeners.open", format!("{{ listen = '{open}' }}"));
+    let locked = Locked::with_truck(shape.set("security.allow_unauthenticated", true))?;
+    let stranger = |words| command(&locked.cluster, &format!("{words} --bootstrap {open}"));
+
+    assert!(complaint_of(&mut stranger("consume scans --until end")).contains("no right"));
+    let refusal = feed(&mut stranger("user set intruder"), "a-password").unwrap_err();
+    assert!(format!("{refusal:#}").contains("lacks the right to Alter"), "{refusal:#}");
+
+    run(&mut locked.hawser("admin", "acl add ANONYMOUS read --topic scans"))?;
+    run(&mut stranger("consume scans --until end"))?;
+    locked.finish()
+}
+
+#[test]
+fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result<()> {
+    let secret = tempfile::NamedTempFile::new()?;
+    std::fs::write(&secret, "sixteen or more bytes")?;
+    let path = secret.path().display();
+    let mut cluster = crate::one_broker().set("security.node_secret_file", &path).start()?;
+    for words in ["topic create scans", "acl add ANONYMOUS read --topic scans", "topic create pay"]
+    {
+        say(&cluster, words)?;
+    }
+    for ignored in ["acl add truck read --topic pay", "acl add ANONYMOUS read --topic pay --deny"] {
+        assert!(complaint_of(&mut command(&cluster, ignored)).contains("need authentication"));
+    }
+    let logins =
+        ["security.sasl=SCRAM-SHA-512".into(), format!("security.admin_password_file={path}")];
+    restart_with(&mut cluster, 1, &logins)?;
+    let mut grant = command(&cluster, "acl add truck read --topic pay --user admin");
+    run(grant.env("HAWSER_PASSWORD_FILE", secret.path()))?;
+
+    restart_with(&mut cluster, 1, &[])?;
+
+    say(&cluster, "consume scans --until end")?;
+    assert!(complaint_of(&mut command(&cluster, "consume pay --until end")).contains("no right"));
+    for node in cluster.nodes() {
+        assert_eq!(status(node, "GET /api/records/1/pay/0/0", &["host: localhost"]), 403);
+    }
+    cluster.finish()
+}
