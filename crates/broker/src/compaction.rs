@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{ClusterNow, Compaction, Instant};
+use hawser_model::{ClusterNow, Compaction, Instant, Offset};
 use hawser_replication::{CompactionStep, LocalReplica, TombstoneRetention};
 use hawser_storage::Command;
 
@@ -19,6 +19,8 @@ pub struct Compacting {
     pub settings: Option<Compaction>,
     /// Until when a leader awaits the controller's answer about its next goal.
     pub confirms_goal_until: Instant,
+    /// For the leader of a mirror's copy: see [`hawser_mirror::compaction`].
+    pub source_compacted: Offset,
     wakes_at: Instant,
     is_confirming_settings: bool,
     /// Whether the controller has just confirmed the topic's settings. It is reset when the replica

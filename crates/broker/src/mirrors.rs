@@ -73,7 +73,25 @@ impl Mirrors {
         };
         let answer = match call {
             Call::Locate(led) => {
-                let locate = |(place, led)| locate(env, replicas, led, || wait(place));
+                let locate = |(place, led)| {
+                    let found = open_to_copies(env.view, replicas, led, 0)?;
+                    locate(env, replicas, found, || wait(place))
+                };
+                Answer::Logs(led.into_iter().enumerate().map(locate).collect())
+            }
+            Call::AllowCompaction(limits) => {
+                for (led, limit) in limits {
+                    if let Some((leading, _)) = find(env.view, replicas, led) {
+                        replicas.allow_compaction(leading.replica_id, limit);
+                    }
+                }
+                Answer::Logs(Vec::new())
+            }
+            Call::Peek(led) => {
+                let locate = |(place, led)| {
+                    let (Leading { replica_id, .. }, log) = find(env.view, replicas, led)?;
+                    locate(env, replicas, (replica_id, log), || wait(place))
+                };
                 Answer::Logs(led.into_iter().enumerate().map(locate).collect())
             }
             Call::Append(runs) => {
@@ -128,35 +146,41 @@ fn is_being_copied(view: &View, id: PartitionId) -> bool {
     mirror.and_then(|it| view.cluster.mirror(it)).is_some_and(|it| it.state == MirrorState::Running)
 }
 
-/// The partition's leader and log, if it can take a copy of this size now.
+/// The partition's leader and log, if this broker leads it in that epoch.
+fn find<'a>(
+    view: &View,
+    replicas: &'a ReplicaManager,
+    led: Led,
+) -> Option<(Leading<'a>, CopiedLog)> {
+    let partition = view.cluster.partition(led.partition)?;
+    let leading = replicas.replicas().leading(view.config.id, partition).ok()?;
+    let (start, end) = (leading.log.earliest(), leading.log.end());
+    let has_loss = partition.losses().next().is_some();
+    let log = CopiedLog { start, end, last: None, open: Vec::new(), has_loss };
+    (leading.leader.epoch() == led.epoch).then_some((leading, log))
+}
+
+/// The same, if it can take a copy of this size now.
 fn open_to_copies(
     view: &View,
     replicas: &ReplicaManager,
     led: Led,
     bytes: usize,
 ) -> Option<(ReplicaId, CopiedLog)> {
-    let partition = view.cluster.partition(led.partition)?;
-    let leading = replicas.replicas().leading(view.config.id, partition).ok()?;
-    let Leading { replica_id, leader, log, .. } = leading;
+    let (leading @ Leading { replica_id, leader, .. }, log) = find(view, replicas, led)?;
     let is_open = is_being_copied(view, led.partition)
-        && leader.epoch() == led.epoch
         && leader.meets_min_isr()
         && !leader.is_cut_off()
         && replicas.takes_records(leading, bytes).is_ok();
-    let has_loss = partition.losses().next().is_some();
-    is_open.then(|| {
-        let (start, end) = (log.earliest(), log.end());
-        (replica_id, CopiedLog { start, end, last: None, open: Vec::new(), has_loss })
-    })
+    is_open.then_some((replica_id, log))
 }
 
 fn locate(
     env: &mut Env,
     replicas: &mut ReplicaManager,
-    led: Led,
+    (replica_id, mut log): (ReplicaId, CopiedLog),
     wait: impl FnOnce() -> Waiter,
 ) -> Option<CopiedLog> {
-    let (replica_id, mut log) = open_to_copies(env.view, replicas, led, 0)?;
     if log.start < log.end {
         let whole = replicas.replicas().log(replica_id)?;
         let open = whole.producers_in_transaction();
@@ -200,13 +224,15 @@ fn append(
     run @ Run { led, from, source_start, .. }: Run,
     wait: impl FnOnce() -> Waiter,
 ) -> Option<CopiedLog> {
-    let bytes = run.batches.iter().map(Batch::size).sum();
-    let open = open_to_copies(env.view, replicas, led, bytes);
-    let (replica_id, mut log) = open.filter(|(_, log)| log.end == from && !log.has_loss)?;
+    let (Leading { replica_id, .. }, mut log) = find(env.view, replicas, led)?;
+    if !is_being_copied(env.view, led.partition) || log.end != from || log.has_loss {
+        return None;
+    }
     if source_start > log.start {
         let reason = DeletionReason::Source;
         replicas.propose_log_start(env, replica_id, source_start, reason, Waiter::Nobody);
     }
+    open_to_copies(env.view, replicas, led, run.batches.iter().map(Batch::size).sum())?;
     if let Some(last) = run.batches.last().map(|it| it.header) {
         log.end = last.end();
         replicas.append_copied(replica_id, run, env.view.clock.cluster_now());

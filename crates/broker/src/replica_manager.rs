@@ -335,6 +335,13 @@ impl ReplicaManager {
         }
     }
 
+    /// Lets a mirror's copy be compacted up to that offset.
+    pub fn allow_compaction(&mut self, replica_id: ReplicaId, limit: Offset) {
+        if let Some(hosted) = self.replicas.edit(replica_id) {
+            hosted.compacting.source_compacted = limit;
+        }
+    }
+
     /// Handles a disk's report that the log is worth compacting up to `before`, under `settings`.
     /// A leader acts on it once the controller has confirmed those settings, which is then after the
     /// records were written. Its followers cannot confirm them, since they may be cut off with it.
@@ -346,6 +353,13 @@ impl ReplicaManager {
         before: Offset,
         settings: Compaction,
     ) {
+        let copy = self.replicas.get(replica_id).filter(|it| {
+            env.view
+                .cluster
+                .topic(it.replica.partition.topic)
+                .is_some_and(|it| it.mirrored().is_some())
+        });
+        let before = copy.map_or(before, |it| before.min(it.compacting.source_compacted));
         let now = env.view.now();
         let leading = self.replicas.as_leading(replica_id).filter(|it| {
             it.hosted.compacting.confirms_goal_until <= now

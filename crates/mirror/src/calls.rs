@@ -17,7 +17,12 @@ use crate::comparison::Excerpt;
 pub enum Call {
     /// Answered with [`Answer::Logs`].
     Locate(Vec<Led>),
-    /// Answered with [`Answer::Logs`], once the batches are committed.
+    /// The same, also for partitions that take no copies now.
+    Peek(Vec<Led>),
+    /// The source has compacted each up to that offset. Answered with no [`Answer::Logs`].
+    AllowCompaction(Vec<(Led, Offset)>),
+    /// Answered with [`Answer::Logs`], once the batches are committed. The log start offset moves even if they are
+    /// refused, since nothing else frees a full disk.
     Append(Vec<Run>),
     /// Committed batches, from each of these offsets on. Answered with [`Answer::Excerpts`].
     Read { wanted: Vec<(Led, Offset)>, max_bytes: u32 },

@@ -42,6 +42,11 @@ pub struct Excerpt {
 #[derive(Default)]
 pub struct Comparison {
     is_compacted: bool,
+    /// Whether the source's compaction drops the records that have no key, as Kafka's does.
+    pub drops_keyless: bool,
+    /// If set, the copy is judged as it would be after a [crossing](crate::transactions::Crossing) at this offset, with
+    /// all that the source has beyond.
+    pub crossed_at: Option<Offset>,
     /// The later of the two log start offsets. Nothing before it counts.
     start: Offset,
     sides: [Reading; 2],
@@ -73,7 +78,8 @@ impl Comparison {
     /// The offset from which this side is to be read now, if it is.
     pub fn wants(&self, side: Side) -> Option<Offset> {
         let reading = &self.sides[side as usize];
-        reading.batches.is_empty().then(|| reading.read_to.max(self.start))
+        (reading.batches.is_empty() && reading.read_to < Offset::MAX)
+            .then(|| reading.read_to.max(self.start))
     }
 
     /// Whether each side has answered a read of this pass.
@@ -95,6 +101,13 @@ impl Comparison {
             reading.batches.extend(batches.into_iter().filter(is_new));
             reading.read_to = reading.read_to.max(range.end);
         }
+        if let Some(at) = self
+            .crossed_at
+            .filter(|&at| side == Side::Copy && reading.read_to.max(self.start) >= at)
+        {
+            reading.batches.retain(|it| it.header.base < at);
+            reading.read_to = Offset::MAX;
+        }
     }
 
     /// Compares what has been read. Returns true once the copy is known to equal its source.
@@ -105,6 +118,10 @@ impl Comparison {
         let (first_end, latest_end) = (source.0.max(copy.0), source.1.max(copy.1));
         while let Some(mut pair) = self.next_pair() {
             let header = pair.iter().flatten().next().expect("one side has it").header;
+            if self.crossed_at.is_some_and(|at| header.base >= at) {
+                self.suspects.abort_vanished();
+                pair[1] = pair[0].clone();
+            }
             let is_whole = pair.iter().all(|it| it.as_ref().is_some_and(Batch::is_whole));
             if !is_whole || header.base > self.compared_to {
                 self.horizon = latest_end;
@@ -123,8 +140,12 @@ impl Comparison {
         if reached < first_end || reached < self.horizon && !self.suspects.is_empty() {
             return Ok(false);
         }
-        let suspects = std::mem::take(&mut self.suspects).judge(self.start)?;
-        *self = Self { suspects, start: self.start, ..Self::new(self.is_compacted) };
+        let Self { start, drops_keyless, crossed_at, .. } = *self;
+        if crossed_at.is_some() {
+            self.suspects.abort_vanished();
+        }
+        let suspects = std::mem::take(&mut self.suspects).judge(start, drops_keyless)?;
+        *self = Self { suspects, start, drops_keyless, crossed_at, ..Self::new(self.is_compacted) };
         Ok(self.suspects.is_empty())
     }
 

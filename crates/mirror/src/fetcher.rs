@@ -22,7 +22,7 @@ use hawser_model::metadata::{Halt, HaltCause, SourceTopicId};
 use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
 
 use crate::calls::{CopiedLog, Led};
-use crate::transactions::OpenTransactions;
+use crate::transactions::{Crossing, OpenTransactions};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How often a halt, or a log start offset, is proposed again to the controller.
@@ -44,8 +44,6 @@ pub struct Task {
     pub source_epoch: LeaderEpoch,
     /// Whether either side may have been compacted.
     pub is_compacted: bool,
-    /// The source's `delete.retention.ms`.
-    pub marker_retention: Duration,
     /// Whether its application deletes records as soon as it has read them, so that no copy needs those.
     pub is_purged: bool,
     /// See [`hawser_model::metadata::Origin::trimmed`].
@@ -82,6 +80,8 @@ pub struct Fetcher {
     /// The last error that an operator may have to mend, and whether any suggests a new leader at the source.
     trouble: Option<String>,
     wants_metadata: bool,
+    /// What partitions have lately been found to wait for.
+    crossings: Vec<(Key, Crossing)>,
     /// How often the source has listed its leaders. The caller counts that.
     pub listings: u64,
 }
@@ -105,6 +105,7 @@ struct Copying {
     /// How many bytes it could use of a fetch, going by its last ones.
     appetite: usize,
     transactions: OpenTransactions,
+    allowed: Option<Crossing>,
 }
 
 impl Copying {
@@ -164,6 +165,7 @@ impl Fetcher {
                     source_end,
                     caught_up_at,
                     appetite: 0,
+                    allowed: None,
                     transactions: OpenTransactions::default(),
                 }
             });
@@ -220,6 +222,15 @@ impl Fetcher {
             }
             Some(_) => _ = self.unconfirmed.insert(key),
             None => self.begin_fetching(key),
+        }
+    }
+
+    /// Puts each crossing that a partition waits for to `is_allowed`. The partition asks again until it is.
+    pub fn ask_about_crossings(&mut self, mut is_allowed: impl FnMut(Led, Crossing) -> bool) {
+        for (key, crossing) in self.crossings.drain(..) {
+            if let Some(it) = self.partitions.get_mut(&key) {
+                it.allowed = is_allowed(it.task.led, crossing).then_some(crossing);
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`fetcher`] | what to fetch from one of the source's brokers, and when a partition must halt |
 //! | [`transactions`] | how a transaction ends whose marker the source no longer has |
+//! | [`compaction`] | how far a copy may be compacted |
 //! | [`window`] | how much may wait for its commit |
 //! | [`trust`] | when a copy must be compared with its source |
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
@@ -17,6 +18,7 @@
 
 pub mod bans;
 pub mod calls;
+pub mod compaction;
 pub mod comparison;
 pub mod excerpts;
 pub mod fetcher;

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
@@ -100,22 +99,21 @@ pub fn tasks(
     (source, described): (&Catalog, &[DescribeConfigsResult]),
 ) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
     let described = described.iter().filter(|it| it.error_code == 0);
-    let compaction = BTreeMap::from_iter(described.map(|it| {
-        (it.resource_name.as_str(), (is_compacted(&it.configs), marker_retention(&it.configs)))
-    }));
+    let compaction = BTreeMap::from_iter(
+        described.map(|it| (it.resource_name.as_str(), is_compacted(&it.configs))),
+    );
     let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
         let listed = source.get(&topic.name).filter(|it| it.id == id);
         if let Some((leader, source_epoch)) =
             listed.and_then(|it| *it.leaders.get(index as usize)?)
-            && let Some(&(is_compacted, marker_retention)) = compaction.get(topic.name.as_str())
+            && let Some(&is_compacted) = compaction.get(topic.name.as_str())
         {
             let task = Task {
                 led,
                 topic: Arc::from(topic.name.as_str()),
                 source_epoch,
                 is_compacted: is_compacted || topic.ever_compacted,
-                marker_retention,
                 is_purged: is_purged(topic),
                 was_trimmed: topic.mirrored().is_some_and(|it| it.trimmed.contains(&index)),
             };
@@ -128,11 +126,6 @@ pub fn tasks(
 /// From the source's own configs, since the copy's are out of date after a pause.
 pub fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
     value_of(described, "cleanup.policy").is_some_and(|it| it.contains("compact"))
-}
-
-fn marker_retention(described: &[DescribeConfigsResourceResult]) -> Duration {
-    let millis = value_of(described, "delete.retention.ms").and_then(|it| it.parse().ok());
-    Duration::from_millis(millis.unwrap_or_default())
 }
 
 fn value_of<'a>(described: &'a [DescribeConfigsResourceResult], name: &str) -> Option<&'a str> {
@@ -184,9 +177,14 @@ pub struct Configs {
     pub remarks: Vec<String>,
 }
 
-/// A default of the source's is copied too wherever this cluster's is another, or a topic that the source
-/// keeps for ever would expire here.
-pub fn configs(cluster: &Cluster, described: &[DescribeConfigsResourceResult]) -> Configs {
+/// The values in force are to be equal. So a default of the source's is copied too, wherever this cluster's is another,
+/// or was when the copy took it.
+pub fn configs(
+    cluster: &Cluster,
+    topic: &str,
+    described: &[DescribeConfigsResourceResult],
+) -> Configs {
+    let copy = cluster.topic_named(topic).map(|it| &it.settings);
     let defaults = cluster.topic_defaults().cloned().unwrap_or_default();
     let defaults = TopicSettings::default().overridden(defaults).unwrap_or_default();
     let mut configs = Configs::default();
@@ -201,9 +199,10 @@ pub fn configs(cluster: &Cluster, described: &[DescribeConfigsResourceResult]) -
         };
         let here = setting.value_in(&defaults);
         let is_usable = || defaults.overridden([(name.to_owned(), value.to_owned())].into());
+        let is_in_force = copy.is_none_or(|it| setting.value_in(it) == value);
         match setting.value {
             SettingValue::Needless { .. } => {}
-            _ if value == here && !(is_own && Origin::dictates(name)) => {}
+            _ if value == here && (is_in_force && !is_own || !Origin::dictates(name)) => {}
             _ if let Err(why) = is_usable() => {
                 configs.remarks.push(format!("not copied, since {why}"))
             }
@@ -259,7 +258,8 @@ mod tests {
             ("remote.storage.enable", "true", SET_ON_TOPIC),
             ("flush.ms", "7", SET_ON_TOPIC),
         ];
-        let Configs { copied, remarks } = configs(&Cluster::default(), &described.map(row));
+        let Configs { copied, remarks } =
+            configs(&Cluster::default(), "scans", &described.map(row));
 
         assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
         assert_eq!(

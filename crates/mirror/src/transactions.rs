@@ -8,7 +8,7 @@
 //! # Invariant
 //!
 //! No transaction is committed in the copy unless the source has committed it, nor before its last batch. One whose
-//! records are gone is aborted only while no tombstone of it can have been purged. Otherwise the copy halts.
+//! records are gone is aborted, but only once its [`Crossing`] has been allowed.
 //!
 //! [`marked_from`]: hawser_model::metadata::Partition::marked_from
 
@@ -28,8 +28,14 @@ use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 pub struct SourceLog {
     pub end: Offset,
     pub marked_from: Offset,
-    /// Whether the copy has been behind for as long as compaction keeps a tombstone.
-    pub may_have_purged: bool,
+}
+
+/// A hole at the copy's end, in which so many open transactions are to be aborted since their records are gone. A commit
+/// whose tombstones have been purged leaves the same log, so a comparison must show that no deleted key would stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Crossing {
+    pub at: Offset,
+    pub aborted: usize,
 }
 
 /// See [`Fetched::marked_from`].
@@ -76,6 +82,12 @@ impl OpenTransactions {
     /// Where the source must be read, for [`Self::search`], before anything more is copied.
     pub fn search_from(&self) -> Option<Offset> {
         self.search.as_ref().map(|it| it.next)
+    }
+
+    /// What must be allowed before a copy that ends `at` this offset is given more, if anything.
+    pub fn crossing(&self, at: Offset) -> Option<Crossing> {
+        let gone = self.all.values().filter(|it| matches!(it, Standing::Due(Outcome::Abort, _)));
+        Some(Crossing { at, aborted: gone.count() }).filter(|it| it.aborted > 0)
     }
 
     /// Takes all the batches that the source has from [`Self::search_from`] to `reached`.
@@ -127,11 +139,6 @@ impl OpenTransactions {
                 self.search = self.search_before(&batch, &rest, source);
                 if self.search.is_some() {
                     break;
-                }
-                // An abort leaves the same log as a commit whose tombstones have been purged.
-                let is_gone = |it: &Standing| matches!(it, Standing::Due(Outcome::Abort, _));
-                if source.may_have_purged && self.all.values().any(is_gone) {
-                    return Err(HaltCause::Compacted);
                 }
                 has_passed_hole = true;
                 if let Some((id, outcome)) = self.most_due(batch.header.base, &rest) {

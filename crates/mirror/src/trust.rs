@@ -13,6 +13,7 @@ use std::time::Duration;
 use hawser_model::{LeaderEpoch, Map, PartitionId, Timestamp};
 
 use crate::calls::Led;
+use crate::transactions::Crossing;
 
 /// Holes come in runs, and each would void a comparison that had begun.
 const SETTLING: Duration = Duration::from_millis(500);
@@ -26,6 +27,8 @@ pub struct Trust {
     pub comparison_steps: u64,
     doubted_at: Map<PartitionId, Timestamp>,
     equal_at: Map<PartitionId, (LeaderEpoch, Timestamp)>,
+    /// The last that each partition has asked for, and whether a comparison has allowed it.
+    crossings: Map<PartitionId, ((LeaderEpoch, Crossing), bool)>,
 }
 
 impl Trust {
@@ -46,6 +49,28 @@ impl Trust {
         if self.still_counts(led.partition, as_of) {
             self.equal_at.insert(led.partition, (led.epoch, as_of));
         }
+    }
+
+    /// A crossing that is new calls for a comparison of its own.
+    pub fn allows(&mut self, led: Led, crossing: Crossing, now: Timestamp) -> bool {
+        let asked = (led.epoch, crossing);
+        if let Some(&(_, is_allowed)) =
+            self.crossings.get(&led.partition).filter(|it| it.0 == asked)
+        {
+            return is_allowed;
+        }
+        self.crossings.insert(led.partition, (asked, false));
+        self.doubt(led.partition, now);
+        false
+    }
+
+    pub fn awaited_crossing(&self, led: Led) -> Option<Crossing> {
+        let &((epoch, crossing), is_allowed) = self.crossings.get(&led.partition)?;
+        (epoch == led.epoch && !is_allowed).then_some(crossing)
+    }
+
+    pub fn allow(&mut self, led: Led, crossing: Crossing) {
+        self.crossings.insert(led.partition, ((led.epoch, crossing), true));
     }
 
     /// Once a copy has been doubted, only an answer of its source can settle that.
@@ -75,6 +100,7 @@ impl Trust {
     pub fn retain(&mut self, exists: impl Fn(&PartitionId) -> bool) {
         self.doubted_at.retain(|id, _| exists(id));
         self.equal_at.retain(|id, _| exists(id));
+        self.crossings.retain(|id, _| exists(id));
     }
 }
 

@@ -7,6 +7,7 @@
 //! | `mirror-fetch` | one for each of those leaders: fetches, checks and hands on the batches |
 //! | `mirror-watch` | notices when the source has been out of sight |
 //! | `mirror-compare` | compares the copies that are not trusted with their source |
+//! | `mirror-sample` | finds how far the source has compacted |
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-permits` | on that same broker: follows ACLs and quotas |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
@@ -22,6 +23,7 @@ mod groups;
 mod http;
 mod permits;
 mod restoring;
+mod sampling;
 mod topics;
 mod watching;
 mod worker;
@@ -106,6 +108,7 @@ impl Mirrors {
                 worker.spawn("mirror-leaders", fetching::assign);
                 worker.spawn("mirror-watch", watching::watch);
                 worker.spawn("mirror-compare", comparing::compare);
+                worker.spawn("mirror-sample", sampling::sample);
                 worker.spawn("mirror-topics", topics::follow);
                 worker.spawn("mirror-permits", permits::follow);
                 worker.spawn("mirror-groups", groups::copy);

@@ -103,7 +103,6 @@ fn answer(input: &[u8]) {
                 topic: "scans".into(),
                 source_epoch,
                 is_compacted,
-                marker_retention: Default::default(),
                 is_purged: false,
                 was_trimmed: true,
             },

@@ -16,7 +16,8 @@ use siphasher::sip128::SipHasher13;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Suspect {
     Key([u8; 16]),
-    /// A record without a key, or a marker, which nothing can have replaced.
+    Keyless(Offset),
+    /// A transaction that lacks its marker on one side.
     At(Offset),
 }
 
@@ -68,6 +69,11 @@ impl Suspects {
             self.end(0, id, outcome, true);
         }
         self.end(1, id, outcome, true);
+    }
+
+    /// Aborts the copy's open transactions of which the source has no record.
+    pub fn abort_vanished(&mut self) {
+        self.open[1].retain(|_, it| it.shared.is_some());
     }
 
     /// Takes a batch that only the copy of an uncompacted topic has. It must be an aborted one from before a loss.
@@ -133,7 +139,7 @@ impl Suspects {
         let &Record { offset, key, value, .. } =
             records.iter().flatten().next().expect("one side has it");
         let hashed = |key| Suspect::Key(SipHasher13::new().hash(key).as_bytes());
-        let suspect = key.map_or(Suspect::At(offset), hashed);
+        let suspect = key.map_or(Suspect::Keyless(offset), hashed);
         if !records.contains(&None) && !self.latest.contains_key(&suspect) {
             return;
         }
@@ -181,7 +187,7 @@ impl Suspects {
     }
 
     /// Ends a pass. Returns the suspects that another must follow from their first records on.
-    pub fn judge(mut self, start: Offset) -> Result<Self, HaltCause> {
+    pub fn judge(mut self, start: Offset, drops_keyless: bool) -> Result<Self, HaltCause> {
         // Only a transaction that has ended is compacted, so this side has missed its marker.
         for (side, open) in std::mem::take(&mut self.open).into_iter().enumerate() {
             let from = if side == 0 { self.marked_from } else { Offset::ZERO };
@@ -190,6 +196,9 @@ impl Suspects {
         }
         let mut next = Self::default();
         for (suspect, latest) in self.latest {
+            if drops_keyless && matches!(suspect, Suspect::Keyless(_)) && latest[0].is_none() {
+                continue;
+            }
             let values = latest.map(|it| it.filter(|it| !it.is_tombstone && it.offset >= start));
             let differs = values[0] != values[1];
             if differs && self.earlier.get(&suspect) == Some(&latest) {

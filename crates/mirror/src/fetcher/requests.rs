@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
@@ -176,9 +175,7 @@ impl Fetcher {
                 if self.partitions.get(&key).is_some_and(|it| it.is_fetching)
                     && !runs.contains_key(&key)
                 {
-                    runs.extend(
-                        self.take_row(key, row, source, (sent_at, now)).map(|run| (key, run)),
-                    );
+                    runs.extend(self.take_row(key, row, source, sent_at).map(|run| (key, run)));
                 }
             }
         }
@@ -188,7 +185,7 @@ impl Fetcher {
             self.untrimmed.retain(|key| self.partitions[key].is_untrimmed());
             for key in &self.untrimmed {
                 let Copying { ref task, ref log, source_start, .. } = self.partitions[key];
-                runs.entry(*key).or_insert(Run {
+                let run = runs.entry(*key).or_insert(Run {
                     led: task.led,
                     from: log.end,
                     batches: Vec::new(),
@@ -197,6 +194,7 @@ impl Fetcher {
                     has_holes: false,
                     dating: Dating::ByTimestamp,
                 });
+                run.source_start = source_start;
             }
         }
         runs.into_iter().collect()
@@ -207,7 +205,7 @@ impl Fetcher {
         key: Key,
         row: PartitionData,
         source: &str,
-        (sent_at, now): (Timestamp, Timestamp),
+        sent_at: Timestamp,
     ) -> Option<Run> {
         let bounds =
             Offset::from_wire(row.log_start_offset).zip(Offset::from_wire(row.high_watermark));
@@ -232,10 +230,7 @@ impl Fetcher {
         it.caught_up_at = it.caught_up_at(self.fetched_at);
         let told = row.unknown_tagged_fields.get(&Ages::TAG.into()).cloned();
         let ages = Ages::read(told.unwrap_or_default());
-        // This cluster's own time stands still while it is down.
-        let behind_for = it.caught_up_at.map_or(Duration::MAX, |at| now - at).max(ages.oldest());
-        let may_have_purged = it.task.is_compacted && behind_for >= it.task.marker_retention;
-        let source_log = SourceLog { end, marked_from, may_have_purged };
+        let source_log = SourceLog { end, marked_from };
         if it.transactions.search_from().is_some() {
             match Copied::read_all(records, source) {
                 Ok(found) => {
@@ -244,6 +239,12 @@ impl Fetcher {
                 }
                 Err(_) => self.halt(key, HaltCause::Unreadable),
             }
+            return None;
+        }
+        let crossing = it.transactions.crossing(from).filter(|_| it.task.is_compacted);
+        if let Some(crossing) = crossing.filter(|_| crossing != it.allowed) {
+            self.crossings.push((key, crossing));
+            self.retry(key);
             return None;
         }
         if !records.is_empty() {
@@ -268,7 +269,9 @@ impl Fetcher {
                 let has_holes = has_holes && from > Offset::ZERO;
                 let newest = batches.last().map(|it| it.header);
                 let copied_end = newest.map_or(from, |it| it.end());
-                (it.log.end, it.source_end) = (copied_end, Some(end));
+                // A full disk refuses the first run, so that one must bring the log start offset.
+                let is_first = it.source_end.replace(end).is_none();
+                it.log.end = copied_end;
                 it.last_epoch = newest.and_then(|it| it.source_epoch()).or(it.last_epoch);
                 // This read is repeated after the search.
                 if newest.is_none() && it.transactions.search_from().is_some() {
@@ -289,7 +292,7 @@ impl Fetcher {
                     led: it.task.led,
                     from,
                     batches,
-                    source_start: Offset::ZERO,
+                    source_start: if is_first { it.source_start } else { Offset::ZERO },
                     passes_deletion,
                     has_holes,
                     dating,

@@ -53,7 +53,6 @@ impl Rig {
                     topic: "scans".into(),
                     source_epoch,
                     is_compacted,
-                    marker_retention: Default::default(),
                     is_purged: false,
                     was_trimmed: true,
                 },
@@ -217,6 +216,14 @@ fn an_idle_partitions_log_start_is_proposed_until_the_broker_has_it() {
     rig.fetcher.take_receipt(KEY, Some(CopiedLog { start: Offset::new(6), ..copy() }));
     rig.now = rig.now + REPEAT_AFTER;
     assert!(matches!(rig.answer(None), (None, None)), "a session names only what has changed");
+}
+
+#[test]
+fn a_partition_that_is_never_idle_has_its_log_start_proposed_too() {
+    let mut rig = Rig::confirmed();
+    assert_eq!(rig.serve(2..11, &[9, 10]).1.unwrap().source_start, Offset::new(2));
+    rig.now = rig.now + REPEAT_AFTER;
+    assert_eq!(rig.serve(6..12, &[11]).1.unwrap().source_start, Offset::new(6));
 }
 
 #[test]

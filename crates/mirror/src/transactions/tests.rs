@@ -4,7 +4,7 @@ use hawser_protocol::batch::{Builder, Copied, Stamp, Submitted};
 use super::*;
 
 /// A word for each offset: a record `a` of that producer, its commit `a+` or abort `a-`, a plain record `.`, a
-/// hole `_`, an old one `!`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
+/// hole `_`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
 fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
     let batches = (0..).map(Offset::new).zip(&words).filter_map(|(at, word)| {
@@ -12,7 +12,7 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
             (ProducerId::new(word.as_bytes()[0].into()), Default::default());
         let record = |it: Builder| it.record(time, None, None).finish();
         let batch = match word.as_bytes() {
-            b"_" | b"!" | b"?" => return None,
+            b"_" | b"?" => return None,
             b"." => record(Builder::new()),
             [_, b'+'] => Submitted::marker(id, epoch, Outcome::Commit, serial, time),
             [_, b'-'] => Submitted::marker(id, epoch, Outcome::Abort, serial, time),
@@ -26,7 +26,7 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let [end, marked_from] = [words.len(), marked_from].map(|it| Offset::new(it as u64));
     (
         Copied::read(records.into(), (from, None), "old").unwrap().batches,
-        SourceLog { end, marked_from, may_have_purged: words.contains(&"!") },
+        SourceLog { end, marked_from },
     )
 }
 
@@ -120,13 +120,19 @@ fn a_hole_that_is_too_small_is_not_passed_if_it_only_seems_recent() {
 }
 
 #[test]
-fn a_transaction_that_may_have_committed_a_purged_tombstone_halts_the_copy() {
-    for source in ["! ! a a+", "! ! a a-", "! ! .", "! . ! a+"] {
+fn a_transaction_that_may_have_committed_a_purged_tombstone_waits_for_a_comparison() {
+    let gone = ["_ _ a a+", "_ _ a a-", "_ _ .", "_ . _ a+"].map(|it| (it, true));
+    for (source, waits) in gone.into_iter().chain([("a _ a+", false)]) {
         for most in 1..5 {
-            assert_eq!(go_on("a", source, most, 99), Err(HaltCause::Compacted), "{source}");
+            let (mut open, end) = (locate(&read("a", Offset::ZERO, 1).0), Offset::new(1));
+            let (batches, log) = read(source, end, most);
+            assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(0));
+            let (batches, log) = read(source, Offset::ZERO, 9);
+            open.search(&batches, log.end, log);
+            assert_eq!(open.crossing(end).is_some(), waits, "{source}");
         }
     }
-    check(&[["a", "! a ! a+", "a a _ a+"], ["a", "! a+ ! .", "a a+ _ ."]]);
+    check(&[["a", "_ a _ a+", "a a _ a+"], ["a", "_ a+ _ .", "a a+ _ ."]]);
 }
 
 #[test]
@@ -135,7 +141,7 @@ fn a_transaction_that_has_passed_one_hole_is_searched_for_again_at_the_next() {
     let (batches, log) = read("a _ .", Offset::ZERO, 9);
     assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(3));
 
-    let (batches, log) = read("! ! . ! a a-", Offset::new(3), 9);
+    let (batches, log) = read("_ _ . _ a a-", Offset::new(3), 9);
     assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(0));
     assert_eq!(open.search_from(), Some(Offset::ZERO));
 }

@@ -15,8 +15,9 @@ use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::comparison::{Comparison, Side};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Key, Task};
-use hawser_mirror::survey::isolation_at;
+use hawser_mirror::survey::{is_hawser, isolation_at};
 use hawser_mirror::topics::Selector;
+use hawser_mirror::transactions::Crossing;
 use hawser_model::metadata::{Halt, SourceTopicId};
 use hawser_model::{Offset, Timestamp};
 use hawser_protocol::peer::admin::MirrorChange;
@@ -38,6 +39,8 @@ struct Underway {
     began_at: Timestamp,
     has_begun: bool,
     copy_end: Offset,
+    /// What it is to allow, if it is not to vouch for the copy.
+    crossing: Option<Crossing>,
     comparison: Comparison,
 }
 
@@ -93,8 +96,18 @@ impl Comparing<'_> {
         {
             if is_current(&key, &task) && trust.is_due(task.led, now) {
                 let is_compacted = task.is_compacted || self.compacted.contains(&key.0);
-                let (comparison, copy_end) = (Comparison::new(is_compacted), Offset::ZERO);
-                let new = Underway { task, began_at: now, has_begun: false, copy_end, comparison };
+                let (mut comparison, copy_end) = (Comparison::new(is_compacted), Offset::ZERO);
+                let crossing = trust.awaited_crossing(task.led);
+                comparison.crossed_at = crossing.map(|it| it.at);
+                comparison.drops_keyless = !is_hawser(self.source.cluster());
+                let new = Underway {
+                    task,
+                    began_at: now,
+                    has_begun: false,
+                    copy_end,
+                    crossing,
+                    comparison,
+                };
                 self.underway.entry(key).or_insert(new);
             }
         }
@@ -163,6 +176,7 @@ impl Comparing<'_> {
                  began_at,
                  has_begun,
                  copy_end,
+                 crossing,
                  comparison,
              }| {
                 if !*has_begun && comparison.has_begun() {
@@ -170,6 +184,9 @@ impl Comparing<'_> {
                 }
                 match comparison.advance() {
                     Ok(false) => return true,
+                    Ok(true) if let Some(it) = crossing => {
+                        self.worker.trust.lock().allow(*led, *it)
+                    }
                     Ok(true) => self.worker.trust.lock().find_equal(*led, *began_at),
                     Err(cause) => {
                         self.worker.trust.lock().doubt(led.partition, now());

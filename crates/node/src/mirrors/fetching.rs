@@ -33,6 +33,8 @@ const IDLE_PAUSE: Duration = Duration::from_millis(50);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 const LONGEST_FAILOVER: Duration = Duration::from_secs(5);
+/// A partition that takes no copies is fetched this often, for the source's log start offset.
+const PEEK_EVERY: Duration = Duration::from_secs(3);
 
 /// By the source's address. A fetcher ends when its sender is dropped.
 type Fetchers = BTreeMap<String, (Tasks, mpsc::Sender<Tasks>)>;
@@ -51,9 +53,9 @@ pub fn assign(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
         sleep(LIST_PAUSE);
         let mut has_news = worker.has_news.lock();
         worker.news.wait_while_for(&mut has_news, |it| !*it, LIST_EVERY);
-        if std::mem::take(&mut *has_news) {
-            source.doubt_listing();
-        }
+        *has_news = false;
+        // A deposed leader fails no fetch, and goes on listing itself.
+        source.doubt_listing();
     }
 }
 
@@ -91,6 +93,7 @@ fn reassign(
                     fetcher: Fetcher::default(),
                     committing: Committing::default(),
                     closed_since: None,
+                    peeked_at: Timestamp::MIN,
                 }
                 .run(&orders)
             });
@@ -112,6 +115,7 @@ struct Fetching<'a> {
     committing: Committing,
     /// Since when some partition has taken no copies.
     closed_since: Option<Timestamp>,
+    peeked_at: Timestamp,
 }
 
 impl Fetching<'_> {
@@ -146,12 +150,17 @@ impl Fetching<'_> {
     }
 
     fn fetch(&mut self) -> Result<()> {
-        let Self { worker, source, address, fetcher, committing, closed_since } = self;
+        let Self { worker, source, address, fetcher, committing, closed_since, peeked_at } = self;
         let (keys, led): (Vec<_>, Vec<_>) = fetcher.to_locate(now()).into_iter().unzip();
         if !keys.is_empty() {
             // A late refusal of an earlier run must not count against the new location.
             committing.wait(fetcher, None)?;
-            let (logs, _) = logs(worker.home.call(Call::Locate(led.clone())))?;
+            let (mut logs, _) = logs(worker.home.call(Call::Locate(led.clone())))?;
+            let closed = logs.iter().filter(|it| it.is_none()).count();
+            *closed_since = closed_since.or(Some(now())).filter(|_| closed > 0);
+            if closed_since.is_some_and(|since| now() - since.max(*peeked_at) > PEEK_EVERY) {
+                (logs, *peeked_at) = self::logs(worker.home.call(Call::Peek(led.clone())))?;
+            }
             for (led, log) in led.into_iter().zip(&logs) {
                 if log.as_ref().is_some_and(|it| it.end == Offset::ZERO) {
                     worker.trust.lock().find_empty(led, now());
@@ -159,8 +168,6 @@ impl Fetching<'_> {
             }
             fetcher.listings = *worker.listings.lock();
             let lags = worker.lag_by_partition.lock();
-            let closed = logs.iter().filter(|it| it.is_none()).count();
-            *closed_since = closed_since.or(Some(now())).filter(|_| closed > 0);
             if closed_since.is_some_and(|since| now() - since > LONGEST_FAILOVER) {
                 let why =
                     "are under min.insync.replicas here, or on a full disk; see `hawser status`";
@@ -190,6 +197,7 @@ impl Fetching<'_> {
         for (_, run) in runs.iter().filter(|(_, run)| run.has_holes) {
             worker.trust.lock().doubt(run.led.partition, now());
         }
+        fetcher.ask_about_crossings(|led, it| worker.trust.lock().allows(led, it, now()));
         let is_idle = runs.is_empty();
         committing.append(worker, fetcher, runs)?;
         if is_idle {

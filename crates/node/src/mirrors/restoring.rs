@@ -207,7 +207,7 @@ impl Part {
         let search_from = self.transactions.search_from();
         let at = search_from.unwrap_or(from);
         let (mut records, mut end, mut is_damaged) = (Vec::new(), start.max(at), false);
-        let mut source = SourceLog { end, marked_from: Offset::ZERO, may_have_purged: false };
+        let mut source = SourceLog { end, marked_from: Offset::ZERO };
         if let Some(manifest) = stored.filter(|it| end < it.end) {
             let (mut chunk, aborted) = read_chunk(worker, manifest, end).await?;
             is_damaged = aborted.is_none();
@@ -215,8 +215,7 @@ impl Part {
             let marked_from = allow_for_losses(worker, manifest, &mut chunk, &aborted).await?;
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
-            (end, source) =
-                (chunk.range.end, SourceLog { end: manifest.end, marked_from, ..source });
+            (end, source) = (chunk.range.end, SourceLog { end: manifest.end, marked_from });
         }
         let copied = Copied::read(records.into(), (at, None), &folder.cluster.to_string())
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));

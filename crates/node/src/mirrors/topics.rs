@@ -100,7 +100,8 @@ pub fn describe(
         let allowed =
             check(result.error_code).with_context(|| format!("cannot read the configs of {name}"));
         Some(allowed.map(|()| {
-            let topics::Configs { copied, remarks } = topics::configs(cluster, &result.configs);
+            let topics::Configs { copied, remarks } =
+                topics::configs(cluster, name, &result.configs);
             let partitions = listed.leaders.len() as u32;
             (
                 SourceTopic {

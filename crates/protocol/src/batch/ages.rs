@@ -52,11 +52,6 @@ impl Ages {
         self.0.is_empty()
     }
 
-    /// The age of the first batch.
-    pub fn oldest(&self) -> Duration {
-        Duration::from_secs(self.0.first().map_or(0, |&(_, age_s)| age_s))
-    }
-
     fn age_of(&self, header: &BatchHeader) -> Duration {
         let place = self.0.partition_point(|&(end, _)| end < header.end());
         Duration::from_secs(self.0.get(place).map_or(0, |&(_, age_s)| age_s))

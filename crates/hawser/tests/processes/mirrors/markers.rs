@@ -106,6 +106,28 @@ fn a_copy_halts_before_the_hole_that_hides_the_commit_of_a_purged_tombstone() ->
 }
 
 #[test]
+fn nor_does_it_pass_that_hole_if_tombstones_are_kept_for_long_by_then() -> Result<()> {
+    let (source, copy) = purge_a_deletion(true)?;
+    say(&source, "topic settings scans --set delete.retention.ms=77777777")?;
+
+    say(&copy, "mirror resume old")?;
+
+    expect_status(&copy, "may have compacted away tombstones")?;
+    assert_eq!(records(&copy, "scans")?.len(), 2, "it has copied on");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn an_aborted_tombstone_halts_no_copy_however_long_that_was_behind() -> Result<()> {
+    let (source, copy) = purge_a_deletion(false)?;
+
+    say(&copy, "mirror resume old").and_then(|_| say(&copy, "mirror promote old"))?;
+
+    assert_eq!(values(&copy)?.replace("filler\n", ""), "kept\nnext\n");
+    copy.finish().and(source.finish())
+}
+
+#[test]
 fn a_transaction_stays_aborted_though_its_marker_is_compacted_away_during_a_pause() -> Result<()> {
     let (source, mut copy) = purge_a_deletion(false)?;
     // So the copy cannot know that it was behind for too long.
