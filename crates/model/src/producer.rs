@@ -57,6 +57,8 @@ impl ProducerId {
     /// bit.
     const ISSUED_HERE: u64 = 1 << 62;
     const BOUND: u64 = 1 << 61;
+    const IN_FAMILY: u64 = 1 << 60;
+    const USER_BITS: u64 = u32::MAX as u64;
     pub(crate) const RECREATIONS: u32 = 1 << 10;
 
     /// Each run of each broker owns a range of ids, so issuing one needs no controller.
@@ -67,9 +69,35 @@ impl ProducerId {
         Self(Self::ISSUED_HERE | (high as u64) << 32 | serial as u64)
     }
 
-    /// The id under which partitions know this producer when `user` writes with it. For another
-    /// user the same id stands for another producer, and nobody without the secret can find an id
-    /// that stands for a given one. The highest bits are 001, as in no id that is issued.
+    /// The id under which partitions know what `user` writes with this id. Nobody without the secret
+    /// can find an id and a user that stand for a given one.
+    ///
+    /// Its bits are 0001, a hash of this id (28 bits), and one of this id and the user (32 bits). So
+    /// the ids of one producer under all its logins are a *family*, and can be found together.
+    pub fn of_user(self, user: &str, secret: &ClusterSecret) -> Self {
+        let own = self.bound_to(user, secret).0 & Self::USER_BITS;
+        Self(self.of_any_user(secret).0 | own.max(1))
+    }
+
+    /// The [family](Self::family) of [`Self::of_user`].
+    pub fn of_any_user(self, secret: &ClusterSecret) -> Self {
+        let hash = u128::from_le_bytes(secret.hash("producer family", &[&self.0.to_le_bytes()]));
+        Self(Self::IN_FAMILY | (hash as u64 % Self::IN_FAMILY)).family()
+    }
+
+    /// Whether this id may have come from [`Self::of_user`].
+    pub const fn has_family(self) -> bool {
+        self.0 / Self::IN_FAMILY == 1
+    }
+
+    /// Stands for all the ids of this one's family, and is none of them. An id that has no family
+    /// stands for itself.
+    pub const fn family(self) -> Self {
+        if self.has_family() { Self(self.0 & !Self::USER_BITS) } else { self }
+    }
+
+    /// What feature level 4 has in place of [`Self::of_user`]. The highest bits are 001, as in no id
+    /// that is issued.
     pub fn bound_to(self, user: &str, secret: &ClusterSecret) -> Self {
         let hash = secret.hash("producer id", &[user.as_bytes(), &self.0.to_le_bytes()]);
         Self(Self::BOUND | (u128::from_le_bytes(hash) as u64 % Self::BOUND))

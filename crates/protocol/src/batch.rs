@@ -64,7 +64,7 @@ pub struct BatchHeader {
 }
 
 /// What a batch's body says about itself. It equals [`Contents::of`] that body, except that the
-/// leader may have bound the producer id to a user with [`ProducerId::bound_to`], and that a
+/// leader may have bound the producer id to a user with [`ProducerId::of_user`], and that a
 /// [`Copied`] batch has no producer unless it is in a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {

@@ -7,6 +7,8 @@
 //! applies its few uncommitted batches when it is elected, and so recognises the retry of any batch
 //! that it holds. After a truncation this is rebuilt from scratch.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{Map, Offset, ProducerId};
 use hawser_protocol::batch::{BatchHeader, Kind};
 
@@ -16,6 +18,8 @@ use crate::producer_state::{Producer, ProducerState};
 pub struct Uncommitted {
     pub folded: Offset,
     writers: Map<ProducerId, Writer>,
+    /// The writers that have a family, and that the producer state may lack.
+    new_members: BTreeSet<ProducerId>,
 }
 
 /// A producer that has an uncommitted batch.
@@ -30,6 +34,9 @@ impl Uncommitted {
     pub fn apply(&mut self, producer_state: &ProducerState, batch: &BatchHeader) {
         self.folded = batch.end();
         let Some(stamp) = batch.contents.producer else { return };
+        if stamp.id.has_family() && producer_state.producers.get(stamp.id).is_none() {
+            self.new_members.insert(stamp.id);
+        }
         let writer = self.writers.entry(stamp.id).or_insert_with(|| Writer {
             producer: (producer_state.producers.get(stamp.id).copied())
                 .unwrap_or_else(|| producer_state.expired.first_state(stamp)),
@@ -51,6 +58,7 @@ impl Uncommitted {
             && self.writers.get(&stamp.id).is_some_and(|writer| writer.last_batch == batch.base)
         {
             self.writers.remove(&stamp.id);
+            self.new_members.remove(&stamp.id);
         }
     }
 
@@ -63,6 +71,10 @@ impl Uncommitted {
             .get(&id)
             .map(|writer| &writer.producer)
             .or_else(|| producer_state.producers.get(id))
+    }
+
+    pub fn new_members(&self) -> &BTreeSet<ProducerId> {
+        &self.new_members
     }
 
     pub fn shrink(&mut self) {

@@ -133,11 +133,9 @@ impl Producers {
         let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
         let waits_for_archive = profile.waits_for_archive;
         let begin = |(place, PartitionData { topic, index, mut batch })| {
-            let stamp_of = |it: &Result<Submitted, _>| it.as_ref().ok()?.contents.producer;
-            let sent_id = stamp_of(&batch).map(|stamp| stamp.id);
-            let sealed = batch.as_mut().map(|it| ownership::seal(cx, it, user, &topic, index));
-            let bound_id = sealed.ok().flatten();
-            let stamp = stamp_of(&batch);
+            let sealed = batch.as_mut().map(|it| ownership::seal(&cx.view.cluster, it, user));
+            let aliases = sealed.ok().flatten();
+            let stamp = batch.as_ref().ok().and_then(|it| it.contents.producer);
             let keyless = batch.as_ref().map(|it| it.keyless.clone()).unwrap_or_default();
             let attempt = batch.as_ref().ok().and_then(|it| attempt(it, connection, version));
             let origin = Origin {
@@ -146,8 +144,7 @@ impl Producers {
                 topic,
                 index,
                 stamp,
-                sent_id,
-                bound_id,
+                aliases,
                 attempt,
                 version,
                 waits_for_archive,
@@ -315,9 +312,8 @@ impl Producers {
                 let timestamps = named.topic.settings.timestamps;
                 let now = cx.view.clock.cluster_now();
                 let time = (timestamps == TimestampKind::LogAppendTime).then_some(now.wall);
-                let mut batch =
+                let batch =
                     if time.is_some() { batch.with_log_append_time(now.wall) } else { batch };
-                origin.bound_id.into_iter().for_each(|id| ownership::rename(&mut batch, id));
                 self.counters.records_appended += span;
                 self.counters.bytes_appended += batch.size() as u64;
                 (cx.append(replica_id, batch, now.latest), time)
@@ -328,8 +324,13 @@ impl Producers {
             }
             // A wait would let the producer's later batches overtake this one, and be refused. So only
             // a client that has one in flight waits, and never a batch that is behind another.
-            Break(Found::UnreadPage(page)) => {
-                origin.stamp.into_iter().for_each(|it| cx.want_archived(replica_id, page, it.id));
+            Break(Found::UnreadPage(page, id)) => {
+                cx.want_archived(replica_id, page, id);
+                // They are all looked up at once, so that the producer has to retry only once.
+                for alias in origin.aliases.iter().flat_map(|it| it.ids()).filter(|it| *it != id) {
+                    let page = cx.leading(named.partition)?.log.unread_page(alias);
+                    page.into_iter().for_each(|page| cx.want_archived(replica_id, page, alias));
+                }
                 let is_first = self.refusals.inherited(origin, now).is_none();
                 if !(origin.waits_for_archive && is_first && batch.contents.kind == Kind::Plain) {
                     return Err(ErrorCode::NotLeaderOrFollower);

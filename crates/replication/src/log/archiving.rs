@@ -39,6 +39,7 @@ struct Listing {
     pages: Vec<u32>,
 }
 
+/// A whole [family](ProducerId::family) is looked up at once. Only `read` has its members' ids too.
 #[derive(Debug, Default)]
 pub struct Lookups {
     read: BTreeMap<(u32, ProducerId), Archived>,
@@ -67,16 +68,36 @@ impl Log {
 
     /// A producer's archived states, newest first.
     pub(super) fn archived(&self, id: ProducerId) -> impl Iterator<Item = Archived> {
-        let look_up = move |page| self.lookups.read.get(&(page, id)).copied();
-        let listed = self.lookups.listings.get(&id).into_iter().flat_map(|it| &it.pages).copied();
-        let pages = self.producer_state.archive.candidates(id).chain(listed);
-        let all = pages.map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
+        let read = &self.lookups.read;
+        let look_up =
+            move |page| read.get(&(page, id)).or_else(|| read.get(&(page, id.family()))).copied();
+        let all = self.pages_with(id).map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
         let all = all.chain(self.next_index_page(id).map(Archived::Unread));
         all.filter(|it| !matches!(it, Archived::Absent))
     }
 
+    /// The family's members in the pages that have been read.
+    pub(super) fn archived_members(&self, family: ProducerId) -> impl Iterator<Item = ProducerId> {
+        self.pages_with(family).flat_map(move |page| {
+            let from_there = self.lookups.read.range((page, family)..).map(|(key, _)| *key);
+            let all = from_there.take_while(move |it| (it.0, it.1.family()) == (page, family));
+            all.map(|(_, id)| id).filter(move |id| *id != family)
+        })
+    }
+
+    /// The next page that must be read to know all that the archive has of this producer.
+    pub fn unread_page(&self, id: ProducerId) -> Option<u32> {
+        self.archived(id).find_map(|it| if let Archived::Unread(it) = it { Some(it) } else { None })
+    }
+
+    /// The pages that may have this producer, newest first, as far as the index has been read.
+    fn pages_with(&self, id: ProducerId) -> impl Iterator<Item = u32> {
+        let listed = self.lookups.listings.get(&id.family()).into_iter().flat_map(|it| &it.pages);
+        self.producer_state.archive.candidates(id).chain(listed.copied())
+    }
+
     fn next_index_page(&self, id: ProducerId) -> Option<u32> {
-        let last_read = self.lookups.listings.get(&id).and_then(|it| it.last_read);
+        let last_read = self.lookups.listings.get(&id.family()).and_then(|it| it.last_read);
         self.producer_state.archive.next_index_page(id, last_read.unwrap_or(u32::MAX))
     }
 
@@ -84,12 +105,12 @@ impl Log {
     /// producer has one. Those who stay keep theirs: a marker or a retry may be waiting for it.
     pub(super) fn archiving<T>(&mut self, archive: impl FnOnce(&mut ProducerState) -> T) -> T {
         let Self { producer_state, lookups: Lookups { listings, .. }, .. } = self;
-        let present = Vec::from_iter(
-            listings.extract_if(.., |&id, _| producer_state.producers.get(id).is_some()),
-        );
+        let is_in = |state: &ProducerState, id| {
+            state.producers.get(id).is_some() || state.producers.members_of(id).next().is_some()
+        };
+        let present = Vec::from_iter(listings.extract_if(.., |&id, _| is_in(producer_state, id)));
         let pages = archive(producer_state);
-        listings
-            .extend(present.into_iter().filter(|it| producer_state.producers.get(it.0).is_some()));
+        listings.extend(present.into_iter().filter(|it| is_in(producer_state, it.0)));
         pages
     }
 
@@ -99,7 +120,7 @@ impl Log {
         if wanted.len() + read.len() + listings.len() >= MOST_LOOKUPS {
             self.lookups.clear();
         }
-        self.lookups.wanted.insert((page, id));
+        self.lookups.wanted.insert((page, id.family()));
     }
 
     pub fn wanted_page(&self) -> Option<u32> {
@@ -154,8 +175,8 @@ impl Log {
         let unlisted = if producers.is_some() { Archived::Absent } else { Archived::Lost };
         self.lookups.read.extend(waiting.into_iter().map(|key| (key, unlisted)));
         for producer in producers.into_iter().flatten() {
-            if let Some(lookup) = self.lookups.read.get_mut(&(page, producer.id)) {
-                *lookup = Archived::State(producer);
+            if self.lookups.read.contains_key(&(page, producer.id.family())) {
+                self.lookups.read.insert((page, producer.id), Archived::State(producer));
             }
         }
     }

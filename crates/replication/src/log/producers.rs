@@ -167,6 +167,20 @@ impl Log {
         self.last_state(id).is_some() || self.archived(id).next().is_some()
     }
 
+    /// Whether some producer in memory has written under a login.
+    pub fn has_families(&self) -> bool {
+        self.producer_state.producers.has_families() || !self.folded().new_members().is_empty()
+    }
+
+    /// The ids of a [family](ProducerId::family) that have written here, as far as the archive has been
+    /// read. Some may come twice.
+    pub fn members_of(&self, family: ProducerId) -> impl Iterator<Item = ProducerId> {
+        let new = self.folded().new_members().range(family..).copied();
+        (new.take_while(move |it| it.family() == family))
+            .chain(self.producer_state.producers.members_of(family))
+            .chain(self.archived_members(family))
+    }
+
     /// All that is known of a producer, which may have expired long ago.
     pub fn last_state(&self, id: ProducerId) -> Option<Producer> {
         let earlier = || self.archived_states(id).next().or(self.producer_state.expired.recall(id));

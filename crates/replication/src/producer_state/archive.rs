@@ -115,7 +115,7 @@ fn hashes_of(producers: &[Producer]) -> Bytes {
 /// It is saved, so it must never change. A collision costs only the read of a page.
 fn hash(id: ProducerId) -> Hash {
     const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-    ((id.get().wrapping_mul(GOLDEN_RATIO) >> 32) as u32).to_be_bytes()
+    ((id.family().get().wrapping_mul(GOLDEN_RATIO) >> 32) as u32).to_be_bytes()
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! Each entry is in the chain of the bucket that its id belongs to, and `changed` lists once each
-//! entry that has changed since it was last saved.
+//! entry that has changed since it was last saved. A [family](ProducerId::family) shares a bucket.
 //!
 //! An ordinary hash map doubles, which leaves up to half of its capacity unused and moves all that
 //! it holds at once. Producers that write to every partition would make every table of a broker do
@@ -42,6 +42,7 @@ pub struct ProducerTable {
     changed: Vec<u32>,
     watches: Vec<Weak<Places>>,
     dated: Option<Dated>,
+    has_families: bool,
 }
 
 /// Dates the stamps that were ahead of the cluster time. It is not saved.
@@ -97,6 +98,18 @@ impl ProducerTable {
 
     pub fn get(&self, id: ProducerId) -> Option<&Producer> {
         Some(&self.entries[self.place_of(id)?])
+    }
+
+    pub fn has_families(&self) -> bool {
+        self.has_families
+    }
+
+    pub fn members_of(&self, family: ProducerId) -> impl Iterator<Item = ProducerId> {
+        let linked = |place: u32| (place != NOWHERE).then_some(place as usize);
+        let first = self.has_families.then(|| self.buckets[self.bucket_of(family)]);
+        std::iter::successors(first.and_then(linked), move |&it| linked(self.links[it].next))
+            .map(|place| self.entries[place].id)
+            .filter(move |id| id.family() == family)
     }
 
     pub fn prefetch(&self) {
@@ -217,6 +230,7 @@ impl ProducerTable {
 
     fn push(&mut self, producer: Producer) -> usize {
         let place = self.entries.len();
+        self.has_families |= producer.id.has_family();
         self.add_bucket();
         self.entries.push(producer);
         self.links.push(Link { next: NOWHERE, is_changed: false });
@@ -247,7 +261,7 @@ impl ProducerTable {
     /// yet.
     fn bucket_of(&self, id: ProducerId) -> usize {
         let width = self.buckets.len().next_power_of_two();
-        let bucket = self.hasher.hash_one(id) as usize & (width - 1);
+        let bucket = self.hasher.hash_one(id.family()) as usize & (width - 1);
         if bucket < self.buckets.len() { bucket } else { bucket - width / 2 }
     }
 }

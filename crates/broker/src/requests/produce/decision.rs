@@ -7,11 +7,12 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use hawser_model::{Instant, ReplicaId, Sequence};
+use hawser_model::{Instant, ProducerId, ReplicaId, Sequence};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Log, RetrySearch, Verdict};
 
+use super::ownership::rename;
 use super::refusals::{Origin, Refusals};
 use super::retries::{Found, look_up};
 use super::state::{Attempt, Decision, Event, Facts, Missing};
@@ -40,8 +41,15 @@ pub fn decide(
     };
     let leading @ Leading { replica_id, log, .. } = cx.leading(named.partition)?;
     let searches = &mut refusals.unfinished_searches;
-    let finding = log.judge(batch, may_have_lost_state(cx, origin, named));
-    let verdict = match look_up(log, named, (batch, stamp), finding, (search, searches))? {
+    let aliases = origin.aliases.expect("a batch with a stamp has them");
+    let is_in_doubt = may_have_lost_state(cx, aliases.sent, named);
+    let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
+    let mut renamed = (id != stamp.id).then(|| batch.clone());
+    renamed.iter_mut().for_each(|it| rename(it, id));
+    let judged @ (_, known_as) = (renamed.as_ref().unwrap_or(batch), Stamp { id, ..stamp });
+    let verdict = match look_up(log, named, judged, finding, (search, searches))? {
+        // Other records of another user say nothing about this one's sequence.
+        Continue(Verdict::SequenceUsed) if id != stamp.id && id.has_family() => Verdict::OutOfOrder,
         Continue(verdict) => verdict,
         Break(found) => return Ok((replica_id, Break(found))),
     };
@@ -58,9 +66,9 @@ pub fn decide(
         bypasses_transaction: batch.contents.kind == Kind::Plain && log.in_transaction(stamp.id),
     };
     if verdict != Verdict::Next {
-        facts.due = due_sequence(log, stamp);
-        facts.is_behind = verdict == Verdict::Forgotten || log.has_passed(stamp);
-        facts.missing = explain_missing(leading, named, (batch, stamp, attempt), now);
+        facts.due = due_sequence(log, known_as);
+        facts.is_behind = verdict == Verdict::Forgotten || log.has_passed(known_as);
+        facts.missing = explain_missing(leading, named, (batch, known_as, attempt), now);
         facts.inherited = refusals.inherited(origin, now);
     }
     let is_turned_away = facts.inherited.is_some() && verdict != Verdict::Unverifiable;
@@ -95,12 +103,12 @@ fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
 /// their producer state: in a deleted topic of the same name, or in an unclean election.
 fn may_have_lost_state(
     cx: &Context,
-    origin: &Origin,
+    sent_id: ProducerId,
     Named { topic, partition, .. }: Named,
 ) -> bool {
     let names = cx.view.cluster.reused_names();
     partition.written_off.is_some()
-        || topic.recreation.zip(origin.sent_id).is_some_and(|(it, id)| names.may_predate(id, it))
+        || topic.recreation.is_some_and(|it| names.may_predate(sent_id, it))
 }
 
 /// Some clients never write again after a final error, so they may go on past batches that are gone.

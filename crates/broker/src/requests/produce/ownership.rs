@@ -1,57 +1,106 @@
-//! Keeps one user's producers out of every other user's reach.
+//! Lets a producer go on under a new login, and keeps it out of every other user's reach.
 //!
 //! # Invariant
 //!
-//! Anyone who may read a topic sees its producers' ids, so an id proves nothing. A partition knows
-//! an idempotent producer by a keyed hash of its id and its user. A user who writes under another's
-//! id is therefore a producer of its own, and can neither fence the other nor use its sequences.
-//! Only the batch's header has the hash. Consumers see the id that the client sent.
+//! Anyone who may read a topic sees its producers' ids, so an id proves nothing, and a thief looks
+//! just like the producer under a new login. So a partition has a state for each pair of id and user,
+//! and a batch changes only its own user's. The states of the id's other users are only read, and
+//! only in the batch's favour: to find that it is a retry, or that its sequence is due. So nobody can
+//! fence another's producer, or use up its sequences.
 //!
-//! A producer that wrote before the cluster had a secret, or logins, has its state under its plain
-//! id. Its batches are checked against that state, but appended under the hash like any other. So
-//! whoever else uses that id leaves the state as it is.
-//!
-//! A transactional producer's id belongs to its transactional id, which the coordinator checks.
+//! Only the batch's header has the pair's id. Consumers see the id that the client sent. A
+//! transactional producer's id belongs to its transactional id, which the coordinator checks.
 
 use hawser_access::{Proof, User};
-use hawser_model::ProducerId;
-use hawser_protocol::batch::{Kind, Submitted};
-use hawser_protocol::kafka::TopicRef;
+use hawser_model::metadata::Cluster;
+use hawser_model::{FeatureLevel, ProducerId};
+use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_replication::{Finding, Log, Verdict};
 
-use crate::requests::context::Context;
+/// From this level on, the ids of one producer's users are a [family](ProducerId::family).
+const FAMILIES: FeatureLevel = FeatureLevel::new(5);
+
+/// The ids, besides the one in its header, that a batch's producer may have written under.
+#[derive(Clone, Copy, Debug)]
+pub struct Aliases {
+    /// As the client sent it. A producer has its state there while it has no login.
+    pub sent: ProducerId,
+    /// Where the same user had its state at feature level 4.
+    former: Option<ProducerId>,
+}
 
 /// Keys the batch's fingerprints with the cluster's secret, and gives it the producer id under which
-/// it is to be checked. Returns the id under which it is to be appended, if that is another.
-pub fn seal(
-    cx: &Context,
-    batch: &mut Submitted,
-    user: &User,
-    topic: &TopicRef,
-    index: i32,
-) -> Option<ProducerId> {
-    let (plain, secret) = (batch.contents.producer?.id, cx.view.cluster.secret()?);
-    batch.key_fingerprints(&cx.view.cluster);
-    if batch.contents.kind != Kind::Plain || user.proof == Proof::Nothing {
-        return None;
-    }
-    let bound = plain.bound_to(&user.name, secret);
-    rename(batch, bound);
-    let log = cx.view.find(topic, index).and_then(|named| cx.leading(named.partition)).ok()?.log;
-    let has_moved_on = log.may_know(bound);
-    if !began_unbound(log, plain)
-        || has_moved_on && log.judge(batch, false) != Finding::Judged(Verdict::OutOfOrder)
+/// it is to be appended.
+pub fn seal(cluster: &Cluster, batch: &mut Submitted, user: &User) -> Option<Aliases> {
+    let (sent, mut former) = (batch.contents.producer?.id, None);
+    batch.key_fingerprints(cluster);
+    if let Some(secret) = cluster.secret().filter(|_| batch.contents.kind == Kind::Plain)
+        && (user.proof != Proof::Nothing || sent.has_family())
     {
-        return None;
+        let bound = sent.bound_to(&user.name, secret);
+        former = (cluster.feature_level() >= FAMILIES).then_some(bound);
+        rename(batch, former.map_or(bound, |_| sent.of_user(&user.name, secret)));
     }
-    rename(batch, plain);
-    match log.judge(batch, false) {
-        Finding::Duplicate(_) => return None,
-        Finding::Judged(Verdict::SequenceUsed) | Finding::Unread(_) => {}
-        _ if has_moved_on => rename(batch, bound),
-        _ => {}
+    Some(Aliases { sent, former })
+}
+
+impl Aliases {
+    /// Judges a batch by the states of all its producer's logins. Also returns the id of the state
+    /// that the finding rests on. See [`Log::judge`].
+    pub fn judge(
+        self,
+        (cluster, log): (&Cluster, &Log),
+        (batch, stamp): (&Submitted, Stamp),
+        may_have_lost_state: bool,
+    ) -> (Finding, ProducerId) {
+        use Finding::{Duplicate, Judged, Unread};
+        use Verdict::{Fenced, Next, SequenceUsed, Unverifiable};
+        let (own, finding) = (stamp.id, log.judge(batch, may_have_lost_state));
+        let is_next = finding == Judged(Next);
+        let is_settled = batch.contents.kind != Kind::Plain
+            || !matches!(finding, Judged(verdict) if verdict != Fenced)
+            || is_next && own == self.sent && !log.has_families();
+        let Some(secret) = cluster.secret().filter(|_| !is_settled) else { return (finding, own) };
+        let family = if own.has_family() { own.family() } else { self.sent.of_any_user(secret) };
+
+        // No other user can have written under these.
+        let unbound = Some(self.sent).filter(|&it| it != own && began_unbound(log, it));
+        let earlier = self.former.filter(|&it| log.may_know(it)).into_iter().chain(unbound);
+        let ids = earlier.clone().chain(log.members_of(family).filter(|&it| it != own));
+        let others = Vec::from_iter(ids.map(|id| {
+            let mut batch = batch.clone();
+            rename(&mut batch, id);
+            (log.judge(&batch, false), id)
+        }));
+        if others.is_empty() && is_next {
+            return (finding, own);
+        }
+        let find = |is_it: fn(Finding) -> bool| others.iter().copied().find(|it| is_it(it.0));
+        let is_new = log.last_state(own).is_none();
+        let inherited = others.first().copied().filter(|_| is_new && earlier.count() > 0);
+        let unread = find(|it| matches!(it, Unread(_))).or_else(|| {
+            let page = log.unread_page(family).filter(|_| !log.has_passed(stamp))?;
+            Some((Unread(page), family))
+        });
+        let continued = || match find(|it| it == Judged(Next)).filter(|_| !is_next)? {
+            found if is_new => Some(found),
+            // A thief may have run ahead, so that a batch which has overtaken another seems due.
+            _ => (!log.has_passed(stamp)).then_some((Judged(Unverifiable), own)),
+        };
+        let is_unexplained = !is_next && finding != Judged(SequenceUsed);
+        find(|it| matches!(it, Duplicate(_)))
+            .or(unread.filter(|_| is_new || is_unexplained))
+            .or(inherited.filter(|it| it.0 == Judged(Fenced)))
+            .or_else(continued)
+            .or(find(|it| it == Judged(SequenceUsed)).filter(|_| is_unexplained))
+            .or(inherited)
+            .unwrap_or((finding, own))
     }
-    Some(bound)
+
+    /// The ids that a newcomer is looked up under, besides its own.
+    pub fn ids(self) -> impl Iterator<Item = ProducerId> {
+        self.former.into_iter().chain([self.sent])
+    }
 }
 
 pub fn rename(batch: &mut Submitted, id: ProducerId) {
@@ -61,6 +110,7 @@ pub fn rename(batch: &mut Submitted, id: ProducerId) {
 /// Whether an idempotent producer wrote here before the cluster had a secret, or logins.
 fn began_unbound(log: &Log, id: ProducerId) -> bool {
     !id.is_bound()
+        && !id.has_family()
         && log.may_know(id)
         && log.last_state(id).is_none_or(|producer| producer.last_marker().is_none())
         && !log.in_transaction(id)
@@ -79,47 +129,84 @@ mod tests {
     use super::*;
     use crate::coordinators::Coordinators;
     use crate::fixtures::{SECOND, manager, shared};
+    use crate::requests::Context;
 
-    #[test]
-    fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() {
+    /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
+    /// only for the thief. The feature level rises to 5 before the row `upgrade`.
+    #[track_caller]
+    fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         let mut shared = shared();
         shared.view.cluster.apply(&Record::Secret(ClusterSecret::new([7; 16])));
         let (mut manager, mut producers) = (manager(&mut shared), Producers::default());
         let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
         let (anonymous, opened_at) = (User::anonymous(), shared.view.now());
         let rights = Rights::of(&anonymous, [127, 0, 0, 1].into(), shared.view.cluster.access());
-        let [truck, thief] = ["truck", "thief"].map(|name| User {
-            name: name.into(),
-            proof: Proof::Certificate,
-            is_super: true,
-        });
-        let mut write = |user, epoch, sequence| {
+        for (row, &(name, epoch, sequence, due)) in rows.iter().enumerate() {
+            if row == upgrade {
+                shared.view.cluster.apply(&Record::FeatureLevel(FAMILIES));
+            }
+            let user = User { name: name.into(), proof: Proof::Certificate, is_super: true };
+            let user = if name.is_empty() { &anonymous } else { &user };
+            let value: &[u8] = if name == "thief" { b"forged" } else { b"scan" };
             let (epoch, sequence) = (ProducerEpoch::new(epoch), Some(Sequence::new(sequence)));
             let batch = Builder::new().producer(Stamp { id: ProducerId::new(7), epoch, sequence });
-            let batch = Ok(batch.record(Timestamp::new(0), None, Some(b"scan")).finish());
+            let batch = Ok(batch.record(Timestamp::new(0), None, Some(value)).finish());
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
             let source = Source { connection: 1, opened_at, abort_awaits_add: false };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
-            let Progress::Wait(it) = producers.handle(
-                cx,
-                (source, Default::default(), Default::default()),
-                sender,
-                9,
-                request,
-            ) else {
-                return None;
+            let connection = (source, Default::default(), Default::default());
+            let answer = match producers.handle(cx, connection, sender, 9, request) {
+                Progress::Wait(it) if let Stage::Committing { base, .. } = it.batches[0].1 => {
+                    Some(base)
+                }
+                _ => None,
             };
-            if let Stage::Committing { base, .. } = it.batches[0].1 { Some(base) } else { None }
-        };
-        let at = |offset| Some(Offset::new(offset));
-        assert_eq!([0, 1].map(|sequence| write(&anonymous, 0, sequence)), [at(0), at(1)]);
+            assert_eq!(answer, due.map(Offset::new), "in row {row}");
+        }
+    }
 
-        assert_eq!(write(&thief, 32_000, 0), at(2));
+    #[test]
+    fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() {
+        let mut rows = vec![("", 0, 0, Some(0)), ("", 0, 1, Some(1)), ("thief", 32_000, 0, Some(2))];
+        let answers = [(1, 1), (2, 3), (0, 0), (2, 3), (3, 4)];
+        rows.extend(answers.map(|(sequence, offset)| ("truck", 0, sequence, Some(offset))));
+        rows.push(("truck", 0, 5, None));
+        (0..=rows.len()).for_each(|upgrade| check(upgrade, &rows));
+    }
 
-        let results = [1, 2, 0, 2, 3, 5].map(|sequence| write(&truck, 0, sequence));
-        assert_eq!(results, [at(1), at(3), at(0), at(3), at(4), None]);
+    #[test]
+    fn a_producer_is_the_same_under_a_new_login_and_back_under_the_old() {
+        for (blue, green) in [("blue", "green"), ("blue", ""), ("", "green")] {
+            check(
+                0,
+                &[
+                    (blue, 0, 0, Some(0)),
+                    (green, 0, 0, Some(0)),
+                    (green, 0, 2, None),
+                    (green, 0, 1, Some(1)),
+                    (blue, 0, 1, Some(1)),
+                    (blue, 0, 2, None),
+                    (blue, 0, 2, Some(2)),
+                    (green, 0, 2, Some(2)),
+                    (blue, 0, 3, Some(3)),
+                ],
+            );
+        }
+    }
+
+    #[test]
+    fn a_thief_that_comes_first_or_runs_ahead_changes_nothing_for_the_producer() {
+        let writes = [("thief", 0, 0), ("truck", 0, 0), ("thief", 0, 1), ("truck", 0, 1)];
+        let writes = writes.into_iter().chain([("thief", 9, 0), ("truck", 0, 2), ("new", 0, 3)]);
+        check(0, &Vec::from_iter(writes.zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
+    }
+
+    #[test]
+    fn retries_are_known_and_fenced_epochs_refused_across_the_upgrade() {
+        let rows = [(2, 0, Some(0)), (1, 0, None), (2, 0, Some(0)), (2, 1, Some(1)), (2, 0, Some(0))];
+        check(1, &rows.map(|(epoch, sequence, due)| ("truck", epoch, sequence, due)));
     }
 }

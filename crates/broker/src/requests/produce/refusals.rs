@@ -1,11 +1,12 @@
 //! What a broker remembers of the batches that it has not taken: each producer's [`State`], and what
 //! belongs to connections and to searches of the log.
 
-use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
+use hawser_model::{Instant, PartitionId, Sequence};
 use hawser_protocol::batch::{Keyless, Stamp};
 use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use super::newcomers::Newcomers;
+use super::ownership::Aliases;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::retries::UnfinishedSearches;
 use super::state::{Attempt, Decision, Event, State};
@@ -22,10 +23,7 @@ pub struct Origin {
     pub index: i32,
     /// With the id under which the partition knows the producer.
     pub stamp: Option<Stamp>,
-    /// The producer id as the client sent it.
-    pub sent_id: Option<ProducerId>,
-    /// The id under which the batch is appended, if that is not the one in `stamp`.
-    pub bound_id: Option<ProducerId>,
+    pub aliases: Option<Aliases>,
     /// Present if `stamp` is.
     pub attempt: Option<Attempt>,
     pub version: i16,

@@ -9,7 +9,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, Offset, Timestamp, TimestampKind};
+use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
@@ -23,8 +23,8 @@ const MOST_IN_FLIGHT: usize = 5;
 pub enum Found {
     /// The batch is a retry of the one that is in the log at `base`.
     Original { base: Offset, log_append_time: Option<Timestamp> },
-    /// Nothing can be said until this page of the archive has been read.
-    UnreadPage(u32),
+    /// Nothing can be said until this page of the archive has been read for this id.
+    UnreadPage(u32, ProducerId),
     /// The search needs the headers of this range. Unless the batch is known to have a used
     /// sequence, it `may_be_new`.
     UnreadHeaders { range: Range<Offset>, search: Box<RetrySearch>, may_be_new: bool },
@@ -64,8 +64,10 @@ pub fn look_up(
     (mut search, unfinished): (Option<Box<RetrySearch>>, &mut UnfinishedSearches),
 ) -> Result<ControlFlow<Found, Verdict>, ErrorCode> {
     let has_waited = search.is_some();
+    // The finding may have come to rest on another of the producer's logins meanwhile.
+    search.take_if(|it| it.stamp() != stamp);
     let (verdict, base) = match finding {
-        Finding::Unread(page) => return Ok(Break(Found::UnreadPage(page))),
+        Finding::Unread(page) => return Ok(Break(Found::UnreadPage(page, stamp.id))),
         Finding::Judged(verdict) => (verdict, None),
         Finding::Duplicate(base) if !named.partition.has_written_off(base) => {
             (Verdict::SequenceUsed, Some(base))

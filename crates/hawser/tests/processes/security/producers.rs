@@ -40,11 +40,13 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
         Ok(())
     })?;
 
-    assert_ne!(send(&mut thief, &scan(0, 1, "in its place"))?.0, 0);
+    // This is what the producer itself would send under a new login.
+    assert_eq!(send(&mut thief, &scan(0, 0, "first"))?, (0, 0));
+    assert_eq!(send(&mut thief, &scan(0, 1, "in its place"))?, (0, 1));
     send(&mut thief, &scan(32_000, 0, "in a later epoch"))?;
 
     let second = send(&mut victim, &scan(0, 1, "second"))?;
-    assert_eq!(second.0, 0);
+    assert_eq!(second, (0, 3));
     assert_eq!(send(&mut victim, &scan(0, 1, "second"))?, second);
     locked.finish()
 }
