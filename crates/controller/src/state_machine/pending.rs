@@ -443,7 +443,7 @@ impl PendingImage {
         let capped = |it: &Partition| {
             // A lost ISR went by the minimum of its own time, so that rises only once there is a leader.
             let most = if it.evidence.may_list_former_holders { it.min_isr } else { u8::MAX };
-            it.replication_factor().min(asked.min(most).into()) as u8
+            it.most_min_isr().min(asked.min(most).into()) as u8
         };
         let view = self.view(id);
         let may_lead = |it: &&Replica| {
@@ -472,7 +472,7 @@ fn assert_sound(old: Option<&Partition>, new: &Partition) {
         None => new.in_sync().next().is_none(),
     };
     assert!(is_led_from_isr, "the leader and the ISR disagree: {new:?}");
-    assert!((1..=new.replication_factor()).contains(&new.min_isr.into()), "bad min ISR: {new:?}");
+    assert!((1..=new.most_min_isr()).contains(&new.min_isr.into()), "bad min ISR: {new:?}");
     let Some(old) = old else { return };
     let least_epoch = if new.leader == old.leader { old.epoch } else { old.epoch.next() };
     assert!(

@@ -103,6 +103,21 @@ fn a_partition_stays_writable_as_it_gains_and_loses_replicas() {
 }
 
 #[test]
+fn a_move_to_fewer_replicas_lowers_min_isr_only_when_it_ends() {
+    let mut world = World::with_brokers(4);
+    let scans = world.create_partition(&[A, B, C]);
+    world.broker(D).lagging = true;
+
+    world.operate(reassign(scans, &[D])).unwrap();
+    world.run_for(seconds(5));
+    assert_eq!(world.partition(scans).min_isr, 2);
+
+    world.broker(D).lagging = false;
+    world.settle();
+    assert_eq!((world.nodes(scans), world.partition(scans).min_isr), (vec![D], 1));
+}
+
+#[test]
 fn a_leader_moves_to_another_disk_of_its_broker_in_a_new_epoch() {
     let mut world = World::with_brokers(1);
     let partition = world.create_partition(&[A]);

@@ -261,6 +261,11 @@ impl Partition {
         moving.map_or(self.replicas.len(), |it| it.original.len().min(it.target.len()))
     }
 
+    /// The most that min ISR can be. A move changes it only when it ends, since it may be cancelled.
+    pub fn most_min_isr(&self) -> usize {
+        self.moving.as_ref().map_or(self.replicas.len(), |it| it.original.len())
+    }
+
     /// Whether a move has replicas to drop, and the replicas' states allow it: the new ones are in
     /// the ISR, and those that stay make as large an ISR and as many holders as there are now, or
     /// as were asked for. The states may be out of date, so only the leader can end such a move.
@@ -273,7 +278,7 @@ impl Partition {
         let wanted = staying.clone().count();
         wanted < self.replicas.len()
             && staying.clone().all(has_arrived)
-            && self.are_enough(self.holders().filter(stays))
+            && self.are_enough_after_move(self.holders().filter(stays))
             && count_brokers(self.in_sync().filter(stays))
                 >= count_brokers(self.in_sync()).min(wanted)
             && count_brokers(self.holders().filter(stays))
@@ -286,8 +291,12 @@ impl Partition {
         let stays = |it: &&Replica| {
             self.moving.as_ref().is_some_and(|moving| moving.target.contains(&it.id))
         };
-        let are_needed = !self.are_enough(self.in_sync().filter(stays));
+        let are_needed = !self.are_enough_after_move(self.in_sync().filter(stays));
         self.replicas.iter().filter(stays).filter(move |it| are_needed && it.state.is_suspect())
+    }
+
+    fn are_enough_after_move<'a>(&self, staying: impl Iterator<Item = &'a Replica> + Clone) -> bool {
+        count_brokers(staying) >= usize::from(self.min_isr).min(self.replication_factor())
     }
 
     fn are_enough<'a>(&self, replicas: impl Iterator<Item = &'a Replica> + Clone) -> bool {

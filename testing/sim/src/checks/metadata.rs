@@ -414,10 +414,10 @@ impl Checks {
             (self.metadata.may_lose_decisions, None);
     }
 
-    /// `min.insync.replicas`, or all the replicas if the partition has, or is moving to, fewer.
+    /// `min.insync.replicas`, or all the replicas if the partition has fewer, or had before its move.
     fn min_isr_due(&self, id: PartitionId, partition: &Partition) -> usize {
         let (policy, _) = self.policies(id.topic).last().expect("the topic has been noted");
-        let moving = partition.moving.as_ref().map(|it| it.original.len().min(it.target.len()));
+        let moving = partition.moving.as_ref().map(|it| it.original.len());
         policy.min_isr.min(moving.unwrap_or(partition.replicas.len()))
     }
 
