@@ -56,6 +56,7 @@ pub fn decide(
 
     let now = cx.view.now();
     let mut facts = Facts {
+        now,
         verdict,
         due: attempt.sequence,
         is_behind: false,

@@ -7,7 +7,8 @@
 //! refused, has shown that it will never send that one. There are two such proofs.
 //!
 //! - After a retriable error a client starts again from its oldest unacknowledged batch. So a batch
-//!   whose sequence is not after the last that was refused has nothing older behind it.
+//!   whose sequence is not after any that was refused has nothing older behind it. A refused batch
+//!   counts as given up once its client has started again without it for [`GIVEN_UP_AFTER`].
 //! - After a final error, other records under the same sequence cannot be a retry.
 //!
 //! The state may be forgotten at any time. That costs the producer one more refusal.
@@ -16,8 +17,9 @@
 mod tests;
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
-use hawser_model::{Sequence, Timestamp};
+use hawser_model::{Instant, Sequence, Timestamp};
 use hawser_protocol::batch::Fingerprint;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::Verdict;
@@ -26,6 +28,8 @@ use crate::event::ConnectionId;
 
 /// Makes a client start again from its oldest batch.
 const AGAIN: Decision = Decision::Refuse(ErrorCode::NotLeaderOrFollower);
+
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct State {
@@ -56,6 +60,10 @@ struct Refusal {
     connection: ConnectionId,
     /// The batch with which the producer last started again.
     oldest: Option<Fingerprint>,
+    /// The lowest sequence that has been refused.
+    earliest: Sequence,
+    /// When that counts as given up. The default, unless the producer has since started without it.
+    given_up_at: Instant,
 }
 
 /// One arrival of a batch.
@@ -90,6 +98,7 @@ pub enum Event {
 /// What the leader knows when it decides. Every lookup is over by then.
 #[derive(Clone, Copy, Debug)]
 pub struct Facts {
+    pub now: Instant,
     pub verdict: Verdict,
     /// The sequence that the log expects.
     pub due: Sequence,
@@ -163,7 +172,15 @@ impl State {
             (
                 Decision::Refuse(_),
                 Phase::Resuming(last) | Phase::Skipping { refusal: Some(last), .. },
-            ) if last.connection <= connection => *last = Refusal { sequence, connection, ..*last },
+            ) if last.connection <= connection => {
+                *last = Refusal { sequence, connection, ..*last };
+                if !sequence.is_after(last.earliest) {
+                    (last.earliest, last.given_up_at) = (sequence, Instant::default());
+                }
+            }
+            (Decision::Reject { .. }, Phase::Resuming(last)) if last.earliest == sequence => {
+                last.earliest = sequence.plus(attempt.span);
+            }
             _ => {}
         }
         (self, decision)
@@ -197,12 +214,12 @@ impl State {
                 reject(ErrorCode::InvalidTxnState)
             }
             (Next, _) => Decision::Append,
-            (Unverifiable, _) => self.append_if_oldest(attempt, false),
-            _ if skips => self.append_if_oldest(attempt, false),
+            (Unverifiable, _) => self.append_if_oldest(attempt, false, facts.now),
+            _ if skips => self.append_if_oldest(attempt, false, facts.now),
             (OutOfOrder | Forgotten, Missing::InFlight) => AGAIN,
             // A producer whose batches were lost sends the same records until they are taken. One that
             // has merely left a sequence out need not.
-            (OutOfOrder | Forgotten, Missing::Skipped) => self.append_if_oldest(attempt, true),
+            (OutOfOrder | Forgotten, Missing::Skipped) => self.append_if_oldest(attempt, true, facts.now),
             (Forgotten, _) => reject(ErrorCode::UnknownProducerId),
             (OutOfOrder, Missing::Rejected) => {
                 self.phase = failed;
@@ -214,16 +231,21 @@ impl State {
 
     /// Refuses until the producer starts again from this batch, or has done so twice if it `must_insist`.
     /// To take whichever batch comes first would leave an older one unwritable for good.
-    fn append_if_oldest(&mut self, attempt: &Attempt, must_insist: bool) -> Decision {
+    fn append_if_oldest(&mut self, attempt: &Attempt, must_insist: bool, now: Instant) -> Decision {
         let Attempt { connection, sequence, records: Records { fingerprint, .. }, .. } = *attempt;
-        let first = Refusal { sequence, connection, oldest: None };
+        let first = Refusal { sequence, connection, oldest: None, earliest: sequence, given_up_at: Instant::default() };
         match &mut self.phase {
             Phase::Resuming(last) | Phase::Skipping { refusal: Some(last), .. } => {
                 if connection >= last.connection
                     && !sequence.is_after(last.sequence)
                     && (!must_insist || last.oldest.replace(fingerprint) == Some(fingerprint))
                 {
-                    return Decision::Append;
+                    if last.given_up_at == Instant::default() {
+                        last.given_up_at = now + GIVEN_UP_AFTER;
+                    }
+                    if !sequence.is_after(last.earliest) || now >= last.given_up_at {
+                        return Decision::Append;
+                    }
                 }
             }
             Phase::Skipping { next, refusal, .. } if *next == sequence => *refusal = Some(first),
