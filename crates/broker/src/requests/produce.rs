@@ -377,6 +377,9 @@ impl Producers {
         let records = lacks_keys.then(|| origin.keyless.clone().into());
         let message = match code {
             ErrorCode::PolicyViolation => Some("a mirror's copy is read-only until it is promoted"),
+            ErrorCode::ProducerFenced => {
+                Some("every replica has lost this producer's state: create a new producer")
+            }
             _ => lacks_keys.then_some("a compacted topic takes no record without a key"),
         };
         self.fail(Refusal { code, message, leader, records })

@@ -37,6 +37,8 @@ struct Listing {
     last_read: Option<u32>,
     /// The pages that may have the producer, newest first.
     pages: Vec<u32>,
+    /// Whether an index page was lost, so that these are the same for any id.
+    is_blind: bool,
 }
 
 /// A whole [family](ProducerId::family) is looked up at once. Only `read` has its members' ids too.
@@ -88,6 +90,11 @@ impl Log {
     /// The next page that must be read to know all that the archive has of this producer.
     pub fn unread_page(&self, id: ProducerId) -> Option<u32> {
         self.archived(id).find_map(|it| if let Archived::Unread(it) = it { Some(it) } else { None })
+    }
+
+    /// Whether the index has been lost that would tell this producer from a new one.
+    pub fn is_index_lost(&self, id: ProducerId) -> bool {
+        self.lookups.listings.get(&id.family()).is_some_and(|it| it.is_blind)
     }
 
     /// The pages that may have this producer, newest first, as far as the index has been read.
@@ -157,6 +164,7 @@ impl Log {
             return;
         }
         if let Some(pages_with) = self.producer_state.archive.open_index(page, body) {
+            let is_lost = !self.producer_state.archive.is_page(page, body);
             for (_, id) in waiting {
                 if self.next_index_page(id) != Some(page) {
                     continue;
@@ -164,6 +172,7 @@ impl Log {
                 let listing = self.lookups.listings.entry(id).or_default();
                 let pages = pages_with(id);
                 listing.last_read = Some(page);
+                listing.is_blind |= is_lost;
                 listing.pages.extend(&pages);
                 // The search goes on by itself, so that it costs the producer few retries.
                 let next = pages.first().copied().or_else(|| self.next_index_page(id));

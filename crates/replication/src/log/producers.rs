@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{
-    Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind, TransactionSerial,
+    Offset, ProducerId, Timestamp, TimestampKind, TransactionSerial,
 };
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
@@ -22,10 +22,6 @@ pub(super) fn is_original(header: &BatchHeader, retry: &Submitted) -> bool {
         && retry.fingerprints.matches(header.fingerprint)
 }
 
-fn begins_later_epoch(stamp: Stamp) -> bool {
-    stamp.epoch > ProducerEpoch::default() && stamp.sequence == Some(Sequence::ZERO)
-}
-
 impl Log {
     /// Checks a batch's producer epoch and sequence against the whole log, committed or not. The
     /// producer `may_have_lost_state` if it may have written records of which this log has no trace.
@@ -35,9 +31,7 @@ impl Log {
         let verdict = match self.state_with_sequence(stamp.id) {
             Archived::State(producer) => producer.judge(stamp),
             Archived::Unread(page) => return Finding::Unread(page),
-            // The refusal makes the client take a new epoch.
-            Archived::Lost if begins_later_epoch(stamp) => return Finding::MayBeginEpoch,
-            Archived::Lost => Verdict::Forgotten,
+            Archived::Lost => return Finding::StateLost,
             Archived::Absent => self.producer_state.expired.judge(stamp),
         };
         let is_plain = batch.contents.kind == Kind::Plain;

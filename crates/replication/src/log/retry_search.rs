@@ -7,12 +7,12 @@
 //! producer's latest batch, in windows that double, and ends at that batch or at the log's start.
 //! It reads one bounded piece at a time, and keeps one header.
 //!
-//! So a search for an epoch's first batch passes every header of that epoch and of later ones.
+//! So a search passes its producer's latest header, if the log has any.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 
-use hawser_model::{Offset, ProducerEpoch};
+use hawser_model::{Offset, Sequence};
 use hawser_protocol::batch::{BatchHeader, Stamp, Submitted};
 
 use super::Log;
@@ -33,8 +33,8 @@ pub struct RetrySearch {
     /// The window has been read up to here.
     next: Offset,
     newest: Option<BatchHeader>,
-    /// The highest epoch among the producer's headers so far, and whether a batch of it has a sequence.
-    highest: Option<(ProducerEpoch, bool)>,
+    /// The producer's last header so far, whatever its stamp.
+    latest: Option<BatchHeader>,
 }
 
 impl Log {
@@ -46,7 +46,7 @@ impl Log {
             [LARGEST_FIRST_WINDOW, SMALLEST_FIRST_WINDOW].map(|it| before(end, it));
         let window = self.tail.start().clamp(earliest, last).max(floor)..end;
         let mut search =
-            RetrySearch { stamp, floor, next: window.start, window, newest: None, highest: None };
+            RetrySearch { stamp, floor, next: window.start, window, newest: None, latest: None };
         if let Some(batches) = self.in_memory(search.window.clone()) {
             search.take(batches.map(|batch| &batch.header), end);
         }
@@ -91,21 +91,30 @@ impl RetrySearch {
         };
         for header in headers {
             if let Some(other) = header.contents.producer.filter(|it| it.id == self.stamp.id) {
-                self.highest = self.highest.max(Some((other.epoch, other.sequence.is_some())));
+                self.latest = self.latest.filter(|it| it.base > header.base).or(Some(*header));
                 self.newest = is_no_later(other).then_some(*header).or(self.newest);
             }
         }
         self.next = self.next.max(end);
     }
 
-    /// What the finished search for an epoch's first batch says of that batch. A producer of which
-    /// the log has no header is believed: if refused, it would send the same records in yet another epoch.
-    pub fn judge_first_batch(&self) -> Verdict {
-        match self.highest {
-            Some((epoch, _)) if epoch > self.stamp.epoch => Verdict::Fenced,
-            Some((epoch, true)) if epoch == self.stamp.epoch => Verdict::SequenceUsed,
-            _ => Verdict::Next,
-        }
+    /// Checks the stamp against the producer's last header, once the search is over. `None` if the log
+    /// has none.
+    pub fn judge(&self) -> Option<Verdict> {
+        let contents = self.latest?.contents;
+        let (last, sequence) = (contents.producer?, self.stamp.sequence.unwrap_or_default());
+        let due = match self.stamp.epoch.cmp(&last.epoch) {
+            Ordering::Less => return Some(Verdict::Fenced),
+            Ordering::Equal => last.sequence.map(|it| it.plus(contents.span)),
+            Ordering::Greater => Some(Sequence::ZERO),
+        };
+        Some(match due {
+            _ if due.unwrap_or_default() == sequence => Verdict::Next,
+            // A marker does not say which sequence is due.
+            None => Verdict::Forgotten,
+            Some(due) if due.is_after(sequence) => Verdict::SequenceUsed,
+            Some(_) => Verdict::OutOfOrder,
+        })
     }
 
     /// What the finished search has found.

@@ -81,9 +81,8 @@ pub enum Finding {
     Duplicate(Offset),
     /// Nothing can be said until this page of the archive has been read.
     Unread(u32),
-    /// The producer's page of the archive is lost, and this is the first batch of an epoch above 0.
-    /// Only a search of the log can tell whether that epoch is new.
-    MayBeginEpoch,
+    /// No replica has the page that may have this producer. Only a search of the log can tell more.
+    StateLost,
 }
 
 /// How a batch's epoch and sequence compare with its producer's state.
@@ -95,6 +94,8 @@ pub enum Verdict {
     Unverifiable,
     /// The producer has probably written here, and its state has been dropped or is corrupt.
     Forgotten,
+    /// The batch may be a retry, or of a fenced epoch, and nothing is left that could tell.
+    Untraceable,
     /// The sequence has been used, but these records cannot be shown to be in the log.
     SequenceUsed,
     /// The sequence is neither the expected one nor known to have been used.

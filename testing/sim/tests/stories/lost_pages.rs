@@ -63,6 +63,29 @@ fn a_fenced_epoch_stays_fenced_although_every_replica_has_lost_its_page() {
 }
 
 #[test]
+fn a_producer_goes_on_in_its_epoch_from_the_last_batch_that_the_log_has() {
+    let (mut sim, scans, mut truck) = three_replicas_in(quick_expiry(50));
+    let [first, second, third] = ["first", "second", "third"].map(|it| truck.pack(it));
+    [&first, &second].into_iter().for_each(|it| _ = sim.write(it));
+    expire_and_lose_pages(&mut sim, scans);
+
+    assert_eq!(final_answer(&mut sim, &second), Ok(1));
+    assert!(final_answer(&mut sim, &third).is_ok());
+}
+
+#[test]
+fn a_producer_that_no_disk_remembers_is_not_believed() {
+    let (mut sim, first_self, first) = lose_page_of(|it| it.reborn().reborn());
+    delete_before(&mut sim, first.partition, 1);
+
+    for parcel in [&first, &first_self.reborn().pack("zombie")] {
+        assert_eq!(final_answer(&mut sim, parcel), Err(ErrorCode::ProducerFenced));
+    }
+    let newcomer = sim.sender(first.partition).pack("newcomer");
+    assert!(final_answer(&mut sim, &newcomer).is_ok());
+}
+
+#[test]
 fn the_batches_behind_a_new_epochs_first_are_not_refused_while_the_log_is_searched() {
     let (mut sim, first_self, first) = lose_page_of(|it| it.reborn());
     assert_eq!(final_answer(&mut sim, &first), Ok(0));

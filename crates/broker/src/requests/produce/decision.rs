@@ -40,10 +40,16 @@ pub fn decide(
             .map(|()| (leading.replica_id, Continue(Decision::Append)));
     };
     let leading @ Leading { replica_id, log, .. } = cx.leading(named.partition)?;
-    let searches = &mut refusals.unfinished_searches;
     let aliases = origin.aliases.expect("a batch with a stamp has them");
     let is_in_doubt = may_have_lost_state(cx, aliases.sent, named);
     let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
+    // The log is searched for one of a producer's batches at a time.
+    if finding == Finding::StateLost
+        && let Some(code) = refusals.inherited(origin, cx.view.now()).filter(|_| search.is_none())
+    {
+        return Ok((replica_id, Continue(Decision::Inherit(code))));
+    }
+    let searches = &mut refusals.unfinished_searches;
     let mut renamed = (id != stamp.id).then(|| batch.clone());
     renamed.iter_mut().for_each(|it| rename(it, id));
     let judged @ (_, known_as) = (renamed.as_ref().unwrap_or(batch), Stamp { id, ..stamp });

@@ -9,7 +9,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, Offset, ProducerId, Timestamp, TimestampKind};
+use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
@@ -78,13 +78,13 @@ pub fn look_up(
             Some(it) if it.remembers(base, batch.fingerprints.stored()) => (Verdict::Next, None),
             _ => (Verdict::SequenceUsed, None),
         },
-        Finding::MayBeginEpoch => {
+        Finding::StateLost => {
             let earlier = search.or_else(|| unfinished.take(named, stamp));
             let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
             if let Some(range) = own.advance(log) {
                 return Ok(Break(Found::UnreadHeaders { range, search: own, may_be_new: true }));
             }
-            let verdict = judge_first_batch(log, named.partition, batch, &own)?;
+            let verdict = judge_by_log(log, named, batch, &own)?;
             search = Some(own);
             (verdict, None)
         }
@@ -98,7 +98,7 @@ pub fn look_up(
     }
     // The transaction may have ended during the search, so the batch must be admitted anew.
     if has_waited && batch.contents.kind == Kind::Transactional {
-        let finished = search.filter(|_| finding == Finding::MayBeginEpoch);
+        let finished = search.filter(|_| finding == Finding::StateLost);
         finished.into_iter().for_each(|it| unfinished.keep(named, it));
         return Err(ErrorCode::RequestTimedOut);
     }
@@ -151,18 +151,34 @@ fn find_original(
     }
 }
 
-/// Settles a [`Finding::MayBeginEpoch`], by a search that is over.
-fn judge_first_batch(
+/// Settles a [`Finding::StateLost`], by a search that is over.
+fn judge_by_log(
     log: &Log,
-    partition: &Partition,
+    Named { topic, partition, .. }: Named,
     batch: &Submitted,
     search: &RetrySearch,
 ) -> Result<Verdict, ErrorCode> {
-    match search.judge_first_batch() {
-        Verdict::Next if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
+    let (stamp, is_plain) = (search.stamp(), batch.contents.kind == Kind::Plain);
+    let begins = stamp.sequence == Some(Sequence::ZERO);
+    let is_compacted = topic.settings.cleanup.compact;
+    let is_whole = log.earliest() == Offset::ZERO && !is_compacted;
+    // If a new producer's first batch were refused too, the partition would never take one again.
+    let may_be_new = log.is_index_lost(stamp.id) && stamp.epoch == ProducerEpoch::default();
+    let verdict = match search.judge() {
         // No retry crosses a marker, and a producer is archived only after its transaction's marker.
-        Verdict::SequenceUsed if batch.contents.kind != Kind::Plain => Ok(Verdict::OutOfOrder),
-        verdict => Ok(verdict),
+        // Its coordinator has vouched for its epoch.
+        Some(Verdict::SequenceUsed) if !is_plain => Verdict::OutOfOrder,
+        None if !is_plain && !begins => Verdict::Forgotten,
+        None if begins && (!is_plain || is_whole || may_be_new) => Verdict::Next,
+        None => Verdict::Untraceable,
+        // Its later batches may have been removed.
+        Some(Verdict::Next | Verdict::OutOfOrder) if is_plain && is_compacted => Verdict::Untraceable,
+        Some(verdict) => verdict,
+    };
+    match verdict {
+        Verdict::Fenced | Verdict::SequenceUsed => Ok(verdict),
+        _ if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
+        _ => Ok(verdict),
     }
 }
 

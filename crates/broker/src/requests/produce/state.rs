@@ -187,7 +187,7 @@ impl State {
     }
 
     fn decide(&mut self, attempt: &Attempt, facts: &Facts) -> Decision {
-        use Verdict::{Fenced, Forgotten, Next, OutOfOrder, SequenceUsed, Unverifiable};
+        use Verdict::{Fenced, Forgotten, Next, OutOfOrder, SequenceUsed, Untraceable, Unverifiable};
         let is_reused = facts.is_behind && self.is_reused_by(attempt);
         let verdict = if is_reused { Next } else { facts.verdict };
         let is_early = matches!(verdict, OutOfOrder | Forgotten);
@@ -220,6 +220,8 @@ impl State {
             // A producer whose batches were lost sends the same records until they are taken. One that
             // has merely left a sequence out need not.
             (OutOfOrder | Forgotten, Missing::Skipped) => self.append_if_oldest(attempt, true, facts.now),
+            // After any milder error, a client sends the same records again in a new epoch.
+            (Untraceable, _) => reject(ErrorCode::ProducerFenced),
             (Forgotten, _) => reject(ErrorCode::UnknownProducerId),
             (OutOfOrder, Missing::Rejected) => {
                 self.phase = failed;
