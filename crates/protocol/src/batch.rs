@@ -185,6 +185,16 @@ impl Batch {
         Records::of(self.header.base, &self.body)
     }
 
+    /// Visits each record's offset and timestamp. If the records cannot be read, each offset counts as
+    /// having the batch's greatest timestamp, so that a search by time passes over none.
+    pub fn for_each_time(&self, mut visit: impl FnMut(Offset, Timestamp)) {
+        let BatchHeader { base, contents, .. } = self.header;
+        match self.records() {
+            Ok(records) => records.iter().for_each(|it| visit(it.offset, it.timestamp)),
+            Err(_) => (0..contents.span).for_each(|it| visit(base + u64::from(it), contents.max_timestamp)),
+        }
+    }
+
     /// The same batch with only some of its records, or none. Its header stays as it is, so that
     /// its offsets and its producer's sequence survive compaction.
     pub fn retain(&self, mut keep: impl FnMut(&Record) -> bool) -> Result<Self, Invalid> {

@@ -68,14 +68,14 @@ pub async fn find_time(
                     merit(time) > best.and_then(|it| merit(it.timestamp))
                 };
                 for batch in objects.block(name, &head.blocks[number]).await?.iter() {
-                    let may_match = beats(best, batch.header.contents.max_timestamp);
-                    let Some(Ok(records)) = may_match.then(|| batch.records()) else { continue };
-                    for record in records.iter().filter(|it| (start..end).contains(&it.offset)) {
-                        let (offset, timestamp) = (record.offset, record.timestamp);
-                        if beats(best, timestamp) {
+                    if !beats(best, batch.header.contents.max_timestamp) {
+                        continue;
+                    }
+                    batch.for_each_time(|offset, timestamp| {
+                        if (start..end).contains(&offset) && beats(best, timestamp) {
                             best = Some(TimeMatch { offset, timestamp, epoch: batch.header.epoch });
                         }
-                    }
+                    });
                 }
                 if let Some(TimeMatch { offset, timestamp, epoch }) = best {
                     add(timestamp, offset..offset + 1, name, Part::Record(timestamp, epoch));

@@ -9,7 +9,7 @@ use hawser_model::{Intake, Offset, Timestamp};
 use kafka_protocol::ResponseError as ErrorCode;
 
 use super::layout::Fields;
-use super::{Compression, Record, Records, Submitted};
+use super::{Allowance, Compression, Record, Records, Submitted};
 
 /// A batch that would grow more keeps its producer's codec, so that a small request cannot take much memory.
 const MOST_GROWTH: usize = 32;
@@ -31,7 +31,8 @@ impl Submitted {
             }
             is_untimely(&record, intake, now).then_some(ErrorCode::InvalidTimestamp)
         });
-        if wanted != sent_as && self.objection.is_none() {
+        let may_be_compressed = records.plain().len() <= Allowance::BATCH_BYTES;
+        if wanted != sent_as && may_be_compressed && self.objection.is_none() {
             let fields = Fields::of_checked(&self.body).0.with_compression(wanted);
             let body = fields.encode_body(&wanted.compress_for(intake, records.plain()));
             if body.len() <= MOST_GROWTH * self.body.len() {
@@ -56,7 +57,7 @@ mod tests {
     use hawser_model::{Codec, ProducerEpoch, ProducerId, Sequence};
 
     use super::*;
-    use crate::batch::{Allowance, Builder, Stamp};
+    use crate::batch::{Builder, Stamp};
 
     const NOW: Timestamp = Timestamp::new(10_000);
 
@@ -94,6 +95,13 @@ mod tests {
             taken_in(Compression::Zstd, 1, &[0; 100_000], intake).compression(),
             Compression::Zstd
         );
+    }
+
+    #[test]
+    fn a_batch_that_no_producer_could_have_sent_compressed_is_not_compressed() {
+        let intake = Intake { compression: Some(Codec::Lz4), ..Intake::default() };
+        let stored = taken_in(Compression::None, 1, &vec![0; Allowance::BATCH_BYTES], intake);
+        assert_eq!(stored.compression(), Compression::None);
     }
 
     #[test]

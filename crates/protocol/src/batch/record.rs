@@ -12,8 +12,11 @@ use hawser_model::{Offset, Timestamp, TransactionSerial};
 use super::digest::Digest;
 use super::invalid::Origin;
 use super::layout::{self, Fields};
-use super::{Allowance, Compression, Contents, Invalid, Kind, Outcome};
+use super::{Compression, Contents, Invalid, Kind, Outcome};
 use crate::varint;
+
+/// The most that a stored batch is decompressed to. A mirror copies larger ones than a producer may send.
+const MOST_STORED_BYTES: usize = 512 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
@@ -51,7 +54,7 @@ impl Records {
         let (fields, stored) = Fields::split(body)?;
         let plain = match fields.compression()? {
             Compression::None => body.slice_ref(stored),
-            codec => codec.decompress(stored, Allowance::BATCH_BYTES)?.into(),
+            codec => codec.decompress(stored, MOST_STORED_BYTES)?.into(),
         };
         let mut rest = &plain[..];
         for _ in 0..fields.count {

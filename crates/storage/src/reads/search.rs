@@ -209,10 +209,10 @@ impl Search {
     }
 }
 
-fn for_each_record(batch: &Batch, range: &Range<Offset>, visit: impl FnMut(TimeMatch)) {
-    let (Ok(records), epoch) = (batch.records(), batch.header.epoch) else { return };
-    let within = records.iter().filter(|record| range.contains(&record.offset));
-    within
-        .map(|it| TimeMatch { offset: it.offset, timestamp: it.timestamp, epoch })
-        .for_each(visit);
+fn for_each_record(batch: &Batch, range: &Range<Offset>, mut visit: impl FnMut(TimeMatch)) {
+    batch.for_each_time(|offset, timestamp| {
+        if range.contains(&offset) {
+            visit(TimeMatch { offset, timestamp, epoch: batch.header.epoch });
+        }
+    });
 }

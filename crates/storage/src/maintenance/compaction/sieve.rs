@@ -5,7 +5,8 @@
 //! A record is removed only if it was aborted, if a later record that was not aborted has its key,
 //! or if it is a tombstone before [`CompactionOrder::purge_before`]. A transaction marker is
 //! removed only if it is before that offset and none of its transaction's records was left when the
-//! pass began. Records that are kept keep their batch's header.
+//! pass began. Records that are kept keep their batch's header. A batch that cannot be read may have any
+//! key, so it is kept whole, and no tombstone after it is purged.
 //!
 //! The last record is never purged, even if it is a tombstone. Kafka's cleaner leaves the active
 //! segment alone, and clients such as Faust read until they are given the record at the end offset
@@ -30,6 +31,8 @@ pub struct Sieve {
     purge_before: Offset,
     /// The offset of the last record that [`Self::note_keys`] has seen.
     last_record: Option<Offset>,
+    /// The first batch that could not be read.
+    unread: Option<Offset>,
     pub open: OpenTransactions,
     /// Whether a tombstone or marker has been kept that a later pass could purge.
     pub has_tombstones: bool,
@@ -58,6 +61,7 @@ impl Sieve {
             noted_from: order.dirty.start,
             purge_before: order.purge_before,
             last_record: None,
+            unread: None,
             open: OpenTransactions::default(),
             has_tombstones: false,
             decoded_bytes: 0,
@@ -68,7 +72,7 @@ impl Sieve {
         if matches!(batch.header.contents.kind, Kind::Marker { .. }) || self.is_aborted(batch) {
             return;
         }
-        let Ok(records) = batch.records() else { return };
+        let Ok(records) = batch.records() else { return self.note_unread(batch) };
         let is_noted = batch.header.end() > self.noted_from;
         let keys = records.iter().filter_map(|record| {
             self.decoded_bytes += record.encoded.len();
@@ -124,9 +128,16 @@ impl Sieve {
         });
         match sifted {
             Ok(sifted) => (is_last || !is_empty).then_some(sifted),
-            // A batch that cannot be decoded is kept whole, unless it was aborted.
-            Err(_) => (is_last || !is_aborted).then(|| batch.clone()),
+            Err(_) if is_aborted => is_last.then(|| batch.clone()),
+            Err(_) => {
+                self.note_unread(batch);
+                Some(batch.clone())
+            }
         }
+    }
+
+    fn note_unread(&mut self, batch: &Batch) {
+        self.unread = self.unread.into_iter().chain([batch.header.base]).min();
     }
 
     /// A record without a key is from before the topic was compacted, and nothing replaces it.
@@ -138,9 +149,9 @@ impl Sieve {
         }
         let is_replaced = self.keys.is_superseded(record.offset)
             || record.offset < self.noted_from && self.keys.has_later(key, record.offset);
-        let is_tombstone = record.value.is_none();
-        let is_dropped = is_replaced || is_tombstone && record.offset < self.purge_before;
-        self.has_tombstones |= is_tombstone && !is_dropped;
+        let is_purgeable = record.value.is_none() && self.unread.is_none_or(|it| record.offset < it);
+        let is_dropped = is_replaced || is_purgeable && record.offset < self.purge_before;
+        self.has_tombstones |= is_purgeable && !is_dropped;
         !is_dropped
     }
 
