@@ -180,6 +180,12 @@ impl Batch {
         Fields::split(&self.body)?.0.compression()
     }
 
+    /// `None` if its records have their producer's timestamps.
+    pub fn log_append_time(&self) -> Option<Timestamp> {
+        let (fields, _) = Fields::split(&self.body).ok()?;
+        fields.has(layout::LOG_APPEND_TIME).then_some(fields.max_timestamp)
+    }
+
     /// Decompresses the records, if need be.
     pub fn records(&self) -> Result<Records, Invalid> {
         Records::of(self.header.base, &self.body)

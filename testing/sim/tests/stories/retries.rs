@@ -542,4 +542,19 @@ fn a_retry_is_told_the_append_time_of_its_original() {
     write_history(&mut sim, &mut truck, 3);
     sim.run_for(seconds(30));
     assert_eq!(append_time(&mut sim), original);
+
+    configure(&mut sim, A, scans, "message.timestamp.type", "CreateTime");
+    assert_eq!(append_time(&mut sim), original);
+}
+
+#[test]
+fn a_retry_is_told_no_append_time_if_its_original_got_none() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let scan = truck.pack("scan");
+    sim.write(&scan);
+    configure(&mut sim, A, scans, "message.timestamp.type", "LogAppendTime");
+
+    let pending = sim.send(A, &scan);
+    let response = sim.finish::<ProduceRequest>(&pending).unwrap();
+    assert_eq!(response.responses[0].partition_responses[0].log_append_time_ms, -1);
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use hawser_model::metadata::Partition;
 use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind};
-use hawser_protocol::batch::{Kind, Stamp, Submitted};
+use hawser_protocol::batch::{Batch, Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
@@ -124,11 +124,17 @@ fn find_original(
     let at = |base, log_append_time| {
         Ok((!partition.has_written_off(base)).then_some(Found::Original { base, log_append_time }))
     };
-    if let Some(base) = base {
-        match is_stamped.then(|| log.append_time(stamp.id, base)) {
-            None if !must_match_time(base) => return at(base, None),
-            Some(Some(time)) => return at(base, Some(time)),
-            None | Some(None) => {}
+    // The topic's timestamp type may have changed, and only the batch's body has the old one. Without
+    // that, a time that the producer has not sent must be the leader's.
+    let append_time = |base: Offset, stored_time: Timestamp| {
+        let in_memory = log.in_memory(base..base + 1).and_then(|mut it| it.next());
+        let was_stamped = is_stamped || stored_time != batch.contents.max_timestamp;
+        in_memory.map_or(was_stamped.then_some(stored_time), Batch::log_append_time)
+    };
+    if let Some(base) = base.filter(|&it| !must_match_time(it)) {
+        let time = log.append_time(stamp.id, base);
+        if let Some(time) = time.or((!is_stamped).then_some(batch.contents.max_timestamp)) {
+            return at(base, append_time(base, time));
         }
     }
     let mut search = search.unwrap_or_else(|| log.begin_retry_search(stamp, base).into());
@@ -143,7 +149,7 @@ fn find_original(
             {
                 return Ok(None);
             }
-            at(found.base, is_stamped.then_some(time))
+            at(found.base, append_time(found.base, time))
         }
         (None, Some(base)) => at(base, None),
         (None, None) if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
