@@ -163,3 +163,45 @@ impl Sieve {
             || self.written_off.iter().any(|gap| gap.contains(&base))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::Timestamp;
+    use hawser_protocol::batch::{Allowance, Builder, Compression};
+
+    use super::*;
+    use crate::frame::Key;
+
+    fn batch(base: u64, key: &str, value: Option<&[u8]>) -> Batch {
+        let batch = Builder::new().compression(Compression::Lz4);
+        let batch = batch.record(Timestamp::new(7), Some(key.as_bytes()), value).finish();
+        batch.place(Offset::new(base), Default::default(), Timestamp::new(7))
+    }
+
+    /// Compacts a log of this batch, its key's expired tombstone and one more record, and searches the batch.
+    #[track_caller]
+    fn check(first: Batch, are_kept: [bool; 3]) {
+        let mut times = Vec::new();
+        first.for_each_time(|offset, time| times.push((offset.get(), time.get())));
+        assert_eq!(times, [(0, 7)]);
+
+        let log = [first, batch(1, "parcel", None), batch(2, "other", Some(b"x"))];
+        let (dirty, purge_before) = (Offset::ZERO..Offset::new(3), Offset::new(2));
+        let order = CompactionOrder { dirty, purge_before, ..Default::default() };
+        let mut sieve = Sieve::new(order, Keys::new(Key { secret: [1, 2] }));
+        log.iter().for_each(|it| sieve.note_keys(it, 100));
+        assert_eq!(log.map(|it| sieve.sift(&it, false).is_some()), are_kept);
+    }
+
+    #[test]
+    fn a_batch_that_is_larger_than_a_producer_may_send_is_compacted() {
+        check(batch(0, "parcel", Some(&vec![0; Allowance::BATCH_BYTES])), [false, false, true]);
+    }
+
+    #[test]
+    fn no_tombstone_is_purged_behind_a_batch_that_cannot_be_read() {
+        let mut unreadable = batch(0, "parcel", Some(b"in transit"));
+        unreadable.body.truncate(unreadable.body.len() - 10);
+        check(unreadable, [true; 3]);
+    }
+}
