@@ -37,7 +37,8 @@ const TOPIC_ID_VERSION: i16 = 10;
 #[derive(Debug)]
 pub struct OffsetFetch {
     version: i16,
-    calls_unstable: bool,
+    /// Whether the client is librdkafka. `None` if it may be.
+    calls_unstable: Option<bool>,
     groups: Vec<(AskedGroup, Result<Group, ErrorCode>)>,
 }
 
@@ -49,7 +50,7 @@ pub fn handle(
     request: OffsetFetchRequest,
 ) -> Progress<OffsetFetch> {
     // Under a name of its application's, librdkafka still asks for stable offsets by default.
-    let calls_unstable = profile.calls_offsets_unstable || request.require_stable;
+    let calls_unstable = Some(profile.calls_offsets_unstable).filter(|&it| it || !request.require_stable);
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
     let groups = distinct(groups, |group| group.group_id.clone()).into_iter().enumerate();
@@ -80,9 +81,14 @@ impl OffsetFetch {
     fn into_response(self) -> OffsetFetchResponse {
         let groups = self.groups.into_iter().map(|(asked, read)| {
             read.unwrap_or_else(|code| {
-                let each = partition_error(self.calls_unstable, self.version, code);
+                let each = partition_errors(self.calls_unstable, self.version, code);
                 let topics = asked.topics.iter().flatten();
-                let topics = topics.filter_map(|it| each.map(|code| answer(it, |_| failed(code))));
+                let topics = topics.filter_map(|it| {
+                    each.iter().map(|&code| answer(it, |_| failed(code))).reduce(|mut all, more| {
+                        all.partitions.extend(more.partitions);
+                        all
+                    })
+                });
                 let topics = topics.collect();
                 Group::default()
                     .with_group_id(asked.group_id)
@@ -99,18 +105,20 @@ impl OffsetFetch {
 }
 
 /// What each partition says when its whole group is refused with `code`.
-fn partition_error(calls_unstable: bool, version: i16, code: ErrorCode) -> Option<ErrorCode> {
+fn partition_errors(calls_unstable: Option<bool>, version: i16, code: ErrorCode) -> Vec<ErrorCode> {
     use ErrorCode::*;
     match code {
         // The oldest version has error codes only on its partitions.
-        _ if version < GROUP_ERROR_VERSION => Some(code),
-        // The group's error makes librdkafka look for the coordinator, but only this error on a
-        // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
-        NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
-            // sarama and aiokafka go by the partition's error alone.
-            Some(if calls_unstable { UnstableOffsetCommit } else { code })
-        }
-        _ => None,
+        _ if version < GROUP_ERROR_VERSION => vec![code],
+        NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => match calls_unstable {
+            // The group's error makes librdkafka look for the coordinator, but only this error on a
+            // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
+            Some(true) => vec![UnstableOffsetCommit],
+            // sarama and aiokafka go by the partition's error alone, and sarama by its last.
+            Some(false) => vec![code],
+            None => vec![UnstableOffsetCommit, code],
+        },
+        _ => Vec::new(),
     }
 }
 

@@ -446,11 +446,16 @@ fn a_broker_that_is_not_the_coordinator_tells_librdkafka_to_ask_for_the_offsets_
     let other = brokers_of(&sim, offsets)[1];
 
     let fetch = requests::offset_fetch(&GROUP, &sim.target(scans));
-    let response = sim.request(other, &fetch, 7).unwrap();
+    let both = [ErrorCode::UnstableOffsetCommit.code(), ErrorCode::NotCoordinator.code()];
+    // Under any other name it may be librdkafka, or go by a partition's last error.
+    for (software, due) in [(requests::LIBRDKAFKA, &both[..1]), ("sarama", &both[..])] {
+        let connection = sim.open_as(other, software);
+        let response = sim.request_on(&connection, &fetch, 7).unwrap();
 
-    assert_eq!(response.error_code, ErrorCode::NotCoordinator.code());
-    let each = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
-    assert!(each.eq([ErrorCode::UnstableOffsetCommit.code()]));
+        assert_eq!(response.error_code, ErrorCode::NotCoordinator.code());
+        let each = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
+        assert_eq!(Vec::from_iter(each), due);
+    }
 }
 
 #[test]
