@@ -21,7 +21,8 @@ pub struct Position<'a> {
 }
 
 impl Groups {
-    pub fn commit(&mut self, context: &mut Context, commit: Commit) -> Result<(), ErrorCode> {
+    pub fn commit(&mut self, context: &mut Context, mut commit: Commit) -> Result<(), ErrorCode> {
+        self.drop_overtaken(&mut commit, context.cluster);
         let is_copied = commit.is_copied();
         // An offset whose topic has been deleted while the request waited is of no use to anyone.
         let offsets = Vec::from_iter(commit.offsets.iter().filter_map(|(partition, committed)| {
@@ -48,6 +49,17 @@ impl Groups {
             }
         }
         Ok(())
+    }
+
+    /// Some applications commit every offset that they have ever read. What has been handed over, and is
+    /// committed at least as far, needs no writing, and must not get the member's own offsets refused.
+    fn drop_overtaken(&self, commit: &mut Commit, cluster: &Cluster) {
+        let Some(group) = self.groups.get(commit.group) else { return };
+        let Some(holds) = group.held_while_revoking(commit.member) else { return };
+        let stored = |id| Some(self.position(commit.group, id, cluster).committed?.offset);
+        if commit.offsets.iter().any(|(id, _)| holds(*id)) {
+            commit.offsets.retain(|(id, it)| holds(*id) || stored(*id) < Some(it.offset));
+        }
     }
 
     /// Refuses to tell this many of a group's offsets, or all, if the workload does not admit that now.

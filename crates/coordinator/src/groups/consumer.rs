@@ -302,6 +302,11 @@ impl Consumer {
         }
     }
 
+    pub fn held_while_revoking(&self, member: &str) -> Option<impl Fn(PartitionId) -> bool> {
+        let profile = self.identify(member, None).ok().filter(|it| it.is_revoking())?;
+        Some(|partition| profile.has_held(partition, profile.epoch))
+    }
+
     pub fn member_count(&self) -> usize {
         self.members.len()
     }

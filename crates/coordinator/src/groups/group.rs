@@ -149,6 +149,12 @@ impl Group {
         Ok(())
     }
 
+    /// Tells which partitions a member holds, if it is giving some up.
+    pub fn held_while_revoking(&self, member: &str) -> Option<impl Fn(PartitionId) -> bool> {
+        let Membership::Consumer(group) = &self.membership else { return None };
+        group.held_while_revoking(member)
+    }
+
     pub fn hear_from(&mut self, scope: &mut Scope, member: &str) {
         self.silence.hear_from(scope, member);
     }

@@ -22,13 +22,23 @@ impl Stage<Groups> {
     pub fn commit(
         &mut self,
         by: Committer,
-        (member, generation): (&str, i32),
+        member: (&str, i32),
         partition: PartitionId,
+        offset: i64,
+    ) -> Result<(), ErrorCode> {
+        self.commit_all(by, member, &[partition], offset)
+    }
+
+    pub fn commit_all(
+        &mut self,
+        by: Committer,
+        (member, generation): (&str, i32),
+        partitions: &[PartitionId],
         offset: i64,
     ) -> Result<(), ErrorCode> {
         let (metadata, at) = (String::new(), self.now.latest);
         let offset = Committed { offset, leader_epoch: None, metadata, at, retention: None };
-        let offsets = vec![(partition, offset)];
+        let offsets = partitions.iter().map(|&it| (it, offset.clone())).collect();
         let commit = Commit { group: GROUP, member, instance: None, generation, by, offsets };
         self.act(|groups, context| groups.commit(context, commit))
     }
