@@ -197,7 +197,8 @@ impl Batch {
         let BatchHeader { base, contents, .. } = self.header;
         match self.records() {
             Ok(records) => records.iter().for_each(|it| visit(it.offset, it.timestamp)),
-            Err(_) => (0..contents.span).for_each(|it| visit(base + u64::from(it), contents.max_timestamp)),
+            Err(_) => (0..contents.span)
+                .for_each(|it| visit(base + u64::from(it), contents.max_timestamp)),
         }
     }
 

@@ -50,7 +50,8 @@ pub fn handle(
     request: OffsetFetchRequest,
 ) -> Progress<OffsetFetch> {
     // Under a name of its application's, librdkafka still asks for stable offsets by default.
-    let calls_unstable = Some(profile.calls_offsets_unstable).filter(|&it| it || !request.require_stable);
+    let calls_unstable =
+        Some(profile.calls_offsets_unstable).filter(|&it| it || !request.require_stable);
     let reader = Reader { rights, version, stable_only: request.require_stable };
     let groups = if version >= BATCH_VERSION { request.groups } else { vec![as_group(request)] };
     let groups = distinct(groups, |group| group.group_id.clone()).into_iter().enumerate();
@@ -110,14 +111,16 @@ fn partition_errors(calls_unstable: Option<bool>, version: i16, code: ErrorCode)
     match code {
         // The oldest version has error codes only on its partitions.
         _ if version < GROUP_ERROR_VERSION => vec![code],
-        NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => match calls_unstable {
-            // The group's error makes librdkafka look for the coordinator, but only this error on a
-            // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
-            Some(true) => vec![UnstableOffsetCommit],
-            // sarama and aiokafka go by the partition's error alone, and sarama by its last.
-            Some(false) => vec![code],
-            None => vec![UnstableOffsetCommit, code],
-        },
+        NotCoordinator | CoordinatorNotAvailable | CoordinatorLoadInProgress => {
+            match calls_unstable {
+                // The group's error makes librdkafka look for the coordinator, but only this error on a
+                // partition makes it ask again. Without it, a consumer keeps its assignment and never reads.
+                Some(true) => vec![UnstableOffsetCommit],
+                // sarama and aiokafka go by the partition's error alone, and sarama by its last.
+                Some(false) => vec![code],
+                None => vec![UnstableOffsetCommit, code],
+            }
+        }
         _ => Vec::new(),
     }
 }

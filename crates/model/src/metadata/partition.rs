@@ -295,7 +295,10 @@ impl Partition {
         self.replicas.iter().filter(stays).filter(move |it| are_needed && it.state.is_suspect())
     }
 
-    fn are_enough_after_move<'a>(&self, staying: impl Iterator<Item = &'a Replica> + Clone) -> bool {
+    fn are_enough_after_move<'a>(
+        &self,
+        staying: impl Iterator<Item = &'a Replica> + Clone,
+    ) -> bool {
         count_brokers(staying) >= usize::from(self.min_isr).min(self.replication_factor())
     }
 

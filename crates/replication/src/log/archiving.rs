@@ -73,7 +73,8 @@ impl Log {
         let read = &self.lookups.read;
         let look_up =
             move |page| read.get(&(page, id)).or_else(|| read.get(&(page, id.family()))).copied();
-        let all = self.pages_with(id).map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
+        let all =
+            self.pages_with(id).map(move |page| look_up(page).unwrap_or(Archived::Unread(page)));
         let all = all.chain(self.next_index_page(id).map(Archived::Unread));
         all.filter(|it| !matches!(it, Archived::Absent))
     }

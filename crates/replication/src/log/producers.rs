@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{
-    Offset, ProducerId, Timestamp, TimestampKind, TransactionSerial,
-};
+use hawser_model::{Offset, ProducerId, Timestamp, TimestampKind, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp, Submitted};
 
 use super::Log;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use hawser_model::{Instant, ProducerId, ReplicaId, Sequence};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_replication::{Log, RetrySearch, Verdict};
+use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
 use super::ownership::rename;
 use super::refusals::{Origin, Refusals};

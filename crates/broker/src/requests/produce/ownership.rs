@@ -122,7 +122,8 @@ mod tests {
     use hawser_coordinator::transactions::Source;
     use hawser_model::metadata::{ClusterSecret, Record};
     use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
-    use hawser_protocol::batch::{Builder, Stamp};
+    use hawser_protocol::batch::Builder;
+    use hawser_protocol::kafka::TopicRef;
     use hawser_protocol::kafka::produce::{PartitionData, Request};
 
     use super::super::{Producers, Progress, Stage};
@@ -170,7 +171,8 @@ mod tests {
 
     #[test]
     fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() {
-        let mut rows = vec![("", 0, 0, Some(0)), ("", 0, 1, Some(1)), ("thief", 32_000, 0, Some(2))];
+        let mut rows =
+            vec![("", 0, 0, Some(0)), ("", 0, 1, Some(1)), ("thief", 32_000, 0, Some(2))];
         let answers = [(1, 1), (2, 3), (0, 0), (2, 3), (3, 4)];
         rows.extend(answers.map(|(sequence, offset)| ("truck", 0, sequence, Some(offset))));
         rows.push(("truck", 0, 5, None));
@@ -206,7 +208,8 @@ mod tests {
 
     #[test]
     fn retries_are_known_and_fenced_epochs_refused_across_the_upgrade() {
-        let rows = [(2, 0, Some(0)), (1, 0, None), (2, 0, Some(0)), (2, 1, Some(1)), (2, 0, Some(0))];
+        let rows =
+            [(2, 0, Some(0)), (1, 0, None), (2, 0, Some(0)), (2, 1, Some(1)), (2, 0, Some(0))];
         check(1, &rows.map(|(epoch, sequence, due)| ("truck", epoch, sequence, due)));
     }
 }

@@ -9,7 +9,9 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind};
+use hawser_model::{
+    LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind,
+};
 use hawser_protocol::batch::{Batch, Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
@@ -178,7 +180,9 @@ fn judge_by_log(
         None if begins && (!is_plain || is_whole || may_be_new) => Verdict::Next,
         None => Verdict::Untraceable,
         // Its later batches may have been removed.
-        Some(Verdict::Next | Verdict::OutOfOrder) if is_plain && is_compacted => Verdict::Untraceable,
+        Some(Verdict::Next | Verdict::OutOfOrder) if is_plain && is_compacted => {
+            Verdict::Untraceable
+        }
         Some(verdict) => verdict,
     };
     match verdict {

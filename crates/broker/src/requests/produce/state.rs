@@ -187,7 +187,9 @@ impl State {
     }
 
     fn decide(&mut self, attempt: &Attempt, facts: &Facts) -> Decision {
-        use Verdict::{Fenced, Forgotten, Next, OutOfOrder, SequenceUsed, Untraceable, Unverifiable};
+        use Verdict::{
+            Fenced, Forgotten, Next, OutOfOrder, SequenceUsed, Untraceable, Unverifiable,
+        };
         let is_reused = facts.is_behind && self.is_reused_by(attempt);
         let verdict = if is_reused { Next } else { facts.verdict };
         let is_early = matches!(verdict, OutOfOrder | Forgotten);
@@ -219,7 +221,9 @@ impl State {
             (OutOfOrder | Forgotten, Missing::InFlight) => AGAIN,
             // A producer whose batches were lost sends the same records until they are taken. One that
             // has merely left a sequence out need not.
-            (OutOfOrder | Forgotten, Missing::Skipped) => self.append_if_oldest(attempt, true, facts.now),
+            (OutOfOrder | Forgotten, Missing::Skipped) => {
+                self.append_if_oldest(attempt, true, facts.now)
+            }
             // After any milder error, a client sends the same records again in a new epoch.
             (Untraceable, _) => reject(ErrorCode::ProducerFenced),
             (Forgotten, _) => reject(ErrorCode::UnknownProducerId),
@@ -235,7 +239,13 @@ impl State {
     /// To take whichever batch comes first would leave an older one unwritable for good.
     fn append_if_oldest(&mut self, attempt: &Attempt, must_insist: bool, now: Instant) -> Decision {
         let Attempt { connection, sequence, records: Records { fingerprint, .. }, .. } = *attempt;
-        let first = Refusal { sequence, connection, oldest: None, earliest: sequence, given_up_at: Instant::default() };
+        let first = Refusal {
+            sequence,
+            connection,
+            oldest: None,
+            earliest: sequence,
+            given_up_at: Instant::default(),
+        };
         match &mut self.phase {
             Phase::Resuming(last) | Phase::Skipping { refusal: Some(last), .. } => {
                 if connection >= last.connection

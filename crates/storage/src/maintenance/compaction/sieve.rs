@@ -149,7 +149,8 @@ impl Sieve {
         }
         let is_replaced = self.keys.is_superseded(record.offset)
             || record.offset < self.noted_from && self.keys.has_later(key, record.offset);
-        let is_purgeable = record.value.is_none() && self.unread.is_none_or(|it| record.offset < it);
+        let is_purgeable =
+            record.value.is_none() && self.unread.is_none_or(|it| record.offset < it);
         let is_dropped = is_replaced || is_purgeable && record.offset < self.purge_before;
         self.has_tombstones |= is_purgeable && !is_dropped;
         !is_dropped

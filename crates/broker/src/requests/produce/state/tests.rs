@@ -108,7 +108,10 @@ fn a_producer_whose_place_is_lost_resumes_at_its_oldest_batch() {
 
 #[test]
 fn a_batch_does_not_pass_an_earlier_one_that_the_leader_has_seen() {
-    let at = |seconds| Facts { now: Instant::default() + Duration::from_secs(seconds), ..is(Unverifiable) };
+    let at = |seconds| Facts {
+        now: Instant::default() + Duration::from_secs(seconds),
+        ..is(Unverifiable)
+    };
     let [first, second] = [batch(10, 'a'), batch(11, 'b')];
     let start = [first, second, second, second].map(|it| (it, at(1), AGAIN));
     for end in [(first, at(2), Append), (second, at(10), AGAIN), (second, at(11), Append)] {
