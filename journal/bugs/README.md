@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
 - [Raising min ISR after a salvage let a released replica lead, with no loss accepted](raised-min-isr-hides-a-forgotten-isr.md)
 - [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
@@ -126,6 +127,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [sarama was told for good that its offsets were unstable](sarama-is-told-that-offsets-are-unstable.md)
+- [A retry got another append time after its topic's timestamp type had changed](retry-goes-by-the-present-timestamp-type.md)
+- [A batch that was too large to decompress counted as empty](unreadable-batch-counts-as-empty.md)
+- [A producer whose archived state every replica had lost was believed](producer-without-a-trace-is-believed.md)
+- [A re-created topic took a later batch first](later-batch-passes-a-refused-one.md)
+- [A retry was stored twice if its producer had a new login](retry-under-a-new-login-is-stored-twice.md)
 - [A mirror committed an aborted transaction whose marker had been compacted away](copy-misses-a-purged-marker.md)
 - [Of five controllers, a salvage could race an election, and the metadata forked](salvage-races-an-election.md)
 - [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
@@ -244,6 +251,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A commit of every offset read was refused whole during a revocation](commit-is-refused-whole-at-a-revocation.md)
 - [A refused broker with a hung disk had the active controller replaced every two seconds](refused-broker-unseats-controllers.md)
 - [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)
 - [Busy cores slow a move](busy-cores-slow-a-move.md)

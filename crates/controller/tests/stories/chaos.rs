@@ -141,7 +141,8 @@ fn check_partition(partition: &Partition) {
     let target = target(partition);
     let brokers: BTreeSet<_> = target.iter().map(|replica| replica.node).collect();
     assert_eq!(brokers.len(), target.len(), "{partition:?}");
-    assert!((1..=target.len()).contains(&partition.min_isr.into()), "{partition:?}");
+    let before_move = partition.moving.as_ref().map_or(target.len(), |it| it.original.len());
+    assert!((1..=before_move).contains(&partition.min_isr.into()), "{partition:?}");
 }
 
 /// A holder leaves only while enough others are in sync.
