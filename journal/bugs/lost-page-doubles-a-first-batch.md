@@ -12,6 +12,6 @@ The old rule is left for an only replica, and for a page that a leader had to pa
 
 **Cost.** One change of leader. A follower's request to follow has one more field.
 
-**Tests.** `a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page` was an expected failure, and now also checks the repaired replica. New: `a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page`.
+**Tests.** `a_retry_is_stored_once_although_one_replica_has_lost_both_files_of_its_page` was an expected failure, and now also checks the repaired replica. New: `only_a_new_producer_goes_on_once_every_replica_has_lost_its_page`.
 
 **Review.** Tried with one replica down, in `a_lost_page_is_mended_while_a_replica_is_down`. The retry is recognised, and writes go on.

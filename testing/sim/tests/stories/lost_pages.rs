@@ -40,7 +40,7 @@ pub fn expire_and_lose_pages(sim: &mut Sim, scans: PartitionId) {
 }
 
 /// Sends a batch to its leader until the answer is final.
-fn final_answer(sim: &mut Sim, parcel: &Parcel) -> Result<u64, ErrorCode> {
+pub fn final_answer(sim: &mut Sim, parcel: &Parcel) -> Result<u64, ErrorCode> {
     let mut attempts = (0..100).map(|_| {
         sim.run_for(millis(500));
         let leader = sim.leader(parcel.partition).ok_or(ErrorCode::NotLeaderOrFollower)?;

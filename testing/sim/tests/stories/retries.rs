@@ -11,6 +11,7 @@ use hawser_storage::WorkQueue;
 use hawser_storage::fs::Damage;
 
 use crate::late_requests::lead_elsewhere;
+use crate::lost_pages::final_answer;
 use crate::stage::*;
 use crate::transactions;
 
@@ -336,13 +337,16 @@ fn a_lost_page_is_mended_while_a_replica_is_down() {
 }
 
 #[test]
-fn a_producer_goes_on_in_a_new_epoch_once_every_replica_has_lost_its_page() {
+fn only_a_new_producer_goes_on_once_every_replica_has_lost_its_page() {
     let (mut sim, scans, trucks) = with_archived_trucks(3);
     for node in [A, B, C] {
         delete_saved_state(&mut sim, scans, node, &[".state", ".twin"]);
     }
 
-    sim.write(&trucks[0].sender.reborn().pack("in a new epoch"));
+    let answer = final_answer(&mut sim, &trucks[0].sender.reborn().pack("in a new epoch"));
+    assert_eq!(answer, Err(ErrorCode::ProducerFenced));
+    let scan = sim.sender(scans).pack("from a new producer");
+    sim.write(&scan);
     sim.run_until_settled();
 }
 

@@ -80,6 +80,12 @@ pub fn look_up(
             Some(it) if it.remembers(base, batch.fingerprints.stored()) => (Verdict::Next, None),
             _ => (Verdict::SequenceUsed, None),
         },
+        // Its transaction fails, and the next begins in a new epoch.
+        Finding::StateLost
+            if batch.contents.kind != Kind::Plain && stamp.sequence != Some(Sequence::ZERO) =>
+        {
+            (Verdict::Forgotten, None)
+        }
         Finding::StateLost => {
             let earlier = search.or_else(|| unfinished.take(named, stamp));
             let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
@@ -176,7 +182,6 @@ fn judge_by_log(
         // No retry crosses a marker, and a producer is archived only after its transaction's marker.
         // Its coordinator has vouched for its epoch.
         Some(Verdict::SequenceUsed) if !is_plain => Verdict::OutOfOrder,
-        None if !is_plain && !begins => Verdict::Forgotten,
         None if begins && (!is_plain || is_whole || may_be_new) => Verdict::Next,
         None => Verdict::Untraceable,
         // Its later batches may have been removed.
