@@ -6,7 +6,7 @@
 ## The rules
 
 1. A structural change counts once half of the brokers have stored it. Only then is it acknowledged, and may a replica that it placed join an ISR. While fewer run, clients' changes are not made at all.
-2. Restarted controllers elect no leader until more than half of the brokers have shown their own disks, or all have reported. A broker that kept running shows its memory.
+2. Restarted controllers elect no leader until more than half of the brokers have shown their own disks, or all have reported and [fewer than half show empty disks](bugs/late-mounts-fork-the-metadata.md). A broker that kept running shows its memory. A report must be [newer than the restart](bugs/late-heartbeats-vouch-for-a-restored-controller.md).
 3. If one of those has seen more, the controllers recover from the newest copy once every broker and controller has reported, or on `hawser controller recover`.
 4. A disk that comes later with other structural changes is refused, untouched and reported.
 
@@ -27,8 +27,8 @@ It refuted the first two designs for added brokers, each with two restores:
 - The brokers whose registration had not counted yet (*newcomers*) were to be noted by the controllers alone. A recovery forgot them, the new broker's word then made a change count, and the older backup missed it. So the list is in the metadata that brokers store.
 - Only rule 1 asked for half of each earlier set of brokers. But a backup may list newcomers that the surviving history never had, and they then made the majority of rule 2. So both rules go through every such set.
 
-It also shows a limit that no rule can cure: if every broker that a backup lists, and that had stored a change, is emptied, nothing tells of a later broker that has it. The promise is made only for listed brokers then,
-and not at all if a backup that lists the forgotten broker is restored afterwards. The model found both with one broker that becomes three, and assumes them away.
+It also showed a limit that was wrongly thought incurable: if every broker that a backup lists, and that had stored a change, is emptied, nothing tells of a later broker that has it. The promise is made only for listed brokers then,
+and not at all if a backup that lists the forgotten broker is restored afterwards. The model found both with one broker that becomes three, and assumed them away until empty disks stopped counting as reports.
 It leaves out Raft, removed brokers, failed disks and the operator's command. The simulator has those.
 
 ## Options

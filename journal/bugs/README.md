@@ -6,6 +6,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: lost data
 
 - [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
+- [One stray `Recover` request made healthy controllers drop their logs](stray-recovery-empties-controllers.md)
+- [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
+- [Two disks that were mounted late forked the metadata](late-mounts-fork-the-metadata.md)
+- [Heartbeats that were read after a controller's restore let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
 - [Raising min ISR after a salvage let a released replica lead, with no loss accepted](raised-min-isr-hides-a-forgotten-isr.md)
 - [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
@@ -519,7 +523,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [Heartbeats that arrive after a controller's restore can let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

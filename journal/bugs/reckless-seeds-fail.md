@@ -4,7 +4,7 @@ Open. Found by campaigns of new seeds, in which most controllers lose their disk
 
     cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000
 
-Three classes of failure are open, and are marked so in the last table. No campaign has reached 50,000 clean seeds, and each has still found a new class.
+The classes of failure that are open are marked so in the last table. No campaign has reached 50,000 clean seeds, and each has still found a new class.
 
 | code | first seed | passed | failed |
 |---|---|---|---|
@@ -104,5 +104,5 @@ and the operator empties the refused disks, as the runbook says.
 | 1000006200009739 | A partition stayed offline after a salvage | A right wait, which the operator judged by a min ISR that had been raised since. [So did the product](raised-min-isr-hides-a-forgotten-isr.md), elsewhere |
 | 1000006200009837 | The same | The operator's looks had grown 20 s apart, and the time ran out at its last command. It now looks every 5 s |
 | 1000006300005013 | A producer never finished | **Open:** [it gave up before each search ended](impatient-client-never-hears-of-a-long-search.md) |
-| 1000006300013882 | One broker was refused for good | **Open,** with no test of its own. The operator agreed to go on without a broker, for its dead disk. The salvage then lacked a change that the broker's other disk had, probably since the salvager, a removed controller, did not hear it. The operator does not empty such a disk |
-| 1000006300018497 | A broker followed a second history | **Open:** [late heartbeats vouched for a restored controller](late-heartbeats-vouch-for-a-restored-controller.md) |
+| 1000006300013882 | One broker was refused for good | Probably [a copy at hand was passed over](recovery-passes-over-a-copy-at-hand.md). The operator agreed to go on without a broker, for its dead disk. The salvage then lacked a change that the broker's other disk had, probably since the salvager, a removed controller, did not hear it. The operator does not empty such a disk |
+| 1000006300018497 | A broker followed a second history | The product: [late heartbeats vouched for a restored controller](late-heartbeats-vouch-for-a-restored-controller.md) |

@@ -18,7 +18,8 @@ between that end and its own start is dropped, and its controller goes on as an 
 
 **Cost.** A controller that an operator has gone on without, and that returns with a further log before the salvage is elected, undoes the salvage. The controllers then recover again, with it.
 
-**Limit.** Restored voters that never heard the salvager may elect in a term below that of its old log. The salvage takes their log for one that it knew. That needs half of the brokers to have stored nothing of that later term.
+**A second cause.** Restored voters that never heard the salvager may elect in a term below that of its old log, and the salvage took their log for one that it knew.
+From feature level 5 on it stores the end that each voter reported, and also gives way to a log that has gone on from there. That was found by reading, and has not been staged on processes.
 The model still treats the controllers as one node, so the argument is not model-checked.
 
-**Test.** `a_salvage_that_an_election_has_overtaken_is_given_up` was expected to fail.
+**Test.** `a_salvage_that_an_election_has_overtaken_is_given_up` was expected to fail. `a_salvage_gives_way_to_a_voter_that_has_gone_on_in_an_earlier_term` shows the second cause.

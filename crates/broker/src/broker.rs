@@ -390,6 +390,7 @@ impl Broker {
             // controller that has committed less than this broker has applied is a deposed one.
             FromController::Alive { .. } => {}
             FromController::Waiting(wait) => controller.take_wait(view, out, wait),
+            FromController::Question(question) => controller.take_question(from, question),
             FromController::Standby => controller.hear_from_standby(from),
             FromController::Referral(controllers) => controller.take_referral(out, controllers),
             FromController::Challenge { boot, latest } if boot == own_boot => {

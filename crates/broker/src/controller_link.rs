@@ -9,7 +9,7 @@
 mod asks;
 mod terms;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::metadata::{Broker, Controller, Position, Witness};
@@ -57,6 +57,8 @@ pub struct ControllerLink {
     referrals: BTreeSet<NodeId>,
     /// The standbys that have answered since the last report.
     standbys: BTreeSet<NodeId>,
+    /// See [`Heartbeat::echoes`].
+    questions: BTreeMap<NodeId, Nonce>,
     last_heard: Instant,
     /// The state that was last logged.
     was_unreachable: bool,
@@ -176,6 +178,10 @@ impl ControllerLink {
         }
     }
 
+    pub fn take_question(&mut self, controller: NodeId, question: Nonce) {
+        self.wants_heartbeat |= self.questions.insert(controller, question) != Some(question);
+    }
+
     pub fn take_challenge(&mut self, latest: Nonce) {
         self.wants_heartbeat |= self.replaces.replace(latest) != Some(latest);
     }
@@ -228,6 +234,7 @@ impl ControllerLink {
         let (config, clock) = (&view.config, view.clock.reading(view.config.boot));
         let unanswered_for = view.now() - self.last_heard;
         let standbys = Vec::from_iter(std::mem::take(&mut self.standbys));
+        let echoes = Some(self.questions.values().copied().collect());
         let Some(broker_epoch) = self.broker_epoch else {
             let excused = if self.active.is_some() { WAIT_FOR_SNAPSHOT } else { Duration::ZERO };
             return FromBroker::Register(Box::new(Registration {
@@ -239,6 +246,7 @@ impl ControllerLink {
                 peer: config.peer.clone(),
                 witness_report: on_disks,
                 metadata_copy,
+                echoes,
                 clock,
                 unanswered_for: unanswered_for.saturating_sub(excused),
                 standbys,
@@ -256,6 +264,7 @@ impl ControllerLink {
             stored: Position::default(),
             unanswered_for,
             standbys,
+            echoes,
             rights_age: Duration::ZERO,
             upload_lag: None,
             witness_report: WitnessReport::Seen(view.cluster.witness()),
@@ -277,11 +286,14 @@ impl ControllerLink {
         }))
     }
 
-    /// Sends a message to the active controller, or to all of them if that one is not answering.
+    /// Sends a message to the active controller, or to all of them if that one is not answering. All
+    /// must also hear of a disk with other metadata than ours, since an operator may choose that.
     pub fn send(&self, view: &View, out: &mut Outbox, message: FromBroker) {
         let timeout = view.config.settings.heartbeat_interval * MAX_UNANSWERED_HEARTBEATS + TICK;
         let is_answering = view.now() - self.last_heard <= timeout;
-        if let Some(active) = self.active.filter(|_| is_answering) {
+        let offers_more =
+            matches!(&message, FromBroker::Heartbeat(it) if it.metadata_copy.is_some());
+        if let Some(active) = self.active.filter(|_| is_answering && !offers_more) {
             return out.send(active, Message::ToController(message));
         }
         self.send_to_all(view, out, &message);

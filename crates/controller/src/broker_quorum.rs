@@ -37,8 +37,10 @@ pub enum Showing {
     AllButOne {
         may_turn_up: bool,
     },
-    /// It has reported all that it still has, but both copies may be gone.
+    /// Other disks are in the place of those that had its copies, which are gone or not mounted yet.
     WhatIsLeft,
+    /// It has reported, and is not known to have ever had a disk.
+    FirstDisks,
     /// It has reported all that it ever stored.
     OwnDisks,
 }
@@ -49,9 +51,10 @@ impl Showing {
     pub fn of(expected: &[DiskId], opened: &[DiskId], unreadable: usize) -> Self {
         match expected.iter().filter(|it| !opened.contains(it)).count() {
             _ if opened.is_empty() => Self::Nothing,
-            0 if !expected.is_empty() => Self::OwnDisks,
+            0 if expected.is_empty() => Self::FirstDisks,
+            0 => Self::OwnDisks,
             1 if expected.len() > 1 => Self::AllButOne { may_turn_up: unreadable > 0 },
-            missing if missing.min(unreadable) == 0 => Self::WhatIsLeft,
+            _ if unreadable == 0 => Self::WhatIsLeft,
             _ => Self::Nothing,
         }
     }
@@ -60,22 +63,39 @@ impl Showing {
 /// Whether each broker has shown enough. If some broker may have lost both its copies, an unreadable
 /// disk may have the last copy of a change. It may also if several disks were restored, so the
 /// caller says whether anything speaks against that: a broker has kept running, or no loss shows.
-pub fn have_reported(brokers: &[Showing], trusts_disks: bool) -> impl Iterator<Item = bool> {
+///
+/// An empty disk proves nothing. So brokers that show only those have not reported, if they are enough
+/// to have made a change count. The last so many of the `brokers` are `newcomers`.
+pub fn have_reported(
+    brokers: &[Showing],
+    newcomers: usize,
+    trusts_disks: bool,
+) -> impl Iterator<Item = bool> {
     let shows_a_copy = |it: &Showing| matches!(it, Showing::AllButOne { .. } | Showing::OwnDisks);
     let can_spare_one = trusts_disks && brokers.iter().all(shows_a_copy);
+    let can_spare_the_emptied = possible_clusters(brokers, newcomers)
+        .all(|these| 2 * count(these, Showing::WhatIsLeft) < these.len());
     brokers.iter().map(move |it| match it {
         Showing::Nothing => false,
         Showing::AllButOne { may_turn_up } => !may_turn_up || can_spare_one,
-        Showing::WhatIsLeft | Showing::OwnDisks => true,
+        Showing::WhatIsLeft => can_spare_the_emptied,
+        Showing::FirstDisks | Showing::OwnDisks => true,
     })
 }
 
 /// Whether restarted controllers may go on, if none of the brokers has seen more than they have.
-///
-/// The last so many of the `brokers` are `newcomers`, which a later history may lack.
 pub fn may_decide(brokers: &[Showing], newcomers: usize) -> bool {
-    (brokers.len().saturating_sub(newcomers)..=brokers.len()).map(|n| &brokers[..n]).all(|these| {
-        2 * these.iter().filter(|&&it| it == Showing::OwnDisks).count() > these.len()
-            || have_reported(these, true).all(|it| it)
+    possible_clusters(brokers, newcomers).all(|these| {
+        2 * count(these, Showing::OwnDisks) > these.len()
+            || have_reported(these, 0, true).all(|it| it)
     })
+}
+
+/// A later history may lack any number of the last `newcomers`.
+fn possible_clusters(brokers: &[Showing], newcomers: usize) -> impl Iterator<Item = &[Showing]> {
+    (brokers.len().saturating_sub(newcomers)..=brokers.len()).map(|count| &brokers[..count])
+}
+
+fn count(brokers: &[Showing], showing: Showing) -> usize {
+    brokers.iter().filter(|&&it| it == showing).count()
 }

@@ -235,6 +235,10 @@ impl Controller {
         }
         let looks_new = matches!(&said, FromBroker::Register(it)
             if it.witness_report == WitnessReport::Opening(None) && !it.disks.is_empty());
+        let question = self.quorum.witnesses().question;
+        if testimony.as_ref().is_some_and(|it| !it.answers(question)) {
+            out.push(Effect::tell(from, FromController::Question(question)));
+        }
         if is_report && !looks_new {
             self.quorum.take_testimony(now, from, testimony);
         }

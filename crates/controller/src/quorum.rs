@@ -116,6 +116,8 @@ impl Quorum {
         now: Instant,
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
+        let (boot, mut guard) = (Nonce::new(rng.random()), Guard::new(id));
+        guard.witnesses.question = boot;
         Self {
             image: MetadataImage::restore(&stored.snapshot),
             raft: Raft::new(id, Membership::of(founders.iter().copied()), stored),
@@ -123,13 +125,13 @@ impl Quorum {
             following: None,
             pre_votes: None,
             ballot: Ballot::default(),
-            guard: Guard::new(id),
+            guard,
             loss_search: None,
             wait: None,
             roster: Default::default(),
             refusal: None,
             reported_members: None,
-            boot: Nonce::new(rng.random()),
+            boot,
             links: BTreeMap::new(),
             stall: StallWatch::default(),
             timer: ElectionTimer::new(now, settings.election_timeout),
@@ -428,7 +430,14 @@ impl Quorum {
                 ),
             }
         }
-        self.wait = Some(wait);
+        self.wait = Some(MetadataWait { term: self.latest_term(), ..wait });
+    }
+
+    /// See [`MetadataWait::term`].
+    pub fn latest_term(&self) -> u64 {
+        let seen = self.witnesses().all().flat_map(|(_, said)| said.seen.iter().copied());
+        let terms = seen.chain(self.guard.proof(None)).map(|it| it.position.term);
+        terms.fold(self.raft.term(), u64::max)
     }
 
     fn report(&self) -> Report {

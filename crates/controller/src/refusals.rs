@@ -13,8 +13,8 @@ use hawser_protocol::peer::control::{FromBroker, FromController};
 
 use crate::image::MetadataImage;
 use crate::quorum::Quorum;
-use crate::waits;
-use crate::witnesses::{Roster, of_sender};
+use crate::waits::{self, Missing};
+use crate::witnesses::of_sender;
 
 #[derive(Default)]
 pub struct Refusals {
@@ -64,11 +64,12 @@ impl Refusals {
                 refused.flat_map(|(id, said)| said.offered.iter().map(move |&it| (id, it)));
             let histories = histories.filter(|it| !image.accounts_for(it.1)).collect();
             let is_unused = ours.is_empty() && image.cluster.topics().all(|it| it.is_internal());
-            return Some(waits::for_refusal(&brokers, histories, is_unused));
+            let wait = waits::for_refusal(&brokers, histories, is_unused, !ours.is_empty());
+            return Some(MetadataWait { term: quorum.latest_term(), ..wait });
         }
         // They have seen only failovers more, which a salvage allows for.
-        let silent = witnesses.silent(&Roster::of(&image.cluster), log);
-        let wait = waits::for_recovery(&quorum.missing(now), &silent, None);
+        let missing = Missing::for_recovery(quorum.missing(now), witnesses, &image.cluster);
+        let wait = waits::for_recovery(&missing, None);
         let text = format!("some disks are refused, since {}", wait.text);
         Some(MetadataWait { text, is_refusal: true, ..wait })
     }

@@ -1,12 +1,82 @@
 //! What the status and the log say while the controllers wait, or refuse a broker.
 
-use hawser_model::NodeId;
 use hawser_model::metadata::{Cluster, Position, Witness};
+use hawser_model::{MetadataLogId, NodeId};
 use hawser_protocol::peer::admin::{MetadataWait, Recovery};
 
-use crate::witnesses::Witnesses;
+use crate::witnesses::{Roster, Witnesses};
 
 const RECOVER: &str = "`hawser controller recover`";
+
+/// The nodes whose word the controllers lack.
+pub struct Missing {
+    pub controllers: Vec<NodeId>,
+    pub brokers: Vec<NodeId>,
+    /// Those of them that run, and cannot open a disk.
+    with_unopened_disks: Vec<NodeId>,
+    /// See [`MetadataWait::emptied`]. They are among the `brokers` only if they are enough to wait for.
+    emptied: Vec<NodeId>,
+}
+
+impl Missing {
+    pub fn new(
+        controllers: Vec<NodeId>,
+        brokers: Vec<NodeId>,
+        witnesses: &Witnesses,
+        roster: &Roster,
+        log: Option<MetadataLogId>,
+    ) -> Self {
+        let unopened = |broker| Some(witnesses.of(broker)?.disks.as_ref()?.1);
+        let with_unopened_disks =
+            brokers.iter().copied().filter(|&it| unopened(it) > Some(0)).collect();
+        Self { controllers, brokers, with_unopened_disks, emptied: witnesses.emptied(roster, log) }
+    }
+
+    /// For a recovery that goes on from `cluster`.
+    pub fn for_recovery(
+        controllers: Vec<NodeId>,
+        witnesses: &Witnesses,
+        cluster: &Cluster,
+    ) -> Self {
+        let (roster, log) = (Roster::of(cluster), cluster.metadata_log_id());
+        Self::new(controllers, witnesses.silent(&roster, log), witnesses, &roster, log)
+    }
+
+    /// Sentences that each end with a space. Empty if no node is missing.
+    fn advice(&self) -> String {
+        if self.controllers.is_empty() && self.brokers.is_empty() {
+            return String::new();
+        }
+        let runs = |it: &NodeId| self.with_unopened_disks.contains(it) || self.emptied.contains(it);
+        let unheard = Vec::from_iter(self.brokers.iter().copied().filter(|it| !runs(it)));
+        let nodes = [("controller", &self.controllers), ("broker", &unheard)].into_iter();
+        let nodes = Vec::from_iter(nodes.filter(|it| !it.1.is_empty()).map(|it| name(it.0, it.1)));
+        let mut text = String::new();
+        if !nodes.is_empty() {
+            text += &format!("Start {}. ", nodes.join(" and "));
+        }
+        if !self.with_unopened_disks.is_empty() {
+            let brokers = name("broker", &self.with_unopened_disks);
+            text += &format!(
+                "Mount the disks that {brokers} cannot open, and `hawser disk open` them. "
+            );
+        }
+        if !self.emptied.is_empty() {
+            let brokers = name("broker", &self.emptied);
+            text += &format!(
+                "Empty or other disks are in the place of those that {brokers} had: mount the right \
+                 ones and restart, if they still exist. "
+            );
+        }
+        text + "What only those have seen would be lost. "
+    }
+
+    fn wait(&self, text: String, undone: Option<Position>) -> MetadataWait {
+        let without = [&self.controllers[..], &self.brokers].concat();
+        let recovery = Some(Recovery { without, undone, ..Recovery::default() });
+        MetadataWait { recovery, emptied: self.emptied.clone(), ..plain(text) }
+    }
+}
 
 pub fn for_controllers(absent: &[NodeId]) -> MetadataWait {
     plain(match absent {
@@ -32,32 +102,23 @@ pub fn for_half_of_the_brokers() -> MetadataWait {
 }
 
 /// The controllers have restarted, and cannot tell yet whether they have lost decisions.
-pub fn after_restart(controllers: &[NodeId], brokers: &[NodeId]) -> MetadataWait {
+pub fn after_restart(missing: &Missing) -> MetadataWait {
     let text = format!(
-        "the controllers have restarted, and cannot tell whether they have lost decisions. {} To go \
+        "the controllers have restarted, and cannot tell whether they have lost decisions. {}To go \
          on regardless, run {RECOVER}",
-        missing(controllers, brokers)
+        missing.advice()
     );
-    let recovery = Recovery { without: [controllers, brokers].concat(), ..Recovery::default() };
-    MetadataWait { recovery: Some(recovery), is_precaution: controllers.is_empty(), ..plain(text) }
+    MetadataWait { is_precaution: missing.controllers.is_empty(), ..missing.wait(text, None) }
 }
 
-pub fn for_recovery(
-    controllers: &[NodeId],
-    brokers: &[NodeId],
-    undone: Option<Position>,
-) -> MetadataWait {
-    let mut text = "the controllers have lost decisions. ".to_owned();
-    let without = [controllers, brokers].concat();
-    if !without.is_empty() {
-        text += &format!("{} ", missing(controllers, brokers));
-    }
+pub fn for_recovery(missing: &Missing, undone: Option<Position>) -> MetadataWait {
+    let mut text = format!("the controllers have lost decisions. {}", missing.advice());
     if undone.is_some() {
         text += "A disk has seen changes of topics, replicas, settings or users of which no copy is at \
                  hand. They would be undone, and their replicas kept but not served. ";
     }
     text += &format!("To go on from the newest copy at hand, run {RECOVER}");
-    MetadataWait { recovery: Some(Recovery { without, undone, from: None }), ..plain(text) }
+    missing.wait(text, undone)
 }
 
 /// The brokers have two histories, of which `one` is either.
@@ -81,6 +142,10 @@ pub fn for_a_choice(witnesses: &Witnesses, one: &Cluster) -> MetadataWait {
     MetadataWait { histories: histories.collect(), ..plain(text) }
 }
 
+pub fn for_the_chosen_history() -> MetadataWait {
+    plain("no copy of the chosen history is at hand; start the broker that has it".to_owned())
+}
+
 /// Such a broker cannot testify yet, and a disk that hangs would keep it so for good.
 pub fn for_opening(broker: NodeId) -> MetadataWait {
     let text = format!(
@@ -91,10 +156,12 @@ pub fn for_opening(broker: NodeId) -> MetadataWait {
 }
 
 /// The active controller refuses these brokers, or disks of theirs. Its own history may be `unused`.
+/// Theirs may be a branch of the same log.
 pub fn for_refusal(
     brokers: &[NodeId],
     histories: Vec<(NodeId, Witness)>,
     unused: bool,
+    is_branch: bool,
 ) -> MetadataWait {
     let newest = histories.iter().max_by_key(|it| it.1.position);
     let advice = match newest {
@@ -103,31 +170,29 @@ pub fn for_refusal(
             format!("The controllers' own has no topic. To go on with the other, run {RECOVER}")
         }
         Some((broker, _)) => format!(
-            "Empty those disks to give theirs up. To give up the controllers' instead, run \
-             `hawser controller recover --from {broker}`"
+            "They may have the only copies of acknowledged changes and records. To keep their history \
+             and give up the controllers', run `hawser controller recover --from {broker}`. Empty \
+             those disks only to give theirs up"
         ),
+    };
+    let cause = match is_branch {
+        true => {
+            "The controllers have lost decisions that those disks have, and gone on without them. "
+        }
+        false => "",
     };
     let text = format!(
         "disks of {} have another history of the metadata than the controllers, so they are refused \
-         and left as they are. {advice}",
+         and left as they are. {cause}{advice}",
         name("broker", brokers)
     );
     let from = newest.filter(|_| unused).map(|it| it.1);
     let recovery = from.map(|_| Recovery { from, ..Recovery::default() });
-    MetadataWait { text, recovery, histories, is_refusal: true, is_precaution: false }
+    MetadataWait { recovery, histories, is_refusal: true, ..plain(text) }
 }
 
 fn plain(text: String) -> MetadataWait {
     MetadataWait { text, ..MetadataWait::default() }
-}
-
-fn missing(controllers: &[NodeId], brokers: &[NodeId]) -> String {
-    let nodes = [("controller", controllers), ("broker", brokers)].into_iter();
-    let nodes = Vec::from_iter(nodes.filter(|it| !it.1.is_empty()).map(|it| name(it.0, it.1)));
-    format!(
-        "Start {}, or mount their disks and `hawser disk open` them: what only those have seen would be lost.",
-        nodes.join(" and ")
-    )
 }
 
 /// As in "broker 3" and "brokers 1, 2".

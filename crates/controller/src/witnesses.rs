@@ -1,4 +1,10 @@
 //! What brokers have lately said of the metadata that they, and their disks, have acted on.
+//!
+//! # Invariant
+//!
+//! That a broker has seen something stays true. That it has seen no more counts only if the report echoes
+//! our *question*, a nonce that is drawn anew whenever a controller is seen to have started. So no report
+//! vouches for a controller's disk that was restored after the report was made, however late it is read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,10 +40,13 @@ pub struct Testimony {
     pub disks: Option<(Vec<DiskId>, usize)>,
     /// The sessions of the disks that it is using.
     pub disk_sessions: Vec<Nonce>,
+    /// The questions that it had been asked. `None` if its release cannot say.
+    pub echoes: Option<Vec<Nonce>>,
 }
 
 #[derive(Default)]
 pub struct Witnesses {
+    pub question: Nonce,
     heard: BTreeMap<NodeId, (Instant, Testimony)>,
     /// Since when some broker has been heard without a break.
     heard_since: Option<Instant>,
@@ -49,12 +58,16 @@ pub struct Witnesses {
 impl Witnesses {
     pub fn hear(&mut self, now: Instant, broker: NodeId, testimony: Option<Testimony>) {
         match testimony {
+            Some(late) if !late.answers(self.question) && self.of(broker).is_some() => {}
             Some(testimony) => {
                 self.heard.insert(broker, (now, testimony));
                 self.heard_since.get_or_insert(now);
                 self.opening.remove(&broker);
             }
-            None => drop(self.opening.insert(broker, now)),
+            None => {
+                self.opening.insert(broker, now);
+                self.heard.remove(&broker);
+            }
         }
     }
 
@@ -65,8 +78,9 @@ impl Witnesses {
         self.have_had_time = self.heard_since.is_some_and(|at| now - at >= WAIT_FOR_ANY_TO_SPEAK);
     }
 
+    /// What a broker has said in answer to the present question.
     pub fn of(&self, broker: NodeId) -> Option<&Testimony> {
-        self.heard.get(&broker).map(|(_, said)| said)
+        self.heard.get(&broker).map(|(_, said)| said).filter(|it| it.answers(self.question))
     }
 
     pub fn is_opening(&self, broker: NodeId) -> bool {
@@ -83,9 +97,9 @@ impl Witnesses {
     }
 
     fn showing(&self, broker: NodeId, disks: &[DiskId], log: Option<MetadataLogId>) -> Showing {
-        match self.heard.get(&broker).filter(|it| it.1.is_of(log)).map(|it| &it.1.disks) {
+        match self.of(broker).filter(|it| it.is_of(log)).map(|it| &it.disks) {
             // It joined us without a disk, and those that it has opened since have another history.
-            None if disks.is_empty() && self.heard.contains_key(&broker) => Showing::WhatIsLeft,
+            None if disks.is_empty() && self.of(broker).is_some() => Showing::FirstDisks,
             None => Showing::Nothing,
             Some(Some((opened, unreadable))) => Showing::of(disks, opened, *unreadable),
             // Its memory has all that any of its disks was given.
@@ -103,9 +117,7 @@ impl Witnesses {
             let may_found = has_one && self.have_had_time && self.opening.is_empty();
             return (!may_found).then(|| self.opening.keys().copied().collect());
         }
-        let settled = roster.brokers.keys().filter(|it| !roster.newcomers.contains(it));
-        let show = |&id| Some(self.showing(id, roster.brokers.get(&id)?, log));
-        let shown = Vec::from_iter(settled.chain(&roster.newcomers).filter_map(show));
+        let (_, shown) = self.showings(roster, log);
         let silent = self.silent(roster, log);
         let is_due = silent.is_empty() || self.have_had_time;
         (!is_due || !may_decide(&shown, roster.newcomers.len())).then_some(silent)
@@ -113,10 +125,28 @@ impl Witnesses {
 
     /// The brokers that have not reported, or not for a disk that is needed.
     pub fn silent(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
-        let shown = Vec::from_iter(roster.brokers.iter().map(|it| self.showing(*it.0, it.1, log)));
-        let has_one_kept_running = self.all().any(|(_, it)| it.is_of(log) && it.disks.is_none());
-        let brokers = roster.brokers.keys().zip(have_reported(&shown, has_one_kept_running));
-        brokers.filter(|(_, has_reported)| !has_reported).map(|(&id, _)| id).collect()
+        let (brokers, shown) = self.showings(roster, log);
+        let mut said = self.heard.keys().filter_map(|&broker| self.of(broker));
+        let has_one_kept_running = said.any(|it| it.is_of(log) && it.disks.is_none());
+        let reported = have_reported(&shown, roster.newcomers.len(), has_one_kept_running);
+        let silent = brokers.into_iter().zip(reported).filter(|(_, has_reported)| !has_reported);
+        let mut silent = Vec::from_iter(silent.map(|(id, _)| id));
+        silent.sort();
+        silent
+    }
+
+    /// The brokers that run with other disks in the place of those that had their copies.
+    pub fn emptied(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
+        let brokers = roster.brokers.iter();
+        let emptied = brokers.filter(|it| self.showing(*it.0, it.1, log) == Showing::WhatIsLeft);
+        emptied.map(|(&id, _)| id).collect()
+    }
+
+    /// With the newcomers last.
+    fn showings(&self, roster: &Roster, log: Option<MetadataLogId>) -> (Vec<NodeId>, Vec<Showing>) {
+        let settled = roster.brokers.keys().filter(|it| !roster.newcomers.contains(it));
+        let show = |&id| Some((id, self.showing(id, roster.brokers.get(&id)?, log)));
+        settled.chain(&roster.newcomers).filter_map(show).unzip()
     }
 }
 
@@ -132,6 +162,7 @@ impl Testimony {
                     offered: Vec::from_iter(it.metadata_copy),
                     disks: Some((it.disks.clone(), it.unreadable_disks as usize)),
                     disk_sessions: Vec::new(),
+                    echoes: it.echoes.clone(),
                 })
             }
             FromBroker::Heartbeat(it) => {
@@ -140,10 +171,15 @@ impl Testimony {
                 let seen = of_disks.chain(own).collect();
                 let in_use = it.disks.iter().filter(|disk| disk.state.is_in_use());
                 let disk_sessions = in_use.map(|disk| disk.disk_session).collect();
-                Some(Self { boot: it.clock.boot, seen, offered, disks: None, disk_sessions })
+                let (boot, echoes) = (it.clock.boot, it.echoes.clone());
+                Some(Self { boot, seen, offered, disks: None, disk_sessions, echoes })
             }
             _ => None,
         }
+    }
+
+    pub fn answers(&self, question: Nonce) -> bool {
+        self.echoes.as_ref().is_none_or(|echoes| echoes.contains(&question))
     }
 
     fn is_of(&self, log: Option<MetadataLogId>) -> bool {
@@ -188,13 +224,14 @@ impl Roster {
     }
 }
 
-/// A disk that was retired or has failed stays in the metadata.
+/// A disk that was retired or has failed stays in the metadata. If all have failed, the copies are on those.
 fn last_used_disks(broker: &Broker) -> Vec<DiskId> {
     let last_user = broker.disks.values().map(|disk| disk.broker_epoch).max();
     let used = broker.disks.iter().filter(|(_, disk)| {
-        Some(disk.broker_epoch) == last_user
-            && !matches!(disk.state, DiskState::Failed | DiskState::Replaced)
+        Some(disk.broker_epoch) == last_user && disk.state != DiskState::Replaced
     });
+    let have_all_failed = used.clone().all(|(_, disk)| disk.state == DiskState::Failed);
+    let used = used.filter(|(_, disk)| have_all_failed || disk.state != DiskState::Failed);
     used.map(|(&id, _)| id).collect()
 }
 

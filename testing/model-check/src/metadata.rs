@@ -9,7 +9,6 @@
 //! - A disk may be emptied or restored from an older image, and at a restart any disks may be absent.
 //! - Two restored disks can hide that the controllers have lost a change. A recovery that does not trust
 //!   the disks allows for any number.
-//! - If emptied disks have hidden a broker whose registration had counted, no backup that lists it is restored.
 //!
 //! Partitions are left to the other model, and an operator's recovery to the simulator.
 
@@ -203,9 +202,14 @@ impl MetadataCheck {
         let own = showings.iter().filter(|&&it| it == Showing::OwnDisks).count();
         let trusts_disks = self.trusts_disks || self.has(Weakness::TrustDisksInEveryRecovery);
         let have_all_spoken = !showings.contains(&Showing::Nothing);
+        let copies = places.clone().filter(|&it| stored(it) == newest);
+        let settled = copies.map(|(broker, disk)| state.disks[broker][disk].settled_brokers).max();
+        let settled = settled.filter(|_| !self.has(Weakness::ForgetNewcomersInARecovery));
+        let settled_brokers = settled.unwrap_or(showings.len() as u8);
+        let newcomers = showings.len() - usize::from(settled_brokers);
         let goes_on = match is_lost && !self.has(Weakness::RecoverWithMost) {
             _ if self.has(Weakness::AwaitNoSingleDisk) && have_all_spoken => true,
-            true => have_reported(&showings, trusts_disks).all(|it| it),
+            true => have_reported(&showings, newcomers, trusts_disks).all(|it| it),
             false if self.has(Weakness::GoOnWithHalf) => 2 * own >= showings.len(),
             false if is_lost || self.has(Weakness::HearNewcomersAtOnce) => may_decide(&showings, 0),
             false => may_decide(&showings, showings.len() - usize::from(state.log.settled_brokers)),
@@ -215,24 +219,17 @@ impl MetadataCheck {
         }
         let left = Vec::from_iter(places.clone().map(stored));
         let listed = &left[..showings.len() * self.keepers()];
-        // An emptied disk hides that a broker was added.
-        let known = if state.emptied_disks == 0 { &left } else { listed };
-        state.has_forked |= state.restored_disks < 2
-            && known.iter().any(|it| !includes(newest, it & state.counted));
+        // A disk that looks empty may only be mounted late, so no change that counted may be missing.
+        state.has_forked |= match state.restored_disks {
+            0 => !includes(newest, state.counted),
+            1 => left.iter().any(|it| !includes(newest, it & state.counted)),
+            _ => false,
+        };
         let is_later = |&it: &Version| it != newest && includes(it, newest);
         let mut holders = listed.chunks(if self.trusts_disks { self.keepers() } else { 1 });
         state.has_recovered_too_little |= is_lost && holders.any(|it| it.iter().all(is_later));
         if is_lost {
-            let copies = places.filter(|&it| stored(it) == newest);
-            let settled =
-                copies.map(|(broker, disk)| state.disks[broker][disk].settled_brokers).max();
-            let settled = settled.filter(|_| !self.has(Weakness::ForgetNewcomersInARecovery));
-            state.log =
-                Log { version: newest, settled_brokers: settled.unwrap_or(showings.len() as u8) };
-        }
-        // No quorum of brokers meets one that is made up of brokers which this history has forgotten.
-        if !includes(newest, state.backup.version & state.counted & state.additions) {
-            state.restores = self.restores;
+            state.log = Log { version: newest, settled_brokers };
         }
         (state.counted, state.is_restarted) = (state.counted & newest, false);
     }

@@ -178,6 +178,7 @@ impl Ruin {
 
         let back_by = self.strike(images, &fates);
         self.run_noting_losses(back_by + seconds(8));
+        self.go_on_without_half_of_the_disks();
         // The controllers may have admitted a holder just before the blackout, and told nobody yet.
         let is_emptied = |it: &Replica| self.sim.bay_of(it.node, it.disk).is_none();
         if self.sim.partition(self.id).holders().any(is_emptied) {
@@ -254,6 +255,21 @@ impl Ruin {
                 self.sim.checks.expect_loss_from(id, skip.from.end);
             }
         }
+    }
+
+    /// The restarted controllers wait if half of the brokers show empty disks, which may only be unmounted.
+    fn go_on_without_half_of_the_disks(&mut self) {
+        let Some(wait) = self.sim.metadata_wait() else { return };
+        let needed = wait.recovery.filter(|_| wait.is_precaution).expect("no decision was lost");
+        assert!(needed.without.iter().any(|it| wait.emptied.contains(it)), "{}", wait.text);
+        assert!(
+            needed.without.iter().all(|&it| self.sim.has_had_a_disk_replaced(it)),
+            "{}",
+            wait.text
+        );
+        self.sim.coverage().count("ruin: half of the brokers emptied");
+        self.sim.ask(A, Request::Recover(needed.into()));
+        self.run_noting_losses(seconds(8));
     }
 
     /// Gives the word that the status asks for, if it does, and gives it truly.

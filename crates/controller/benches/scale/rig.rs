@@ -257,6 +257,7 @@ impl Rig {
                 standbys: Vec::new(),
                 metadata_copy: None,
                 unreadable_disks: 0,
+                echoes: None,
                 disks: disks.collect(),
             };
             return FromBroker::Register(Box::new(registration));
@@ -286,6 +287,7 @@ impl Rig {
             transactions: Default::default(),
             final_commits: Vec::new(),
             controller_disk: None,
+            echoes: None,
             rights_age: Default::default(),
             upload_lag: None,
             set_aside: Vec::new(),

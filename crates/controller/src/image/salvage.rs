@@ -6,6 +6,7 @@
 //! or epoch, and keeps no leader: a lost failover may have released a holder, so every holder becomes
 //! doubtful, and their logs are compared. That allows for any disk which has seen only failovers more.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hawser_model::metadata::{Broker, Cluster, Partition, Position, Record, Replica, Witness};
@@ -28,6 +29,8 @@ pub struct Salvage {
     given_up: Vec<Position>,
     /// The end of the furthest log that any controller had reported.
     replaces: Option<Position>,
+    /// The end that each had reported. Empty below feature level 5.
+    reported: BTreeMap<NodeId, Position>,
 }
 
 /// The versions of the metadata that are at hand for a salvage.
@@ -49,12 +52,18 @@ impl MetadataImage {
             && (self.contains(witness.position) || was_salvaged && self.has_structure_of(witness))
     }
 
-    /// Whether a log that ends at `last` has entries which our salvage knew nothing of, and yet outranks.
-    pub fn is_salvage_overtaken_by(&self, last: Position) -> bool {
-        let Some(Salvage { resumed, replaces: Some(known), .. }) = self.salvage else {
+    /// Whether a voter's log, which ends at `last`, has entries that our salvage knew nothing of, and yet
+    /// outranks. Restored voters may have gone on in a term below that of another's log.
+    pub fn is_salvage_overtaken_by(&self, voter: NodeId, last: Position) -> bool {
+        let Some(Salvage { resumed, replaces: Some(furthest), reported, .. }) = &self.salvage
+        else {
             return false;
         };
-        known < last && last < resumed
+        let is_known = reported.is_empty()
+            || reported.get(&voter).is_some_and(|&end| last <= end)
+            || reported.values().any(|end| end.term == last.term && last <= *end)
+            || self.cluster.descends_from(last);
+        last < *resumed && (last > *furthest || !is_known)
     }
 
     /// Whether the witness has seen no structural change that we lack, unless it was given up.
@@ -105,11 +114,13 @@ impl Versions {
     /// The structural changes that disks have seen, and that no version has. The disks of another
     /// history may have our ids for other replicas, so none of its changes is ever given up.
     pub fn undone(&self) -> Vec<Position> {
-        let is_lost = |it: &&Witness| {
-            !self.chosen.descends_from(it.last_structural) && !self.own.has_structure_of(**it)
-        };
-        let lost = self.seen.iter().filter(is_lost).map(|it| it.last_structural);
+        let lost = self.seen.iter().filter(|it| self.lacks(**it)).map(|it| it.last_structural);
         if self.have_diverged() { Vec::new() } else { lost.collect() }
+    }
+
+    /// Whether the witness has seen a structural change that the chosen version lacks.
+    pub fn lacks(&self, witness: Witness) -> bool {
+        !self.chosen.descends_from(witness.last_structural) && !self.own.has_structure_of(witness)
     }
 
     /// The registration of a process whose memory is not of the chosen history. Without it, the process
@@ -131,13 +142,13 @@ impl Versions {
             || witnesses.awaited(&Roster::of(&self.chosen), self.chosen.metadata_log_id()).is_some()
     }
 
-    /// Resumes the log in a `term` that was never used, at an index beyond `furthest`. It `replaces`
-    /// the controllers' logs that end no later than that.
+    /// Resumes the log in a `term` that was never used, at an index beyond `furthest`. It replaces
+    /// the controllers' logs as they were `reported`.
     pub fn salvaged(
         &self,
         term: u64,
         furthest: u64,
-        replaces: Option<Position>,
+        reported: BTreeMap<NodeId, Position>,
         witnesses: &Witnesses,
     ) -> MetadataImage {
         let Self { own, chosen, copies, .. } = self;
@@ -182,7 +193,12 @@ impl Versions {
             event_log: own.event_log.clone(),
             applied: resumed,
             terms: vec![resumed],
-            salvage: Some(Salvage { resumed, given_up: given_up.collect(), replaces }),
+            salvage: Some(Salvage {
+                resumed,
+                given_up: given_up.collect(),
+                replaces: reported.values().max().copied(),
+                reported,
+            }),
             follows_restart: true,
             ..MetadataImage::default()
         }
@@ -211,5 +227,28 @@ hawser_format::schema! {
     struct Salvage {
         0 resumed: Position, 2 given_up: Vec<Position> [optional],
         3 replaces: Option<Position> [optional],
+        4 reported: BTreeMap<NodeId, Position> [since 5, ignorable],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_salvage_gives_way_to_a_voter_that_has_gone_on_in_an_earlier_term() {
+        let at = |term, index| Position { term, index };
+        let [salvager, restored, absent] = [1, 2, 3].map(NodeId::new);
+        let reported = [(salvager, at(900, 50)), (restored, at(3, 20))];
+        let mut own = MetadataImage::default();
+        own.apply(at(3, 1), &[]);
+        let versions = Versions::choose(own, Vec::new(), Vec::new(), None);
+        let image = versions.salvaged(5000, 50, reported.into(), &Witnesses::default());
+
+        for voter in [restored, absent] {
+            assert!(!image.is_salvage_overtaken_by(voter, at(3, 20)));
+            assert!(!image.is_salvage_overtaken_by(voter, Position::default()));
+            assert!(image.is_salvage_overtaken_by(voter, at(400, 21)));
+        }
     }
 }

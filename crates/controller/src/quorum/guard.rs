@@ -24,7 +24,7 @@ use rand::Rng;
 
 use crate::image::LEAST_TERMS_SKIPPED;
 use crate::membership::Membership;
-use crate::waits;
+use crate::waits::{self, Missing};
 use crate::witnesses::{EVIDENCE_LIFE, Roster, Testimony, WAIT_FOR_ANY_TO_SPEAK, Witnesses};
 
 /// `hawser controller recover` repeats its consent several times in this span, and it lapses after it.
@@ -218,7 +218,8 @@ impl Guard {
             return None;
         }
         let roster = &voters().find(|report| report.last == floor)?.roster;
-        // The brokers may reach only some of the controllers. What they told those before our start lapses first.
+        // The brokers may reach only some of the controllers. A release that asks them no question
+        // believes what they said before our start, until that lapses.
         let has_another_heard = waited >= 2 * EVIDENCE_LIFE
             && heard.values().any(|it| it.has_heard_brokers && it.roster == *roster);
         let log = own.committed.map(|it| it.metadata_log_id);
@@ -227,7 +228,9 @@ impl Guard {
         let has_forgotten_all = !meets_every_majority && own.last == Position::default() && !is_new;
         let absent = members.all().filter(|it| has_forgotten_all && !heard.contains_key(it));
         if has_forgotten_all || brokers.is_some() {
-            let wait = waits::after_restart(&Vec::from_iter(absent), &brokers.unwrap_or_default());
+            let brokers = brokers.unwrap_or_default();
+            let missing = Missing::new(absent.collect(), brokers, &self.witnesses, roster, log);
+            let wait = waits::after_restart(&missing);
             let needed = wait.recovery.as_ref().filter(|it| !it.without.is_empty())?;
             if !self.consent.1.covers(needed) {
                 self.wait = Some(wait);
@@ -409,7 +412,6 @@ mod tests {
 
     /// See `journal/bugs/late-heartbeats-vouch-for-a-restored-controller.md`.
     #[test]
-    #[should_panic = "it went by their old word"]
     fn the_late_word_of_brokers_that_have_restarted_since_does_not_count() {
         let mut guard = Guard::new(NodeId::new(1000));
         for tenths in 0..10 {

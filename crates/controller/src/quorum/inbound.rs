@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use hawser_format::Unreadable;
-use hawser_model::{Instant, NodeId};
+use hawser_model::{Instant, NodeId, Nonce};
+use rand::Rng;
 
 use super::guard::Report;
 use super::link::{Admission, Envelope, Link};
@@ -38,6 +39,7 @@ impl Quorum {
             (admission, _) => {
                 if admission == Admission::Restarted {
                     self.has_seen_a_start = true;
+                    self.guard.witnesses.question = Nonce::new(self.rng.random());
                     self.ballot.granted.remove(&from);
                     self.forget_progress(from);
                 }

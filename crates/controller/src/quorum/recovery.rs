@@ -5,7 +5,8 @@
 //! It is taken unasked only if every controller and every broker has reported, all that they have is
 //! one history, and nothing is missing from its newest copy but failovers. Otherwise an operator must
 //! consent to what is given up. A controller's word counts only if it was given after we knew of the
-//! decision in question. Only the one with the furthest log acts, so two never do.
+//! decision in question. Only the one with the furthest log acts, so two never do. The others send it the
+//! newest copy that they have, since it may not hear every broker that they do.
 //!
 //! A salvage binds nobody until it is elected, and the others may elect another log first. One of that
 //! majority is then among its own voters, and each vote says how far its log has come. So it is given up.
@@ -16,23 +17,26 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, ControllerState, Position, Witness};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce};
+use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::{MetadataWait, Recovery};
-use hawser_protocol::peer::control::FromController;
+use hawser_protocol::peer::control::{FromBroker, FromController};
 use rand::Rng;
 
 use super::Quorum;
 use super::guard::{Report, TERMS_SKIPPED, has_lost_its_majority};
 use super::message::Body;
 use super::voters::locate;
+use crate::Effect;
 use crate::image::{MetadataImage, Versions};
 use crate::item::Item;
 use crate::membership::Membership;
 use crate::store::{HardState, Stored};
-use crate::witnesses::Roster;
-use crate::{Effect, waits};
+use crate::waits::{self, Missing};
 
 /// In this time every running node answers several times.
 const ROUND: Duration = Duration::from_secs(1);
+/// A copy may be large, and an operator may take hours.
+const PASS_ON_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// More than the others can skip in the elections that they hold before they too have halted.
 const TERMS_OUT_OF_REACH: u64 = 16 * TERMS_SKIPPED.end;
 
@@ -42,6 +46,8 @@ pub struct LossSearch {
     round: Option<Round>,
     /// The versions of the metadata that brokers have sent.
     copies: Vec<Arc<Cluster>>,
+    /// The version that we last passed on, to which controller, and when.
+    passed_on: Option<((Position, NodeId), Instant)>,
     /// The controllers that the newest of them lists.
     pub listed: BTreeSet<NodeId>,
     /// Why the last round could not recover what it found to be lost.
@@ -62,13 +68,34 @@ impl LossSearch {
             round.findings.insert(from, report);
         }
     }
+
+    fn pass_on(&mut self, now: Instant, copy: &Arc<Cluster>, to: NodeId, out: &mut Vec<Effect>) {
+        let what = (copy.position, to);
+        let is_due =
+            self.passed_on.is_none_or(|it| it.0 != what || now - it.1 >= PASS_ON_AGAIN_AFTER);
+        if is_due && self.copies.iter().any(|it| Arc::ptr_eq(it, copy)) {
+            self.passed_on = Some((what, now));
+            let message = Message::ToController(FromBroker::Metadata(Arc::clone(copy)));
+            out.push(Effect::Send { to, message });
+        }
+    }
 }
 
 impl Quorum {
     /// If the operator has chosen another history than ours, we go on as if our disk had been emptied.
+    /// That takes a broker which offers that history, and no recovery since the operator was shown it.
     pub fn take_consent(&mut self, now: Instant, consent: Recovery) {
         let has_a_log = self.image.cluster.metadata_log_id().is_some();
-        if has_a_log && consent.from.is_some_and(|it| !self.image.accounts_for(it)) {
+        if let Some(chosen) = consent.from.filter(|&it| has_a_log && !self.image.accounts_for(it)) {
+            let is_offered = self.witnesses().all().any(|(_, said)| said.offered.contains(&chosen));
+            let is_outdated = self.image.resumed().is_some_and(|it| it.term > consent.term);
+            if !is_offered || is_outdated {
+                return tracing::warn!(
+                    is_offered,
+                    is_outdated,
+                    "ignoring the choice of a history that no broker offers, or that a later recovery has overruled"
+                );
+            }
             tracing::warn!(
                 "an operator has chosen another history; dropping this controller's log"
             );
@@ -99,7 +126,7 @@ impl Quorum {
     pub(super) fn yield_salvage(&mut self, voter: NodeId, last: Position) -> bool {
         let is_overtaken = self.is_salvaged()
             && self.raft.members().is_voter(voter)
-            && self.image.is_salvage_overtaken_by(last);
+            && self.image.is_salvage_overtaken_by(voter, last);
         if is_overtaken {
             tracing::warn!(
                 controller = %voter, ?last,
@@ -152,7 +179,7 @@ impl Quorum {
         round: Round,
         out: &mut Vec<Effect>,
     ) -> Option<Stored> {
-        let (Round { proven, mut findings, .. }, id) = (round, self.raft.id());
+        let (Round { proven, mut findings, began, .. }, id) = (round, self.raft.id());
         findings.insert(id, self.report());
         let (log, members) = (proven.metadata_log_id, self.members());
         let has_all = |(&id, it): (&_, &Report)| members.is_voter(id) && it.last >= proven.position;
@@ -182,16 +209,28 @@ impl Quorum {
         out.extend(witnesses.of_log(log).map(refer));
 
         let absent = search.listed.iter().copied().filter(|it| !findings.contains_key(it));
-        let absent = Vec::from_iter(absent);
-        let silent = witnesses.silent(&Roster::of(chosen), Some(log));
-        let wait = waits::for_recovery(&absent, &silent, versions.undone().into_iter().max());
+        let missing = Missing::for_recovery(absent.collect(), witnesses, chosen);
+        let Missing { controllers: absent, brokers: silent, .. } = &missing;
+        // Another controller may hear a broker that we do not, and be about to send us its copy.
+        let proofs =
+            Vec::from_iter(findings.values().filter_map(|it| it.committed).chain([proven]));
+        let hearsay = proofs.iter().filter(|it| {
+            !silent.is_empty()
+                && from.is_none()
+                && it.metadata_log_id == log
+                && versions.lacks(**it)
+        });
+        let undone = hearsay.map(|it| it.last_structural).chain(versions.undone()).max();
+        let wait = waits::for_recovery(&missing, undone);
         let are_all_empty = findings.values().all(|it| it.last == Position::default());
         let has_two_logs = are_all_empty && witnesses.of_log(log).count() < witnesses.all().count();
         let is_chosen = from.is_some_and(|it| chosen.descends_from(it.position));
         search.wait = if !voters.is_quorum(|it| findings.contains_key(&it)) {
-            Some(waits::for_controllers(&absent))
+            Some(waits::for_controllers(absent))
         } else if (versions.have_diverged() || has_two_logs) && !is_chosen {
             Some(waits::for_a_choice(witnesses, chosen))
+        } else if from.is_some() && !is_chosen {
+            Some(waits::for_the_chosen_history())
         } else if chosen.witness().is_none() {
             Some(waits::for_any_copy())
         } else {
@@ -201,6 +240,9 @@ impl Quorum {
         let may_act =
             |it: &(&_, &Report)| search.listed.contains(it.0) || it.1.last > chosen.position;
         let (&furthest, _) = findings.iter().filter(may_act).max_by_key(|it| it.1.last)?;
+        if furthest != id {
+            search.pass_on(began, chosen, furthest, out);
+        }
         if search.wait.is_some() || furthest != id || !search.listed.contains(&id) {
             return None;
         }
@@ -209,7 +251,8 @@ impl Quorum {
             from = ?chosen.position, seen = ?proven.position, ?absent, ?silent,
             "the controllers have lost decisions; carrying on from the latest metadata that is left"
         );
-        let seen = witnesses.all().flat_map(|(_, said)| &said.seen).chain([&proven]);
+        let copied = Vec::from_iter(search.copies.iter().filter_map(|it| it.witness()));
+        let seen = witnesses.all().flat_map(|(_, said)| &said.seen).chain(&proofs).chain(&copied);
         let terms =
             seen.clone().map(|it| it.position.term).chain(findings.values().map(|it| it.term));
         let term = terms.max()? + self.rng.random_range(TERMS_SKIPPED);
@@ -217,7 +260,7 @@ impl Quorum {
             seen.filter(|it| it.metadata_log_id == log).map(|it| it.position.index).max()?;
         // One that is joining has caught up if it has the furthest log.
         let members = Some(Membership::of(voters.all().chain([id])));
-        let replaces = findings.values().map(|it| it.last).max();
+        let replaces = findings.iter().map(|(&id, it)| (id, it.last)).collect();
         let snapshot =
             Item { members, ..versions.salvaged(term, index, replaces, witnesses).snapshot() };
         let hard_state = HardState { term, vote: Some(id), commit: snapshot.position.index };

@@ -62,6 +62,7 @@ fn registration() -> Registration {
         standbys: Vec::new(),
         metadata_copy: None,
         unreadable_disks: 0,
+        echoes: None,
         disks: Vec::new(),
     }
 }

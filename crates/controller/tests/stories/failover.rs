@@ -365,6 +365,7 @@ fn a_second_process_cannot_take_the_id_of_a_running_broker() {
         standbys: Vec::new(),
         metadata_copy: None,
         unreadable_disks: 0,
+        echoes: None,
         disks: Vec::new(),
     });
 

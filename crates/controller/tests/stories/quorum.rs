@@ -255,7 +255,7 @@ fn a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again() {
     let mut terms = Vec::new();
     for partner in [first, last] {
         world.controllers[&forgetful].disk.restore(&old_image);
-        [A, B, C].into_iter().for_each(|id| world.wipe(id));
+        [A, B, C].into_iter().for_each(|id| world.broker(id).witness = None);
         [forgetful, partner, A, B, C].into_iter().for_each(|id| world.start(id));
         assert!(decides(&mut world, 60_000));
         terms.push(world.cluster().position.term);

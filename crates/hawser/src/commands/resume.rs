@@ -41,7 +41,7 @@ pub fn run(
 ) -> Result<()> {
     let without = Vec::from_iter(without.into_iter().map(NodeId::new));
     if !plan {
-        start_without(&target, &without)?;
+        start_without(&target, &without, empty_disks || restored && without.is_empty())?;
     }
     let outcome = target.operate(
         Operation::Resume(Resume {

@@ -36,6 +36,7 @@ pub enum FromBroker {
         witness: Option<Box<Witness>>,
     },
     /// The latest metadata in the broker's memory or on its disks, in answer to [`FromController::RequestMetadata`].
+    /// A controller passes it on to the one that is to recover.
     Metadata(Arc<Cluster>),
     /// An operator's `hawser controller recover`, for every controller.
     Recover(Box<admin::Recovery>),
@@ -100,6 +101,8 @@ pub enum FromController {
         message: Box<transaction::Message>,
         metadata_log_id: Option<MetadataLogId>,
     },
+    /// Asks for a report that is sure to be made after this. The broker's reports echo the nonce from now on.
+    Question(Nonce),
 }
 
 impl FromController {
@@ -144,6 +147,8 @@ pub struct Registration {
     pub disks: Vec<DiskId>,
     /// How many of its paths could not be opened.
     pub unreadable_disks: u32,
+    /// As in a [`Heartbeat`].
+    pub echoes: Option<Vec<Nonce>>,
 }
 
 /// How long a broker that hears no controller goes on serving clients, unless most brokers hear
@@ -193,6 +198,8 @@ pub struct Heartbeat {
     pub unanswered_for: Duration,
     /// The standby controllers that it has heard since its last report.
     pub standbys: Vec<NodeId>,
+    /// Each controller's last [`FromController::Question`]. `None` from a release that knows of none.
+    pub echoes: Option<Vec<Nonce>>,
     /// How long ago its users and ACLs were last known to be the latest.
     pub rights_age: Duration,
     pub upload_lag: Option<UploadLag>,
@@ -460,6 +467,7 @@ hawser_format::schema! {
         },
         8 RequestMetadata,
         9 Waiting(wait: Box<admin::MetadataWait>),
+        10 Question(nonce: Nonce) [since 5],
         20 Relayed {
             0 from: NodeId, 1 message: Box<transaction::Message>,
             2 metadata_log_id: Option<MetadataLogId>,
@@ -474,6 +482,7 @@ hawser_format::schema! {
         20 disks: Vec<DiskId> [optional],
         21 unreadable_disks: u32,
         22 listeners: NamedListeners [optional],
+        23 echoes: Option<Vec<Nonce>> [since 5, ignorable],
         45 has_object_store: bool [optional],
     }
     fixed AccessClaim { revocations: u64, position: Position }
@@ -488,6 +497,7 @@ hawser_format::schema! {
         14 metadata_copy: Option<Witness> [optional],
         15 stored: Position,
         20 unreachable: Vec<NodeId> [optional],
+        23 echoes: Option<Vec<Nonce>> [since 5, ignorable],
         29 standbys: Vec<NodeId> [optional],
         30 controller_disk: Option<String> [optional],
         35 rights_age: Duration [optional],

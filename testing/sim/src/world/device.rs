@@ -43,6 +43,8 @@ pub struct Drive {
     /// It opens without its copy of the metadata.
     pub lacks_metadata: bool,
     pub(super) is_beyond_repair: bool,
+    /// Another disk has been in its place before.
+    pub(super) was_replaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +98,7 @@ impl Drive {
             is_unreadable: false,
             lacks_metadata: false,
             is_beyond_repair: false,
+            was_replaced: false,
         }
     }
 

@@ -88,7 +88,17 @@ impl Sim {
         self.recover_controllers_without(from, |_| true)
     }
 
-    /// The same, but stops if the command would give up a broker that is not gone.
+    /// As `hawser resume --empty-disks` does first, if restarted controllers wait for nothing else.
+    pub fn go_on_without_emptied_brokers(&mut self) {
+        self.run_at_most(seconds(10), |it| {
+            it.has_an_active_controller() || it.metadata_wait().is_some()
+        });
+        if let Some(wait) = self.metadata_wait().filter(|it| it.is_precaution) {
+            self.recover_controllers_without(None, |it| wait.emptied.contains(it));
+        }
+    }
+
+    /// Like [`Self::recover_controllers`], but stops if the command would give up a broker that is not gone.
     pub(crate) fn recover_controllers_without(
         &mut self,
         from: Option<NodeId>,

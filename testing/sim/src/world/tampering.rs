@@ -87,7 +87,12 @@ impl Sim {
         info!("wipe {bay:?}");
         let drive = self.drive(bay);
         drive.files.wipe();
+        drive.was_replaced = true;
         (drive.id, drive.is_unreadable) = (None, false);
+    }
+
+    pub fn has_had_a_disk_replaced(&self, broker: NodeId) -> bool {
+        self.nodes[&broker].drives.iter().any(|it| it.was_replaced)
     }
 
     /// The disk must not be in use.
@@ -95,6 +100,7 @@ impl Sim {
         info!("restored {bay:?} from an older image");
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);
+        drive.was_replaced |= drive.id != backup.id;
         drive.id = backup.id;
         if let Some((disk, shadow)) = backup.id.zip(backup.shadow.as_ref()) {
             self.checks.image_restored(disk, shadow);

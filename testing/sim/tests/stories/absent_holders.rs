@@ -282,6 +282,7 @@ fn offsets_after_a_restart_on_each_branch(
 
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[A, B, C]);
+    sim.go_on_without_emptied_brokers();
     sim.run_for(seconds(90));
     assert_waits(&sim, scans, "empty disks have taken the place of");
     resume_as_restored(&mut sim);

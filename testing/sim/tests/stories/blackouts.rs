@@ -158,6 +158,7 @@ fn a_survivor_that_loses_its_skip_does_not_use_the_offsets_after_that_again() {
     sim.restore_image(disks[0], &backup);
     sim.checks.expect_loss_from(scans, Offset::new(2));
     start_all(&mut sim);
+    sim.go_on_without_emptied_brokers();
     sim.run_for(seconds(5));
     if sim.leader(scans).is_none() {
         elect_unclean(&mut sim, scans);

@@ -32,8 +32,8 @@ fn restored_controllers_begin_no_second_history_with_half_of_the_brokers_however
     assert_served_again(&mut sim, billing);
 }
 
-#[test]
-fn the_history_that_an_operator_went_on_without_is_refused_and_reported_until_it_is_chosen() {
+/// The controllers go on with [`C`] and [`D`], and refuse the others. Returns the topic that only those have.
+pub fn with_two_histories() -> (Sim, PartitionId) {
     let (mut sim, billing) = restore_with_the_half_that_was_away();
     assert!(sim.recover_controllers(None));
     sim.run_for(seconds(5));
@@ -45,13 +45,18 @@ fn the_history_that_an_operator_went_on_without_is_refused_and_reported_until_it
     let asked = sim.ask(C, Request::CreateTopics { topics: vec![audit], validate_only: false });
     sim.run_until(|sim| sim.answer_to(asked).is_some());
     assert!(matches!(sim.answer_to(asked), Some(Some(Reply::Created(it))) if it[0].is_ok()));
+    start_all(&mut sim);
+    sim.run_for(seconds(90));
+    (sim, billing)
+}
+
+#[test]
+fn the_history_that_an_operator_went_on_without_is_refused_and_reported_until_it_is_chosen() {
+    let (mut sim, billing) = with_two_histories();
     let refused = |sim: &Sim| {
         let wait = sim.status().unwrap().metadata_wait.unwrap();
         Vec::from_iter(wait.histories.iter().map(|it| it.0))
     };
-
-    start_all(&mut sim);
-    sim.run_for(seconds(90));
     assert_eq!(refused(&sim), [A, B]);
 
     [C, D].into_iter().for_each(|node| sim.kill(node, Crash));

@@ -15,6 +15,7 @@ mod damage;
 mod disks;
 mod empty_aborts;
 mod forgery;
+mod forks;
 mod groups;
 mod hand_overs;
 mod histories;

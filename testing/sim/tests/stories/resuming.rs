@@ -85,8 +85,8 @@ fn a_holder_whose_release_the_controllers_have_lost_leads_only_beyond_skipped_of
             start_all(&mut sim);
         } else {
             CONTROLLERS.into_iter().for_each(|node| sim.start(node));
-            assert!(sim.recover_controllers(None));
         }
+        assert!(sim.recover_controllers(None));
         sim.run_for(seconds(30));
 
         let asked = Resume { without: [B, C].into(), empty_disks: true, ..Resume::default() };
@@ -114,6 +114,7 @@ fn one_that_the_operator_knows_to_have_been_in_sync_leads_at_the_next_offset() {
     sim.start(A);
     sim.run_for(seconds(5));
     start_all(&mut sim);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(30));
     assert_waits(&sim, scans, "`hawser resume --in-sync`");
 

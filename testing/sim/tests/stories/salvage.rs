@@ -298,7 +298,9 @@ fn a_topic_that_nobody_remembers_is_given_up_only_if_an_operator_names_that_very
     for undone in [None, Some(kept.last_structural)] {
         sim.ask(
             A,
-            Request::Recover(Recovery { without: vec![A, B, C], undone, from: None }.into()),
+            Request::Recover(
+                Recovery { without: vec![A, B, C], undone, from: None, term: 0 }.into(),
+            ),
         );
         assert!(!carries_on(&mut sim));
     }

@@ -1,6 +1,6 @@
 //! Controllers that lose their decisions again after a salvage.
 
-use hawser_protocol::peer::control::FromController::RequestMetadata;
+use hawser_protocol::peer::control::FromController::{Question, RequestMetadata};
 
 use crate::restored_controllers::*;
 use crate::salvage::*;
@@ -32,7 +32,9 @@ fn lose_the_controllers_after_a_salvage() -> (Sim, PartitionId) {
 
     lose(&mut sim, &CONTROLLERS);
     let unheard = sim.lose(|packet| match &packet.message {
-        Some(Message::ToBroker(it)) => packet.to != C && !matches!(it, RequestMetadata),
+        Some(Message::ToBroker(it)) => {
+            packet.to != C && !matches!(it, RequestMetadata | Question(_))
+        }
         _ => false,
     });
     start_all(&mut sim);
@@ -172,6 +174,7 @@ fn a_min_isr_that_is_raised_after_a_salvage_does_not_let_a_released_replica_lead
     let bays = Vec::from_iter([B, C].into_iter().flat_map(|node| sim.bays(node)));
     bays.into_iter().for_each(|bay| sim.wipe(bay));
     start_all(&mut sim);
+    assert!(sim.recover_controllers(None));
     sim.run_until(|sim| [A, B, C].iter().all(|&node| sim.is_ready(node)));
 
     configure(&mut sim, A, scans, "min.insync.replicas", "3");

@@ -95,6 +95,9 @@ pub fn status(sim: &mut Sim, via: NodeId) -> Status {
 /// Unless it accepts a loss, it may help only partitions that may wait for an operator.
 pub fn resume(sim: &mut Sim, asked: &Resume) {
     sim.run_for(seconds(3));
+    if asked.empty_disks || asked.restored {
+        sim.go_on_without_emptied_brokers();
+    }
     for _ in 0..20 {
         let cluster = sim.cluster();
         let unaided = cluster.partitions().filter(|(_, it)| {

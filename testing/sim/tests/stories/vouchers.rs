@@ -112,6 +112,7 @@ fn a_replica_whose_return_to_the_isr_was_lost_leads_at_the_word_of_an_operator()
     Vec::from_iter(sim.bays(A).chain(sim.bays(B))).into_iter().for_each(|bay| sim.wipe(bay));
     sim.clear(untold);
     start_all(&mut sim);
+    assert!(sim.recover_controllers(None));
     sim.run_for(seconds(30));
     assert_eq!(sim.state(scans, C), Some(Behind));
     assert_waits(&sim, scans, "`hawser resume --in-sync`");

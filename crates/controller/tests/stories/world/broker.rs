@@ -53,6 +53,7 @@ pub struct Run {
     serial: u64,
     answered_at: Instant,
     standbys: Vec<NodeId>,
+    questions: BTreeMap<NodeId, Nonce>,
 }
 
 /// What a stand-in broker would otherwise learn by replicating.
@@ -78,6 +79,10 @@ impl Broker {
         let applied = run.cluster.position;
         match message {
             FromController::Alive { .. } => (run.active, run.answered_at) = (Some(from), now),
+            FromController::Question(question) if run.questions.get(&from) != Some(&question) => {
+                run.questions.insert(from, question);
+                run.next_heartbeat = now;
+            }
             FromController::Standby => run.standbys.push(from),
             FromController::Challenge { boot, latest } if boot == run.boot => {
                 run.replaces = Some(latest);
@@ -112,6 +117,7 @@ impl Broker {
             taken_at: now,
             ..Default::default()
         };
+        let echoes = Some(run.questions.values().copied().collect());
         let Some(broker_epoch) = self.broker_epoch() else {
             let address = Address { host: self.host.clone(), port: 1 };
             let (boot, replaces, rack) = (run.boot, run.replaces, self.rack.clone());
@@ -131,6 +137,7 @@ impl Broker {
                 standbys: run.standbys.clone(),
                 metadata_copy: None,
                 unreadable_disks: 0,
+                echoes,
                 disks: self.disks.iter().map(|disk| disk.id).collect(),
             };
             return (to, FromBroker::Register(Box::new(registration)));
@@ -152,6 +159,7 @@ impl Broker {
             final_commits: Vec::new(),
             controller_disk: None,
             standbys: run.standbys.clone(),
+            echoes,
             rights_age: run.rights_age,
             upload_lag: None,
             set_aside: Vec::new(),

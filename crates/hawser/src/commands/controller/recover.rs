@@ -65,11 +65,14 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
     Ok(())
 }
 
-/// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers.
-pub fn start_without(target: &Target, brokers: &[NodeId]) -> Result<()> {
-    let consent = Recovery { without: brokers.into(), ..Recovery::default() };
+/// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers, and
+/// perhaps for those that show `empty_disks`.
+pub fn start_without(target: &Target, brokers: &[NodeId], empty_disks: bool) -> Result<()> {
     let began = Instant::now();
     while let Reply::Waiting(wait) = target.ask(&Request::Status)? {
+        let emptied = wait.emptied.iter().filter(|_| empty_disks);
+        let without = brokers.iter().chain(emptied).copied().collect();
+        let consent = Recovery { without, ..Recovery::default() };
         let is_enough = wait.is_precaution && wait.recovery.iter().all(|it| consent.covers(it));
         ensure!((is_enough || !wait.has_a_command()) && began.elapsed() < TIMEOUT, "{}", wait.text);
         if is_enough {
@@ -112,17 +115,22 @@ fn consent_to(
                 .with_context(|| format!("broker {broker} offers no other history: {}", wait.text))?
                 .1
         }
-        (None, None) => return wait.recovery.clone().context(wait.text.clone()).map(Some),
+        (None, None) => match wait.recovery.clone().context(wait.text.clone())? {
+            Recovery { from: Some(only), .. } => only,
+            needed => return Ok(Some(needed)),
+        },
     };
-    Ok(Some(Recovery { from: Some(from), ..wait.recovery.clone().unwrap_or_default() }))
+    let term = earlier.filter(|it| it.from.is_some()).map_or(wait.term, |it| it.term);
+    Ok(Some(Recovery { from: Some(from), term, ..wait.recovery.clone().unwrap_or_default() }))
 }
 
 /// The operator has run the command for the brokers that were missing at first, and not for one that
-/// falls silent meanwhile. A choice between histories has named none yet.
+/// falls silent meanwhile. A choice between histories has named none yet. Nor was it run for a change
+/// of which another controller had a copy.
 fn gives_up_more(next: &Option<Recovery>, earlier: &Option<Recovery>) -> bool {
     let (Some(next), Some(earlier)) = (next, earlier) else { return false };
     let has_named_them = earlier.from.is_none() || !earlier.without.is_empty();
-    has_named_them && next.without.iter().any(|it| !earlier.without.contains(it))
+    has_named_them && !earlier.covers(next)
 }
 
 #[cfg(test)]

@@ -16,6 +16,12 @@ pub struct MetadataWait {
     pub is_refusal: bool,
     /// Nothing is known to be lost, so the word that no disk was restored is enough.
     pub is_precaution: bool,
+    /// The brokers that run with other disks in the place of their own.
+    #[serde(default)]
+    pub emptied: Vec<NodeId>,
+    /// The latest Raft term that the controller knows of.
+    #[serde(default)]
+    pub term: u64,
 }
 
 /// An operator's consent that the controllers go on, although decisions may be lost.
@@ -27,6 +33,9 @@ pub struct Recovery {
     pub undone: Option<Position>,
     /// Of two histories, the one to go on with.
     pub from: Option<Witness>,
+    /// That of the wait which the operator was shown. The choice of a history undoes no later recovery.
+    #[serde(default)]
+    pub term: u64,
 }
 
 impl MetadataWait {
@@ -47,6 +56,11 @@ hawser_format::schema! {
     struct MetadataWait {
         0 text: String, 1 recovery: Option<Recovery>, 2 histories: Vec<(NodeId, Witness)>,
         3 is_refusal: bool, 4 is_precaution: bool,
+        5 emptied: Vec<NodeId> [since 5, ignorable],
+        6 term: u64 [since 5, ignorable],
     }
-    struct Recovery { 0 without: Vec<NodeId>, 1 undone: Option<Position>, 2 from: Option<Witness> }
+    struct Recovery {
+        0 without: Vec<NodeId>, 1 undone: Option<Position>, 2 from: Option<Witness>,
+        3 term: u64 [since 5, ignorable],
+    }
 }

@@ -115,6 +115,7 @@ impl Losses {
         }
         self.empty_abandoned_disks(sim);
         recover_without_the_last_copy(sim, self.dead);
+        resume_without_emptied_brokers(sim, self.dead);
         let is_a_disk_hung = self.dead.is_some_and(|bay| sim.drive(bay).pace == Pace::Hung);
         let is_one_refused = self.controllers.has_met_a_disaster
             && (sim.metadata_wait().is_some() || is_a_disk_hung && sim.refusal().is_some());
@@ -178,7 +179,8 @@ impl Losses {
 fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait() else { return };
     // Only an emptied broker joins a second cluster, so what the first had on it is gone too.
-    let emptied = sim.brokers_of_a_second_cluster();
+    let mut emptied = sim.brokers_of_a_second_cluster();
+    emptied.extend(wait.emptied.iter().filter(|&&it| sim.has_had_a_disk_replaced(it)));
     let is_gone =
         |node: &NodeId| dead.is_some_and(|bay| bay.node() == *node) || emptied.contains(node);
     let first_log = sim.cluster().metadata_log_id();
@@ -190,7 +192,7 @@ fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
             sim.coverage().count("operator: gave up a second cluster or history");
             sim.recover_controllers_without(Some(broker), is_gone);
         }
-    } else if let Some(Recovery { without, undone, from: None }) = wait.recovery
+    } else if let Some(Recovery { without, undone, from: None, .. }) = wait.recovery
         && without.iter().all(is_gone)
         && (undone.is_none() || !sim.has_a_copy_of_the_metadata())
     {
@@ -217,6 +219,18 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
     {
         sim.coverage().count("operator: went on without a dead disk beside an emptied broker");
         sim.recover_controllers_without(None, |it| *it == owner);
+    }
+}
+
+/// Restarted controllers wait if half of the brokers show empty disks, which may only be unmounted.
+fn resume_without_emptied_brokers(sim: &mut Sim, dead: Option<Bay>) {
+    let Some(wait) = sim.metadata_wait().filter(|it| it.is_precaution) else { return };
+    let mut gone = wait.emptied;
+    gone.retain(|&it| sim.has_had_a_disk_replaced(it));
+    if wait.recovery.is_some_and(|needed| needed.without.iter().any(|it| gone.contains(it))) {
+        gone.extend(dead.map(Bay::node));
+        let has_helped = sim.recover_controllers_without(None, |it| gone.contains(it));
+        sim.coverage().count_if(has_helped, "operator: went on without half of the brokers' disks");
     }
 }
 

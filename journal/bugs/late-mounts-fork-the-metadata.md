@@ -1,0 +1,16 @@
+# Two disks that were mounted late forked the metadata
+
+Fixed. Acknowledged changes were undone, with no disk lost and no command given. Found by a tester.
+
+**How it showed.** Of three nodes with both roles, one was down during a deletion and a creation. The other two then started on empty mount points. The controllers recovered from the stale copy, and later refused the real disks.
+
+**Cause.** An empty disk counted as a report, however many brokers showed one. The model check asked only that no *remaining* disk had more, and took an emptied disk for gone.
+
+**Fix.** Brokers that show other disks than their own have not reported, if they are enough to have made a change count. The status names them.
+The model now demands that no change which counted is missing, whatever became of the disks. Its excuse for a broker that only emptied disks knew of is gone, since that broker's registration counted too.
+A broker whose disks had all failed is expected to show those, or a power cut that fails the disks first would need an operator.
+
+**Cost.** If half of the brokers have lost their disks and the controllers restart, it takes `hawser resume --empty-disks`, which the partitions needed already. If the controllers have lost decisions too, it takes `hawser controller recover`.
+The simulator's operator now gives that consent, only for brokers whose disks it has really replaced.
+
+**Tests.** `brokers_whose_disks_are_not_mounted_are_awaited_if_they_are_half`, `the_metadata_does_not_fork_through_two_restores_and_emptied_disks`.

@@ -1,0 +1,127 @@
+//! Ways in which controllers once went on without an acknowledged change, or dropped a sound log.
+
+use hawser_model::MetadataLogId;
+use hawser_model::metadata::Witness;
+use hawser_protocol::peer::admin::{Recovery, Request};
+
+use crate::restored_controllers::*;
+use crate::salvage::*;
+use crate::stage::*;
+
+#[test]
+fn reports_that_a_paused_controller_reads_late_vouch_for_no_restored_one() {
+    let mut sim = Sim::with_brokers(3);
+    sim.create_partition([A, B, C]);
+    let backups = back_up_controllers(&mut sim);
+    let [first, second, sleeper] = CONTROLLERS;
+    [first, second].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(3));
+    sim.pause(sleeper);
+    sim.run_for(millis(600));
+    black_out_brokers(&mut sim);
+    start(&mut sim, &[first, second, A, B]);
+    sim.run_until(|sim| sim.is_ready(A) && sim.is_ready(B));
+    let unheard = sim.lose(move |it| it.to == sleeper);
+    let fresh = sim.create_partition([A, B]);
+
+    [A, B, first, second].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.restore_image(Bay::Store(first), &backups[0]);
+    sim.restore_image(Bay::Store(second), &backups[1]);
+    sim.checks.expect_lost_decisions();
+    sim.clear(unheard);
+    start(&mut sim, &[first, second, C]);
+    sim.run_for(seconds(5));
+    sim.resume(sleeper);
+
+    assert_awaited(&mut sim, &[A, B]);
+    start_all(&mut sim);
+    assert_recovered(&mut sim, fresh);
+}
+
+fn assert_recovered(sim: &mut Sim, partition: PartitionId) {
+    sim.run_for(seconds(15));
+    assert_eq!(sim.refusal().map(|it| it.text), None);
+    assert!(sim.has_an_active_controller() && sim.cluster().partition(partition).is_some());
+}
+
+#[test]
+fn brokers_whose_disks_are_not_mounted_are_awaited_if_they_are_half() {
+    for are_controllers_emptied in [false, true] {
+        let mut sim = Sim::with_brokers(3);
+        sim.create_partition([A, B, C]);
+        sim.kill(C, Crash);
+        let backups = back_up_controllers(&mut sim);
+        let fresh = sim.create_partition([A, B]);
+        black_out_brokers(&mut sim);
+        match are_controllers_emptied {
+            true => lose(&mut sim, &CONTROLLERS),
+            false => restore_controllers(&mut sim, &backups),
+        }
+        let bays = Vec::from_iter([A, B].into_iter().flat_map(|node| sim.bays(node)));
+        let unmounted = Vec::from_iter(bays.iter().map(|&bay| sim.back_up(bay)));
+        bays.iter().for_each(|&bay| sim.wipe(bay));
+
+        start_all(&mut sim);
+        assert_awaited(&mut sim, &[A, B]);
+        assert!(sim.metadata_wait().unwrap().text.contains("those that brokers 1, 2 had: mount"));
+
+        [A, B].into_iter().for_each(|node| sim.kill(node, Crash));
+        bays.iter().zip(&unmounted).for_each(|(&bay, disk)| sim.restore_image(bay, disk));
+        start_all(&mut sim);
+        assert_recovered(&mut sim, fresh);
+    }
+}
+
+#[test]
+fn a_recovery_takes_the_newest_copy_whichever_controller_cannot_hear_its_broker() {
+    for deaf in CONTROLLERS {
+        let mut sim = Sim::with_brokers(3);
+        sim.create_partition([A, B, C]);
+        sim.kill(B, Crash);
+        let late = sim.create_partition([A, C]);
+        black_out_brokers(&mut sim);
+        lose(&mut sim, &CONTROLLERS);
+        sim.bays(A).for_each(|bay| sim.wipe(bay));
+        sim.break_disk(Bay::Data(C, 1), Fault::Eio);
+        let cut = sim.lose(move |it| it.from == C && it.to == deaf);
+        start_all(&mut sim);
+        assert_awaited(&mut sim, &[C]);
+
+        assert!(sim.recover_controllers(None));
+
+        sim.clear(cut);
+        assert_recovered(&mut sim, late);
+    }
+}
+
+fn assert_ignored(sim: &mut Sim, consent: Recovery) {
+    let term = sim.cluster().position.term;
+    sim.ask(A, Request::Recover(consent.into()));
+    assert!(!sim.run_at_most(seconds(10), |sim| !sim.has_an_active_controller()));
+    assert_eq!(sim.cluster().position.term, term);
+}
+
+#[test]
+fn no_controller_drops_its_log_for_a_history_that_no_broker_offers() {
+    let (mut sim, ..) = three_replicas();
+    let metadata_log_id = MetadataLogId::new(12345);
+    let from = Some(Witness { metadata_log_id, ..sim.cluster().witness().unwrap() });
+
+    assert_ignored(&mut sim, Recovery { from, term: u64::MAX, ..Recovery::default() });
+}
+
+#[test]
+fn the_choice_of_a_history_that_arrives_after_the_opposite_one_is_ignored() {
+    let (mut sim, _) = crate::histories::with_two_histories();
+    let term = sim.metadata_wait().unwrap().term;
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    assert!(sim.recover_controllers(Some(A)));
+    sim.run_for(seconds(5));
+    let offered = sim.metadata_wait().unwrap().histories.into_iter().find(|it| it.0 == C);
+
+    assert_ignored(
+        &mut sim,
+        Recovery { from: Some(offered.unwrap().1), term, ..Recovery::default() },
+    );
+}
