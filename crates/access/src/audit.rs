@@ -12,15 +12,16 @@ use std::fmt::{self, Display};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{AccessChange, Cluster, Operation};
 use hawser_protocol::peer::admin::{Rejection, Reply, Request};
 
 pub use self::wording::is_change;
 use crate::User;
 
-/// The targets of the two kinds of line. Each has the field `user`.
+/// The targets of the kinds of line. Each has the field `user`.
 pub const CHANGES: &str = "audit::changes";
 pub const DENIALS: &str = "audit::denials";
+pub const OFFSETS: &str = "audit::commits";
 
 const LONGEST_TEXT_BYTES: usize = 1000;
 
@@ -66,6 +67,18 @@ impl Author {
         why
     }
 
+    pub fn lacks(&self, operation: Operation, resource: impl Display) {
+        log_denial(&self.user, self.client, lack(&self.user, self.client, operation, resource));
+    }
+
+    /// A reset looks like the commit of a consumer that assigns its own partitions. Those can be many,
+    /// so they have an allowance of their own.
+    pub fn sets_offsets(&self, group: &str, offsets: impl Display) {
+        let (user, client) = (beginning(&self.user), self.client);
+        let what = format_args!("asks to set offsets of the group {group:?} to {offsets}");
+        tracing::info!(target: OFFSETS, audit = "commit", user, %client, "{user:?} {}", clipped(what));
+    }
+
     fn log_refusals<T>(&self, results: &[Result<T, Rejection>]) {
         let refusals = results.iter().filter_map(|it| it.as_ref().err());
         refusals.for_each(|why| self.is_refused(&why.message));
@@ -85,6 +98,23 @@ impl Author {
 pub fn log_denial(user: &str, client: IpAddr, what: impl Display) {
     let user = beginning(user);
     tracing::info!(target: DENIALS, audit = "denial", user, %client, "{}", clipped(what));
+}
+
+/// The active controller logs each change of a user or an ACL, also one that a mirror makes. So a client's
+/// change is in the logs of two nodes.
+pub fn log_decision(change: &AccessChange) {
+    tracing::info!(target: CHANGES, audit = "decision", user = "", "deciding to {}", clipped(change));
+}
+
+pub(crate) fn lack(
+    user: &str,
+    host: IpAddr,
+    operation: Operation,
+    on: impl Display,
+) -> impl Display {
+    fmt::from_fn(move |f| {
+        write!(f, "user {user:?} at {host} lacks the right to {operation:?} on {on}")
+    })
 }
 
 fn beginning(text: &str) -> &str {

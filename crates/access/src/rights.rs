@@ -139,7 +139,7 @@ impl Rights {
 
     fn explain(&self, operation: Operation, resource: impl fmt::Display) -> String {
         let (user, host) = self.user_and_host().expect("only limited rights refuse");
-        format!("user {user:?} at {host} lacks the right to {operation:?} on {resource}")
+        audit::lack(user, host, operation, resource).to_string()
     }
 }
 

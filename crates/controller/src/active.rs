@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hawser_model::dynamic::Dynamic;
-use hawser_model::metadata::{ClusterSecret, Controller};
+use hawser_model::metadata::{ClusterSecret, Controller, Record};
 use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{ActiveController, Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
@@ -367,6 +367,11 @@ impl Active {
         let is_for_leaders = self.state_machine.pending().is_replacing_leaders();
         let takes_idle = self.pacing.has_room(now.instant, is_for_leaders, is_applied);
         let decisions = self.state_machine.finish_step(now, takes_idle);
+        for record in &decisions.records {
+            if let Record::Access(change) = record {
+                hawser_access::audit::log_decision(change);
+            }
+        }
         if !decisions.is_empty() {
             quorum.propose(&decisions, self.state_machine.pending().cluster().feature_level());
             let slice = self.state_machine.pending().settings().slice_partitions;

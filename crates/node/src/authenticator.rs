@@ -10,7 +10,6 @@
 mod barrier;
 pub mod jwks;
 mod lease;
-mod throttle;
 pub mod tokens;
 
 use std::fmt::Display;
@@ -30,9 +29,9 @@ use tokio::sync::Semaphore;
 use self::barrier::Barrier;
 use self::jwks::Jwks;
 use self::lease::LeaseWord;
-use self::throttle::LoginThrottle;
 pub use self::tokens::BadToken;
 use crate::config::{Config, OAuth};
+use crate::login_throttle::LoginThrottle;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::{secrets, threads};
@@ -252,10 +251,18 @@ impl Authenticator {
             let (settings, jwks) = self.issuer.as_ref().ok_or(BadToken::Undecided)?;
             let header =
                 jsonwebtoken::decode_header(token.expose()).or(Err(BadToken::Malformed))?;
-            let keys = jwks.keys_for(&header).await.ok_or(BadToken::Undecided)?;
-            let settings = Arc::clone(settings);
-            let check = move || tokens::check(&settings, &token, (header.alg, &keys));
-            let (name, lifetime) = self.in_turn(check).await.ok_or(BadToken::Undecided)??;
+            let check_with = async |keys: Option<Vec<_>>| {
+                let (settings, token) = (Arc::clone(settings), token.clone());
+                let (algorithm, keys) = (header.alg, keys.ok_or(BadToken::Undecided)?);
+                let check = move || tokens::check(&settings, &token, (algorithm, &keys));
+                self.in_turn(check).await.ok_or(BadToken::Undecided)?
+            };
+            let mut checked = check_with(jwks.keys_for(&header, false).await).await;
+            // A token that names no key may be the first of a new one.
+            if checked == Err(BadToken::Forged) && header.kid.is_none() {
+                checked = check_with(jwks.keys_for(&header, true).await).await;
+            }
+            let (name, lifetime) = checked?;
             let user = self.known.read().accounts.user(&name, Proof::Token { lifetime });
             named.is_none_or(|it| it == name).then_some(user).ok_or(BadToken::OtherUser)
         };

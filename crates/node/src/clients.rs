@@ -50,7 +50,7 @@ use crate::config::ClientLimits;
 use crate::eviction_pool::{Eviction, EvictionPool, PoolEntry};
 use crate::io_threads::IoThreads;
 use crate::listener::Listener;
-use crate::log::LogThrottle;
+use crate::log::{AddressThrottle, LogThrottle};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::socket::{self, FirstWindow, Socket};
@@ -80,7 +80,8 @@ pub struct Clients {
     /// has answered all its requests.
     pipelines: RwLock<Map<ConnectionId, Arc<Pipeline>>>,
     metrics: Arc<Metrics>,
-    complaints: LogThrottle,
+    complaints: AddressThrottle,
+    shortages: LogThrottle,
 }
 
 impl Clients {
@@ -111,6 +112,7 @@ impl Clients {
             pipelines,
             metrics,
             complaints,
+            shortages: LogThrottle::default(),
         }))
     }
 

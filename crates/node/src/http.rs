@@ -5,6 +5,7 @@ mod guard;
 mod listener;
 mod login;
 mod mirrors;
+mod needs;
 mod objects;
 mod usage;
 

@@ -41,6 +41,7 @@ mod lifecycle;
 mod listener;
 mod listings;
 mod log;
+mod login_throttle;
 mod mailbox;
 mod metadata_queue;
 mod metrics;

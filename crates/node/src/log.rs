@@ -23,13 +23,14 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{Registry, fmt, reload};
 
-pub use self::throttle::LogThrottle;
+pub use self::throttle::{AddressThrottle, LogThrottle};
 
 const QUEUE_LINES: usize = 4096;
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 /// The level in the node's file, and the means to log at another.
 static LEVEL: OnceLock<(Level, reload::Handle<Targets, Registry>)> = OnceLock::new();
+static AUDIT: OnceLock<audit::AuditLimit> = OnceLock::new();
 static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
 
 pub fn start(level: Level, as_json: bool) {
@@ -39,7 +40,8 @@ pub fn start(level: Level, as_json: bool) {
     DROPPED.get_or_init(|| queue.error_counter());
     let (filter, handle) = reload::Layer::new(filter(level));
     LEVEL.get_or_init(|| (level, handle));
-    let log = Registry::default().with(filter).with(audit::AuditLimit::start());
+    let log =
+        Registry::default().with(filter).with(AUDIT.get_or_init(audit::AuditLimit::start).clone());
     let lines = fmt::layer().with_target(false).with_writer(queue).log_internal_errors(false);
     match as_json {
         true => log.with(lines.json().flatten_event(true)).init(),
@@ -79,6 +81,7 @@ impl<W: Write> Write for Escaping<W> {
 
 /// Gives what is queued a second to be written. Later lines are lost.
 pub fn finish() {
+    AUDIT.get().inspect(|it| it.end_interval());
     // Holding the lock makes a second thread that panics wait until the first one's message is
     // written.
     *WRITER.lock() = None;

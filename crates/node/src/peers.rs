@@ -34,6 +34,7 @@ use self::unsent::Broadcasts;
 use crate::config::Config;
 use crate::io_threads::IoThreads;
 use crate::log::LogThrottle;
+use crate::login_throttle::LoginThrottle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::tls::Tls;
@@ -72,6 +73,7 @@ pub struct Peers {
     threads: Threads,
     tls: Option<Arc<Tls>>,
     secret: Option<NodeSecret>,
+    guesses: LoginThrottle,
     /// What a link may do without, although it is configured.
     optional: Protection,
     metrics: Arc<Metrics>,
@@ -125,6 +127,7 @@ impl Peers {
             threads,
             tls: tls.filter(|tls| tls.covers_peers()),
             secret,
+            guesses: LoginThrottle::default(),
             optional: Protection {
                 tls: config.tls.peer_ca_optional,
                 secret: config.security.node_secret_optional,

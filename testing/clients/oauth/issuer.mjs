@@ -1,7 +1,7 @@
 // A token server on loopback, whose tokens last for as many seconds as its argument says.
 //
 // It prints its URL, and then answers each line of JSON on its input with one line. `{"rotate": ALGORITHM}`
-// replaces its key. Anything else is claims, for a token that it prints.
+// replaces its key. Anything else is claims, for a token that it prints. With `"nameless": true`, that names no key.
 import { createInterface } from 'node:readline';
 import { Events, OAuth2Server } from 'oauth2-mock-server';
 
@@ -30,7 +30,10 @@ for await (const line of createInterface({ input: process.stdin })) {
     server = await start(order.rotate, port);
     console.log('rotated');
   } else {
-    const scopesOrTransform = (_, payload) => Object.assign(payload, { sub: 'truck', aud: 'hawser' }, order);
+    const scopesOrTransform = (header, payload) => {
+      if (order.nameless) delete header.kid;
+      Object.assign(payload, { sub: 'truck', aud: 'hawser' }, order);
+    };
     console.log(await server.issuer.buildToken({ scopesOrTransform }));
   }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use hawser_access::Rights;
 use hawser_access::audit::Author;
-use hawser_protocol::kafka::RequestBody;
+use hawser_protocol::kafka::{RequestBody, TopicRef};
 
 use super::connections::Connection;
 use super::metadata;
@@ -31,6 +31,21 @@ pub fn note(view: &View, sender: &Connection, rights: &Rights, request: &Request
             for group in &it.groups_names {
                 log(format_args!("delete the group {:?}", group.as_str()));
             }
+        }
+        RequestBody::OffsetCommit(it)
+            if it.member_id.is_empty() && view.config.security.authenticates =>
+        {
+            let offsets = it.topics.iter().flat_map(|topic| {
+                let by_id =
+                    view.find_topic(&TopicRef::Id(topic.topic_id)).map(|it| it.name.as_str());
+                let name = by_id.unwrap_or(topic.name.as_str());
+                topic
+                    .partitions
+                    .iter()
+                    .map(move |it| ((name, it.partition_index), it.committed_offset))
+            });
+            let offsets = fmt::from_fn(|f| f.debug_map().entries(offsets.clone()).finish());
+            Author::new(&sender.user, sender.client).sets_offsets(&it.group_id, offsets);
         }
         RequestBody::OffsetDelete(it) => {
             for topic in &it.topics {

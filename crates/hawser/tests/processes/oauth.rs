@@ -121,6 +121,7 @@ fn an_expired_forged_or_foreign_token_is_refused() -> Result<()> {
         (issuer.token(json!({ "exp": 0 }))?, "expired"),
         (issuer.token(json!({ "nbf": now() + 3000 }))?, "not valid yet"),
         (issuer.token(json!({ "iss": stranger.url }))?, "oauth.issuer"),
+        (issuer.token(json!({ "iss": [stranger.url, issuer.url] }))?, "oauth.issuer"),
         (issuer.token(json!({ "aud": ["payroll", "mail"] }))?, "oauth.audience"),
         (issuer.token(json!({ "aud": null }))?, "lacks"),
         (issuer.token(json!({ "iss": null }))?, "lacks"),
@@ -153,6 +154,20 @@ fn an_expired_forged_or_foreign_token_is_refused() -> Result<()> {
         run(&mut command(&cluster, "status")).is_err() && cluster.node(1).get("/metrics").is_err()
     );
     assert!(!cluster.node(1).log_text().contains(&part(&good, 2)), "a token was logged");
+    cluster.finish()
+}
+
+#[test]
+fn a_token_that_names_no_key_is_taken_as_soon_as_the_issuer_lists_its_key() -> Result<()> {
+    let mut issuer = Issuer::start()?;
+    let cluster = issuer.start_cluster()?;
+    let old = issuer.token(json!({ "nameless": true }))?;
+    log_in(&cluster, &old)?;
+
+    issuer.server.ask(json!({ "rotate": "RS256" }))?;
+
+    log_in(&cluster, &issuer.token(json!({ "nameless": true }))?)?;
+    expect_refusal(Connection::to(cluster.bootstrap())?, &old, "not signed");
     cluster.finish()
 }
 

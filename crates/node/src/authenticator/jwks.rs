@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header};
 use reqwest::{Certificate, Client, Url, redirect};
 use serde::Deserialize;
@@ -59,18 +59,18 @@ impl Jwks {
     }
 
     /// The keys that may have signed a token with this header. `None` if none is known, and the
-    /// issuer cannot be asked.
-    pub async fn keys_for(&self, header: &Header) -> Option<Vec<DecodingKey>> {
+    /// issuer cannot be asked. With `afresh`, the keys that are known by now do not count.
+    pub async fn keys_for(&self, header: &Header, afresh: bool) -> Option<Vec<DecodingKey>> {
         let is_named = |key: &Key| header.kid.is_none() || key.id == header.kid;
+        let suffices = |it: &Fetched| !afresh && it.keys.iter().any(is_named);
         let (mut latest, now) = (self.latest.clone(), Some(Instant::now()));
-        if !latest.borrow().keys.iter().any(is_named) {
+        if !suffices(&latest.borrow()) {
             self.wanted.notify_one();
         }
-        let settled = latest.wait_for(|it| it.keys.iter().any(is_named) || it.tried_at >= now);
-        let Fetched { keys, has_failed, .. } = &*settled.await.ok()?;
+        let fetched = latest.wait_for(|it| suffices(it) || it.tried_at >= now).await.ok()?;
         let fitting =
-            keys.iter().filter(|key| is_named(key) && key.algorithms.contains(&header.alg));
-        (!has_failed || keys.iter().any(is_named))
+            fetched.keys.iter().filter(|key| is_named(key) && key.algorithms.contains(&header.alg));
+        (!fetched.has_failed || suffices(&fetched))
             .then(|| fitting.map(|key| key.public.clone()).collect())
     }
 }
@@ -148,7 +148,8 @@ fn signing_key(listed: &serde_json::Value) -> Option<Key> {
     algorithms
         .retain(|it| listed["alg"].as_str().is_none_or(|only| only.parse().ok() == Some(*it)));
     let signs = key.common.public_key_use.is_none_or(|it| it == PublicKeyUse::Signature);
-    signs.then_some(Key { id: key.common.key_id, algorithms, public })
+    let verifies = key.common.key_operations.is_none_or(|it| it.contains(&KeyOperations::Verify));
+    (signs && verifies).then_some(Key { id: key.common.key_id, algorithms, public })
 }
 
 #[cfg(test)]
@@ -160,8 +161,9 @@ mod tests {
         let document = r#"{"keys": [
             {"kid": "shared", "kty": "oct", "k": "c2l4dGVlbiBvciBtb3JlIGJ5dGVzLCBhbmQgbWFueSBtb3Jl"},
             {"kid": "encrypts", "kty": "RSA", "use": "enc", "n": "AQAB", "e": "AQAB"},
+            {"kid": "wraps", "kty": "RSA", "key_ops": ["wrapKey"], "n": "AQAB", "e": "AQAB"},
             {"kid": "novel", "kty": "AKP", "alg": "ML-DSA-44"},
-            {"kid": "signs", "kty": "RSA", "alg": "PS256", "n": "AQAB", "e": "AQAB"}
+            {"kid": "signs", "kty": "RSA", "alg": "PS256", "key_ops": ["verify"], "n": "AQAB", "e": "AQAB"}
         ]}"#;
         let [only] = &parse(document.as_bytes()).unwrap()[..] else { panic!("one key signs") };
         assert_eq!(

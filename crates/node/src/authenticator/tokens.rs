@@ -59,6 +59,10 @@ pub fn check(
     };
     let signed = keys.iter().map(decode).find(|it| !matches!(it, Err(BadToken::Forged)));
     let claims = signed.ok_or(BadToken::Forged)??.claims;
+    // The library also takes a list that has the issuer.
+    if !claims["iss"].is_string() {
+        return Err(BadToken::Issuer);
+    }
 
     let name = claims[&settings.user_claim].as_str().filter(|it| !it.is_empty());
     let (name, expiry) = name.zip(claims["exp"].as_f64()).ok_or(BadToken::Incomplete)?;

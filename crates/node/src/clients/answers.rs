@@ -112,7 +112,7 @@ impl Clients {
                 self.unread.hold(&mut response, pipeline.waiting_bytes(), pipeline.share());
             let (bytes, held) = charged.unwrap_or_else(|OverBudget| {
                 self.metrics.client_connections_evicted.inc();
-                if self.complaints.allows() {
+                if self.shortages.allows() {
                     tracing::info!(
                         "closing a connection: clients.response_memory_bytes is used up"
                     );

@@ -387,7 +387,7 @@ impl Connection<'_> {
     }
 
     pub fn complain(&self, reason: impl Display) {
-        if self.clients.complaints.allows() {
+        if self.clients.complaints.allows(self.client, reason.to_string()) {
             tracing::info!(client = %self.client, "closing a connection: {reason}");
         }
     }

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::config::ClientLimits;
 use crate::eviction_pool::EvictionPool;
-use crate::log::LogThrottle;
+use crate::log::AddressThrottle;
 use crate::metrics::Metrics;
 
 /// One connection in this many is reserved for addresses that have fewer than [`FEW`].
@@ -24,7 +24,7 @@ const FEW: u32 = 16;
 pub struct ConnectionLimits {
     limits: Arc<RwLock<ClientLimits>>,
     taken: Mutex<Taken>,
-    refusals: LogThrottle,
+    refusals: AddressThrottle,
     metrics: Arc<Metrics>,
 }
 
@@ -50,7 +50,7 @@ impl ConnectionLimits {
         Arc::new(Self {
             limits: Arc::clone(limits),
             taken: Mutex::default(),
-            refusals: LogThrottle::default(),
+            refusals: AddressThrottle::default(),
             metrics,
         })
     }
@@ -71,7 +71,7 @@ impl ConnectionLimits {
             };
             if !eviction_pool.evict(rival).await {
                 self.metrics.client_connections_refused.inc();
-                if self.refusals.allows() {
+                if self.refusals.allows(client, setting) {
                     let open = self.taken.lock().total;
                     tracing::warn!(%client, open, "refusing connections; raise {setting}");
                 }

@@ -8,6 +8,7 @@
 use std::net::IpAddr;
 
 use hawser_access::Operation::Write;
+use hawser_access::audit::Author;
 use hawser_access::{Resource, Rights, User};
 use hawser_model::metadata::AccessVersion;
 use hawser_protocol::kafka::produce::Denial;
@@ -20,7 +21,8 @@ pub enum Screen {
     /// The user may write to some topic. One that is named by its id passes, since only the broker
     /// knows its name, and the user could cause the same work with a topic of its own.
     By(Rights),
-    Nothing,
+    /// The user may write to no topic.
+    Nothing(Author),
     /// The request was too large to keep, and its batch has been left out.
     TooLarge,
 }
@@ -38,7 +40,15 @@ impl Screen {
     pub fn check(&self, transactional_id: Option<&str>, topic: &TopicRef) -> Result<(), Denial> {
         let rights = match self {
             Self::By(rights) => rights,
-            Self::Nothing => return Err((ErrorCode::TopicAuthorizationFailed, None)),
+            Self::Nothing(author) => {
+                match topic {
+                    TopicRef::Name(name) => author.lacks(Write, Resource::Topic(name)),
+                    TopicRef::Id(id) => {
+                        author.lacks(Write, format_args!("the topic with the id {id}"))
+                    }
+                }
+                return Err((ErrorCode::TopicAuthorizationFailed, None));
+            }
             Self::TooLarge => {
                 let message = Some("the batch is over the broker's clients.max_request_bytes");
                 return Err((ErrorCode::MessageTooLarge, message));
@@ -66,10 +76,8 @@ impl UserScreen {
         self.latest.take_if(|(made_at, _)| *made_at != version);
         let (_, screen) = self.latest.get_or_insert_with(|| {
             let rights = authenticator.rights(&self.user, self.client);
-            (
-                version,
-                rights.filter(Rights::may_write_somewhere).map_or(Screen::Nothing, Screen::By),
-            )
+            let nothing = || Screen::Nothing(Author::new(&self.user, self.client));
+            (version, rights.filter(Rights::may_write_somewhere).map_or_else(nothing, Screen::By))
         });
         screen.clone()
     }

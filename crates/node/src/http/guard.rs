@@ -2,26 +2,26 @@
 //!
 //! # Invariant
 //!
-//! Every route is protected by default. Unless a route is named here, reading it takes the right to
-//! describe the cluster, and any other method takes the right to alter the cluster. A request is
+//! No route is reached without the right that it [needs](super::needs), and each denial is logged. A request is
 //! authorized once all of it has arrived, so a client cannot keep a right by holding back its body.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
-use hawser_access::audit::Author;
-use hawser_access::{Operation, Resource, Rights, User};
+use hawser_access::audit::{self, Author};
+use hawser_access::{Resource, Rights, User};
 use hawser_model::Nonce;
 
 use super::listener::Visitor;
 use super::login::Login;
+use super::needs::{self, Need};
 use super::{Refusal, browsers, forbid, out_of_touch, refuse};
 use crate::api;
 use crate::authenticator::{Authenticator, NoRights};
@@ -69,24 +69,26 @@ impl Guard {
         reply: &mut HeaderMap,
     ) -> Result<(User, Rights), Refusal> {
         let (path, only_reads) = (request.uri.path(), request.method.is_safe());
+        let deny = |why| {
+            audit::log_denial("", visitor.address, why);
+            forbid(why)
+        };
         if !only_reads && browsers::is_from_another_page(&request.headers) {
-            return Err(forbid("this request comes from another web page"));
+            return Err(deny("this request comes from another web page"));
         }
         if self.path_ending.as_ref().is_some_and(|ending| !path.ends_with(ending)) {
             let why = "this port is for Kafka clients, and the request is not meant for this process, \
                        so nothing was done";
             return Err((StatusCode::MISDIRECTED_REQUEST, why.to_owned()));
         }
-        let is_probe = only_reads && [api::HEALTH, api::READY].contains(&path);
+        let is_probe = only_reads && need(request) == Need::Nothing;
         // This guards against DNS rebinding. With a login it is needless, because a browser sends a
         // password only to the host name that it was entered for.
         if (is_probe || self.listener.anonymous.is_some())
             && self.path_ending.is_none()
             && !browsers::is_addressed_to_us(&request.headers, &self.own_names)
         {
-            return Err(forbid(
-                "this node is not known by that name; add it to security.http_hosts",
-            ));
+            return Err(deny("this node is not known by that name; add it to security.http_hosts"));
         }
         if is_probe {
             return Ok((User::anonymous(), Rights::UNLIMITED));
@@ -96,7 +98,7 @@ impl Guard {
         let user = match anonymous {
             Some(user) => user.clone(),
             None if tls.is_some() && !visitor.is_encrypted && !visitor.address.is_loopback() => {
-                return Err(forbid("use https://, on this same port"));
+                return Err(deny("use https://, on this same port"));
             }
             None => Login { authenticator, offer, visitor, reply }.identify(request).await?,
         };
@@ -117,23 +119,26 @@ async fn authorize(
     visitor: &Visitor,
     request: &Parts,
 ) -> Result<Rights, Refusal> {
+    let deny = |why| Author::new(user, visitor.address).is_denied(why);
     let rights = authenticator.current_rights(user, visitor.address).await;
     let rights = rights.map_err(|why| match why {
-        NoRights::Revoked => (StatusCode::UNAUTHORIZED, "that password is no longer valid".into()),
+        NoRights::Revoked => {
+            (StatusCode::UNAUTHORIZED, deny("that password is no longer valid").into())
+        }
         NoRights::Undecided => out_of_touch(),
     })?;
-    // The rights that an admin request needs depend on its body, so the broker checks them.
-    if !is_for_controller(request) {
-        let only_reads = request.method.is_safe();
-        let operation = if only_reads { Operation::Describe } else { Operation::Alter };
-        rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
+    match need(request) {
+        Need::OnCluster(operation) => {
+            rights.demand(operation, Resource::Cluster).map_err(|why| forbid(why.message))?;
+        }
+        Need::SuperUser(why) if !rights.are_unlimited() => return Err(forbid(deny(why))),
+        Need::SuperUser(_) | Need::AsInKafka | Need::Nothing => {}
     }
     Ok(rights)
 }
 
-fn is_for_controller(request: &Parts) -> bool {
-    let after_admin = request.uri.path().strip_prefix(api::ADMIN);
-    after_admin.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+fn need(request: &Parts) -> Need {
+    needs::of(request.extensions.get().map(MatchedPath::as_str))
 }
 
 async fn pass(
@@ -146,11 +151,11 @@ async fn pass(
     let mut reply = HeaderMap::new();
     let mut response = match guard.admit(&visitor, &head, &mut body, &mut reply).await {
         Ok((user, rights)) => {
-            if ![api::HEALTH, api::READY].contains(&head.uri.path()) {
+            if need(&head) != Need::Nothing {
                 visitor.note_login();
             }
             let author = Author::new(&user, visitor.address);
-            if !head.method.is_safe() && !is_for_controller(&head) {
+            if !head.method.is_safe() && need(&head) != Need::AsInKafka {
                 author.asks_to(format_args!("{} {:?}", head.method, head.uri.path()));
             }
             head.extensions.insert(author);

@@ -66,25 +66,22 @@ async fn survey_source(
     State(node): Node,
     Path((name, boot)): Path<(String, String)>,
     Extension(rights): Extension<Rights>,
+    Extension(author): Extension<Author>,
 ) -> Result<Json<Survey>, Refusal> {
     let survey = answer(mirrors(&node, Some(Path(boot)))?.survey_source(name).await)?;
     let needed =
         "this takes Alter on the cluster, or Describe on each of the mirror's topics and groups";
     may_see(&rights, survey.topics.keys(), survey.groups.keys())
         .then_some(survey)
-        .ok_or(forbid(needed))
+        .ok_or_else(|| forbid(author.is_denied(needed)))
 }
 
 async fn create(
     State(node): Node,
     addressee: Addressee,
-    Extension(rights): Extension<Rights>,
     Extension(author): Extension<Author>,
     Json(new): Json<NewMirror>,
 ) -> Result<Json<MirrorPlan>, Refusal> {
-    if !rights.are_unlimited() {
-        return Err(forbid(author.is_denied("only a super user may create a mirror")));
-    }
     if !new.is_plan {
         author.asks_to(format_args!("create the mirror {:?}", new.name));
     }

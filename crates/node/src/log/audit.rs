@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Each user has an allowance for changes and another for denials, so a flood of either hides
+//! Each user has an allowance for each kind of line, so a flood of one kind hides
 //! nothing else. What is left out is counted, and the count is logged.
 
 use std::collections::HashMap;
@@ -10,7 +10,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_access::audit::{CHANGES, DENIALS};
+use hawser_access::audit::{CHANGES, DENIALS, OFFSETS};
 use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing::{Event, Subscriber};
@@ -18,37 +18,54 @@ use tracing_subscriber::layer::{Context, Layer};
 
 const INTERVAL: Duration = Duration::from_secs(10);
 /// How many lines of each kind a user may cause in one interval.
-const ALLOWANCES: [(&str, u64); 2] = [(CHANGES, 2000), (DENIALS, 50)];
-/// Further users in one interval share one allowance, with the clients that have not logged in.
-const MOST_USERS: usize = 100;
+const ALLOWANCES: [(&str, u64); 3] = [(CHANGES, 2000), (DENIALS, 50), (OFFSETS, 5)];
+/// Further users in one interval get one line of a kind.
+const USERS_WITH_AN_ALLOWANCE: usize = 100;
+/// Further ones are counted together, with the clients that have not logged in.
+const MOST_USERS: usize = 2000;
 
 #[derive(Clone, Default)]
-pub struct AuditLimit(Arc<[Counts; 2]>);
+pub struct AuditLimit(Arc<[Counts; ALLOWANCES.len()]>);
 
 /// The lines of one kind that each user has caused in this interval.
 #[derive(Default)]
-struct Counts(Mutex<HashMap<String, u64>>);
+struct Counts(Mutex<HashMap<String, Count>>);
+
+struct Count {
+    left: u64,
+    dropped: u64,
+}
 
 impl AuditLimit {
     pub fn start() -> Self {
         let limit = Self::default();
         let shared = limit.clone();
         let run = move || {
+            let mut reported = 0;
             loop {
                 std::thread::sleep(INTERVAL);
                 shared.end_interval();
+                // If this line is dropped too, that raises the total, so it is logged again.
+                let total = super::dropped_lines();
+                if std::mem::replace(&mut reported, total) < total {
+                    tracing::warn!(
+                        target: "audit", audit = "overflow", user = "",
+                        "{total} lines have been dropped since the start, while standard error took none"
+                    );
+                }
             }
         };
         std::thread::Builder::new().name("audit".to_owned()).spawn(run).expect("a thread starts");
         limit
     }
 
-    fn end_interval(&self) {
-        for (Counts(counts), (target, most)) in self.0.iter().zip(ALLOWANCES) {
+    pub fn end_interval(&self) {
+        for (Counts(counts), (target, _)) in self.0.iter().zip(ALLOWANCES) {
             let (counts, kind) =
                 (std::mem::take(&mut *counts.lock()), target.replace("audit::", ""));
-            for (user, count) in counts.into_iter().filter(|(_, count)| *count > most) {
-                let more = count - most;
+            for (user, Count { dropped: more, .. }) in
+                counts.into_iter().filter(|it| it.1.dropped > 0)
+            {
                 tracing::warn!(target: "audit", audit = "overflow", user, "{more} more {kind} were not logged");
             }
         }
@@ -60,9 +77,9 @@ impl<S: Subscriber> Layer<S> for AuditLimit {
         let mut kinds = self.0.iter().zip(ALLOWANCES);
         let kind = kinds.find(|(_, (target, _))| *target == event.metadata().target());
         kind.is_none_or(|(counts, (_, most))| {
-            let mut counter = Counter { counts, count: 0 };
+            let mut counter = Counter { counts, most, is_allowed: true };
             event.record(&mut counter);
-            counter.count <= most
+            counter.is_allowed
         })
     }
 }
@@ -70,7 +87,8 @@ impl<S: Subscriber> Layer<S> for AuditLimit {
 /// Counts an event for the user that it names.
 struct Counter<'a> {
     counts: &'a Counts,
-    count: u64,
+    most: u64,
+    is_allowed: bool,
 }
 
 impl Visit for Counter<'_> {
@@ -78,9 +96,11 @@ impl Visit for Counter<'_> {
         if field.name() == "user" {
             let mut counts = self.counts.0.lock();
             let has_own = counts.len() < MOST_USERS || counts.contains_key(user);
-            let count = counts.entry(if has_own { user } else { "" }.to_owned()).or_default();
-            *count += 1;
-            self.count = *count;
+            let left = if counts.len() < USERS_WITH_AN_ALLOWANCE { self.most } else { 1 };
+            let count = counts.entry(if has_own { user } else { "" }.to_owned());
+            let count = count.or_insert(Count { left, dropped: 0 });
+            self.is_allowed = count.left > 0;
+            if self.is_allowed { count.left -= 1 } else { count.dropped += 1 }
         }
     }
 

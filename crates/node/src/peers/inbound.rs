@@ -68,7 +68,7 @@ impl Peers {
     }
 
     async fn greet(self: Arc<Self>, stream: Socket, from: SocketAddr) {
-        match timeout(HELLO_TIMEOUT, self.open(stream)).await {
+        match timeout(HELLO_TIMEOUT, self.open(stream, from)).await {
             Ok(Ok(Some(link))) => {
                 let node = link.hello.node;
                 Arc::clone(&self).spawn(link.hello.channel, async move {
@@ -89,8 +89,9 @@ impl Peers {
     }
 
     /// Authenticates an incoming connection. `None` if the connection was only a probe.
-    async fn open(&self, socket: Socket) -> Result<Option<Link>> {
-        let (certificate, mut stream) = self.protect_answer(socket).await?;
+    async fn open(&self, socket: Socket, from: SocketAddr) -> Result<Option<Link>> {
+        let (certificate, mut stream) =
+            self.protect_answer(socket, from.ip().to_canonical()).await?;
         let level = agree_on_level(&mut stream).await?;
         let mut unread = BytesMut::new();
         let hello = read_hello(&mut stream, &mut unread).await?;

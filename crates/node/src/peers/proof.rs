@@ -7,7 +7,8 @@
 //! called   its proof (32)
 //! ```
 //!
-//! The caller proves first, so an attacker who connects gets nothing to guess the secret from.
+//! The caller proves first, so an attacker who connects gets nothing to guess the secret from. And
+//! it learns whether a guess was right only as often as it would for a password.
 
 use std::io;
 
@@ -35,14 +36,22 @@ pub async fn call(stream: &mut impl Stream, secret: &NodeSecret, called: NodeId)
     }
 }
 
-pub async fn answer(stream: &mut impl Stream, secret: &NodeSecret, own: NodeId) -> io::Result<()> {
+/// `await_turn` is told whether the proof is right, and returns when the caller may learn that.
+pub async fn answer(
+    stream: &mut impl Stream,
+    secret: &NodeSecret,
+    own: NodeId,
+    await_turn: impl AsyncFnOnce(bool),
+) -> io::Result<()> {
     if receive(stream).await? != MAGIC {
         return Err(refusal("it offers no proof"));
     }
     let callers_nonce = receive(stream).await?;
     let handshake = Handshake { called: own, callers_nonce, called_nonce: rand::random() };
     send(stream, &handshake.called_nonce).await?;
-    if !secret.is_proof(Side::Caller, &handshake, &receive(stream).await?) {
+    let is_right = secret.is_proof(Side::Caller, &handshake, &receive(stream).await?);
+    await_turn(is_right).await;
+    if !is_right {
         return Err(refusal("its proof is wrong, or meant for another node"));
     }
     send(stream, &secret.prove(Side::Called, &handshake)).await

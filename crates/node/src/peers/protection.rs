@@ -6,6 +6,7 @@
 //! Nothing that the other end sends can make it so.
 
 use std::io::{self, Cursor};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -58,6 +59,7 @@ impl Peers {
     pub(super) async fn protect_answer(
         &self,
         socket: Socket,
+        from: IpAddr,
     ) -> Result<(Option<Vec<u8>>, Box<dyn Stream>)> {
         let lacks_tls = self.optional.tls && socket.peek().await? != tls::HANDSHAKE_BYTE;
         let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
@@ -75,7 +77,10 @@ impl Peers {
             stream = Box::new(tokio::io::join(Cursor::new(start).chain(input), output));
         }
         if let Some(secret) = secret {
-            proof::answer(&mut stream, secret, self.id).await?;
+            // Each address counts as a user of its own. In one queue for all, strangers could delay every link.
+            let name = from.to_string();
+            let await_turn = |is_right| self.guesses.await_turn(from, &name, is_right);
+            proof::answer(&mut stream, secret, self.id, await_turn).await?;
         }
         Ok((certificate, stream))
     }

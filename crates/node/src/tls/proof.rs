@@ -13,7 +13,7 @@ use x509_cert::ext::pkix::ExtendedKeyUsage;
 
 use super::certificate::Certificate;
 use super::credentials::Credentials;
-use super::names_host;
+use super::{crypto_provider, names_host};
 
 /// Links the node to itself, in memory, as another node with the same authorities would.
 pub fn links_nodes(credentials: &Credentials, peer_host: &str) -> Result<()> {
@@ -65,4 +65,38 @@ pub fn serves_clients(credentials: &Credentials, kafka_host: &str) -> Result<()>
         "the certificate does not name {kafka_host}"
     );
     Ok(())
+}
+
+/// Clients that needed an intermediate certificate to get to their authority will need one again.
+pub fn keeps_intermediates(new: &Credentials, old: &Credentials) -> Result<()> {
+    let (new, old) = (path(new)?, path(old)?);
+    let issuer_above = |path: &[Certificate]| path.last().map(|it| it.body().issuer().clone());
+    let is_root = |it: &Certificate| it.body().issuer() == it.body().subject();
+    let Some(missing) = issuer_above(&new).filter(|it| Some(it) != issuer_above(&old).as_ref())
+    else {
+        return Ok(());
+    };
+    // An authority has several intermediates, and any of them may sign the next certificate.
+    let is_bare = matches!(&new[..], [own] if !is_root(own));
+    let mut intermediates = old[1..].iter().filter(|it| !is_root(it));
+    ensure!(
+        !intermediates.any(|it| is_bare || *it.body().subject() == missing),
+        "the chain in use has an intermediate certificate, and the new one lacks that of {missing}; \
+         add it to the file"
+    );
+    Ok(())
+}
+
+/// The node's own certificate, and then each one's issuer for as long as the chain has it.
+fn path(credentials: &Credentials) -> Result<Vec<Certificate>> {
+    let algorithms = crypto_provider().signature_verification_algorithms.all;
+    let mut rest =
+        Vec::from_iter(credentials.chain[1..].iter().flat_map(|it| Certificate::parse(it)));
+    let mut path = vec![Certificate::parse(&credentials.chain[0])?];
+    while let Some(next) =
+        rest.iter().position(|it| it.has_issued(&path[path.len() - 1], algorithms))
+    {
+        path.push(rest.remove(next));
+    }
+    Ok(path)
 }

@@ -54,8 +54,10 @@ impl Loader {
         }
         let credentials = pems.credentials(self.alternatives)?;
         proof::links_nodes(&credentials, &self.peer_host)?;
-        if in_use.is_some_and(|old| proof::serves_clients(old, &self.kafka_host).is_ok()) {
+        if let Some(old) = in_use.filter(|old| proof::serves_clients(old, &self.kafka_host).is_ok())
+        {
             proof::serves_clients(&credentials, &self.kafka_host)?;
+            proof::keeps_intermediates(&credentials, old)?;
         }
         self.loaded = Some(pems);
         Ok(Some(credentials))
@@ -118,6 +120,54 @@ mod tests {
             assert!(why.unwrap().contains("nodes cannot link"));
         }
         assert_eq!(refusals(true, false, |_| {}), [None, None]);
+    }
+
+    #[test]
+    fn a_renewal_must_bring_the_intermediates_that_clients_need() {
+        let named = |name: &str| {
+            let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            params
+        };
+        let authority = |name: &str, issuer: Option<&CertifiedIssuer<KeyPair>>| {
+            let (mut params, key) = (named(name), KeyPair::generate().unwrap());
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            match issuer {
+                Some(issuer) => CertifiedIssuer::signed_by(params, key, issuer).unwrap(),
+                None => CertifiedIssuer::self_signed(params, key).unwrap(),
+            }
+        };
+        let [root, other_root] = ["root", "other root"].map(|name| authority(name, None));
+        let upper = authority("upper", Some(&root));
+        let [lower, sibling] = ["lower", "sibling"].map(|name| authority(name, Some(&upper)));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let install = |issuer: &CertifiedIssuer<KeyPair>, chain: &str| {
+            let key = KeyPair::generate().unwrap();
+            let own = named("node").signed_by(&key, issuer).unwrap();
+            fs::write(&file, own.pem() + chain + &key.serialize_pem()).unwrap();
+        };
+        let mut config = Config::default();
+        config.tls.certificate = Some(file.path().to_owned());
+        for (issuer, chain, lacking) in [
+            (&lower, String::new(), Some("lower")),
+            (&lower, lower.pem(), Some("upper")),
+            (&sibling, String::new(), Some("sibling")),
+            (&sibling, lower.pem() + &upper.pem(), Some("sibling")),
+            (&sibling, sibling.pem() + &upper.pem(), None),
+            (&root, String::new(), None),
+            (&other_root, other_root.pem(), None),
+        ] {
+            install(&lower, &(lower.pem() + &upper.pem()));
+            let mut loader = Loader::new(&config, config.main_listener());
+            let in_use = loader.load(None).unwrap();
+
+            install(issuer, &chain);
+
+            match (loader.load(in_use.as_ref()).map(drop), lacking) {
+                (Err(why), Some(name)) => assert!(why.to_string().contains(name), "{why}"),
+                (outcome, _) => assert_eq!(outcome.is_ok(), lacking.is_none(), "{outcome:?}"),
+            }
+        }
     }
 
     #[test]

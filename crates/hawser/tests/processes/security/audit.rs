@@ -6,7 +6,7 @@ use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::*;
 use serde_json::Value;
 
-use super::{Locked, name, one_broker, password, scan, with};
+use super::{Locked, http, name, one_broker, password, scan, with};
 
 fn start() -> Result<Locked> {
     let locked = Locked::with_truck(one_broker().set("process.log_json", true))?;
@@ -16,8 +16,8 @@ fn start() -> Result<Locked> {
 
 /// The messages of one kind about one user.
 fn messages(locked: &Locked, kind: &str, user: &str) -> Vec<String> {
-    let log = locked.cluster.node(1).log_text();
-    let whole = log.split_inclusive('\n').filter(|it| it.ends_with('\n'));
+    let logs = Vec::from_iter(locked.cluster.nodes().iter().map(|it| it.log_text()));
+    let whole = logs.iter().flat_map(|it| it.split_inclusive('\n')).filter(|it| it.ends_with('\n'));
     let lines = whole.map(|it| serde_json::from_str::<Value>(it).expect("each line is JSON"));
     let wanted = lines.filter(|it| it["audit"] == kind && it["user"] == user);
     wanted.map(|it| it["message"].as_str().unwrap().to_owned()).collect()
@@ -88,5 +88,40 @@ fn a_flood_of_denials_is_counted_and_hides_nobody_elses() -> Result<()> {
         logged() + counts.sum::<usize>() == DENIED
     })?;
     assert!((50..=150).contains(&logged()));
+    locked.finish()
+}
+
+#[test]
+fn denials_that_no_acl_of_the_broker_makes_are_logged_too() -> Result<()> {
+    let locked = start()?;
+    run(&mut locked.hawser("admin", "acl add truck describe,describe-configs,alter --cluster"))?;
+    expect(&locked, "decision", "", r#"add the ACL Allow "truck" Alter"#)?;
+
+    assert!(run(&mut locked.hawser("truck", "restore bills")).is_err());
+    expect(&locked, "denial", "truck", "only a super user may restore")?;
+    http::answer(locked.cluster.node(1), "POST /fault {}", &["origin: http://evil.example"]);
+    expect(&locked, "denial", "", "another web page")?;
+    locked.finish()
+}
+
+#[test]
+fn a_reset_of_offsets_is_logged() -> Result<()> {
+    let locked = start()?;
+    run(&mut locked.hawser("admin", "group reset billing --topic scans --to 0"))?;
+    expect(&locked, "commit", "admin", r#"of the group "billing" to {("scans", 0): 0}"#)?;
+    locked.finish()
+}
+
+#[test]
+fn a_node_that_stops_says_how_many_denials_it_has_left_out() -> Result<()> {
+    let locked = start()?;
+    let groups = (0..1000).map(|number| name(&number.to_string())).collect();
+    locked.log_in("truck")?.call(&with!(DescribeGroupsRequest { groups: groups }), 5)?;
+
+    locked.cluster.terminate(1)?;
+
+    let counts = messages(&locked, "overflow", "truck");
+    let counts = counts.iter().map(|it| it.split(' ').next().unwrap().parse::<usize>().unwrap());
+    assert_eq!(messages(&locked, "denial", "truck").len() + counts.sum::<usize>(), 1000);
     locked.finish()
 }

@@ -1,5 +1,9 @@
 //! Clients without a login, in a cluster that has logins or ACLs.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use hawser_harness::{Ports, run};
 
@@ -53,4 +57,17 @@ fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result
         assert_eq!(status(node, "GET /api/records/1/pay/0/0", &["host: localhost"]), 403);
     }
     cluster.finish()
+}
+
+#[test]
+fn after_ten_wrong_proofs_of_the_node_secret_only_ten_a_second_are_answered() -> Result<()> {
+    let locked = Locked::start(one_broker())?;
+    let began = Instant::now();
+    for _ in 0..42 {
+        let mut link = TcpStream::connect(&locked.cluster.node(1).peer)?;
+        link.write_all(&[&b"HWSK"[..], &[0; 64]].concat())?;
+        assert_eq!(link.read_to_end(&mut Vec::new())?, 32, "it gets a nonce, and no proof");
+    }
+    assert!(began.elapsed() > Duration::from_secs(3));
+    locked.finish()
 }

@@ -1,0 +1,75 @@
+//! The right that each HTTP route needs.
+//!
+//! # Invariant
+//!
+//! A route that is not listed here is only for super users, and fails a test.
+
+use hawser_access::Operation::{self, Alter, Describe};
+
+use crate::api::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Not even a login.
+    Nothing,
+    /// It depends on the request's body, so the broker checks it.
+    AsInKafka,
+    OnCluster(Operation),
+    /// With the reason that others are given.
+    SuperUser(&'static str),
+}
+
+/// `route` is `None` for a path that leads nowhere, which is no stranger's business either.
+pub fn of(route: Option<&str>) -> Need {
+    let Some(route) = route else { return Need::OnCluster(Describe) };
+    let route = route.strip_suffix(&meant_for("", "{boot}")).unwrap_or(route);
+    stated(route).unwrap_or(Need::SuperUser("only a super user may ask for that"))
+}
+
+fn stated(route: &str) -> Option<Need> {
+    Some(match route {
+        HEALTH | READY => Need::Nothing,
+        ADMIN => Need::AsInKafka,
+        "/" | "/console/{*file}" | METRICS | CLUSTER | GROUPS | PARTITIONS | USAGE
+        | TOPIC_USAGE | MIRROR_LAGS | CHECKED_OBJECTS => Need::OnCluster(Describe),
+        // Their handlers also take Kafka's right on each topic or group that they would show.
+        CONFIGS | RECORDS | MEMBERS | MIRRORS | MIRROR_SOURCE => Need::OnCluster(Describe),
+        DISKS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
+        NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
+        // The store may hold other clusters' topics, which no ACL covers.
+        STORED_TOPICS | STORED_HISTORIES => Need::SuperUser("only a super user may restore topics"),
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+
+    /// Each path that the source declares as a constant, or gives to a router as a literal.
+    fn paths_in(source: &Path) -> Vec<String> {
+        if source.is_dir() {
+            return source
+                .read_dir()
+                .unwrap()
+                .flat_map(|it| paths_in(&it.unwrap().path()))
+                .collect();
+        }
+        let mut text = std::fs::read_to_string(source).unwrap();
+        let concerns_routes = source.ends_with("api.rs") || text.contains("axum::routing");
+        text.retain(|it| concerns_routes && !source.ends_with("needs.rs") && !it.is_whitespace());
+        let starts = [":&str=\"/", ".route(\"/", "meant_for(\"/"].into_iter();
+        let rests = starts.flat_map(|start| text.split(start).skip(1));
+        rests.map(|rest| format!("/{}", rest.split('"').next().unwrap())).collect()
+    }
+
+    #[test]
+    fn each_route_states_the_right_that_it_needs() {
+        let mut paths = paths_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
+        assert!([RECORDS, "/"].iter().all(|it| paths.iter().any(|found| found == it)), "{paths:?}");
+        paths.retain(|it| stated(it).is_none());
+        assert!(paths.is_empty(), "add {paths:?} to `stated`");
+    }
+}
