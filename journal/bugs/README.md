@@ -131,6 +131,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
 - [sarama was told for good that its offsets were unstable](sarama-is-told-that-offsets-are-unstable.md)
 - [A retry got another append time after its topic's timestamp type had changed](retry-goes-by-the-present-timestamp-type.md)
 - [A batch that was too large to decompress counted as empty](unreadable-batch-counts-as-empty.md)

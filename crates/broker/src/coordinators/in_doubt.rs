@@ -132,9 +132,11 @@ impl InDoubt {
         let asked = self.cases.iter().filter(|(_, case)| case.finding == Finding::Asked);
         let open = Vec::from_iter(asked.filter_map(|(&(partition, producer), case)| {
             let Leading { leader, log, .. } = case.leading(replicas, producer)?;
-            let last_marker = log.last_marker(producer).ok().flatten().unwrap_or_default();
+            let known = log.last_marker(producer);
+            let is_next = known.is_ok_and(|it| case.lacks_no_marker(view, partition, it.is_some()));
+            let last_marker = known.ok().flatten().unwrap_or_default();
             let spans_loss = leader.spans_loss(log, producer);
-            Some(OpenTransaction { partition, producer, last_marker, spans_loss })
+            Some(OpenTransaction { partition, producer, last_marker, spans_loss, is_next })
         }));
         if open.is_empty() {
             self.unanswered.clear();
@@ -253,6 +255,23 @@ impl Case {
             },
             decided: *decided,
         })
+    }
+
+    /// See [`OpenTransaction::is_next`].
+    fn lacks_no_marker(&self, view: &View, id: PartitionId, has_a_marker: bool) -> bool {
+        let Some((topic, partition)) = view.cluster.topic(id.topic).zip(view.cluster.partition(id))
+        else {
+            return false;
+        };
+        // An unclean election may have rebuilt the producer state from what the log still had.
+        let is_state_whole = partition.written_off.as_ref().is_none_or(|it| {
+            it.gaps.is_empty()
+                && !topic.ever_compacted
+                && (has_a_marker || partition.start.offset == Offset::ZERO)
+        });
+        is_state_whole
+            && partition.tiered.is_none()
+            && partition.losses().all(|end| end > self.first_offset)
     }
 
     fn is_unsettled(&self) -> bool {

@@ -47,7 +47,9 @@ pub fn skip_offsets(partition: &mut Partition, from: LogPosition) -> Offset {
     let known = earlier.max(partition.known_committed.end).max(partition.start.offset);
     let uploaded = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.uploaded.end);
     let to = OffsetSkip::target(known.max(uploaded).max(from.end));
-    partition.skips = partition.retained_skips().copied().collect();
+    // The last that retention has passed stays, since a producer's marker may have been lost with it.
+    let passed = partition.skips.len() - partition.retained_skips().count();
+    partition.skips.drain(..passed.saturating_sub(1));
     partition.skips.push(OffsetSkip { epoch: partition.epoch, from, to });
     to
 }

@@ -9,7 +9,7 @@ use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::wire::{Reader, Writer};
 use hawser_protocol::peer::transaction::Marker;
 
-use super::state::{Phase, Retired, State};
+use super::state::{Outcomes, Phase, Retired, State};
 use crate::Name;
 use crate::record::{Record, Schema, Unreadable};
 use crate::wire::{by_topic, milliseconds, read_name};
@@ -33,6 +33,8 @@ struct TransactionExtras {
     retired: Vec<Retired>,
     /// The cluster time at which the unfinished transaction began. The value has the date.
     since: Option<Timestamp>,
+    /// `None` below feature level 5.
+    outcomes: Option<Outcomes>,
 }
 
 hawser_format::schema! {
@@ -48,6 +50,7 @@ hawser_format::schema! {
         8 earlier_gaps: BTreeMap<PartitionId, u64> [optional],
         9 retired: Vec<Retired> [optional],
         10 since: Option<Timestamp> [optional],
+        15 outcomes: Option<Outcomes> [since 5, ignorable],
     }
 }
 
@@ -68,9 +71,11 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         earlier_gaps: state.earlier_gaps.clone(),
         retired: state.retired.clone(),
         since: state.unfinished().map(|(since, _)| since),
+        outcomes: Some(state.outcomes.clone()),
     };
     let key = tombstone(id).written_at(now);
-    key.with_value(VALUE, |to| write_value(to, state, cluster, now)).with_extras(&extras)
+    let extras = Some(hawser_format::encode(&extras, cluster.feature_level()));
+    Record { extras, ..key.with_value(VALUE, |to| write_value(to, state, cluster, now)) }
 }
 
 /// Returns the transactional id, and its state unless it has expired.
@@ -115,6 +120,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         earlier_gaps,
         retired,
         since,
+        outcomes,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
@@ -133,7 +139,14 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         5 => Phase::Idle { last: Some(Abort) },
         _ => return None,
     };
+    let outcomes = outcomes.unwrap_or_else(|| match phase {
+        Phase::Open { .. } => Outcomes::of_one(serial, None, true),
+        Phase::Ending { marker, .. } => Outcomes::of_one(serial, Some(marker.outcome), false),
+        // An idle id's abort may be that of an empty transaction, which has no serial number.
+        Phase::Idle { last } => Outcomes::of_one(serial, last.filter(|&it| it == Commit), false),
+    });
     Some(State {
+        outcomes,
         producer,
         former,
         timeout,

@@ -6,6 +6,8 @@
 //! committed. Whatever ends a transaction without its producer's knowledge also raises the epoch,
 //! so the producer cannot carry on as if its earlier writes still counted.
 
+mod outcomes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol};
 
+pub use self::outcomes::Outcomes;
 use crate::{Context, Granted, Name};
 
 /// How many retired producer ids are kept, to name their transactions to an operator.
@@ -72,7 +75,9 @@ pub struct State {
     pub earlier_truncations: BTreeMap<PartitionId, Truncation>,
     /// For each of them, how many offsets in gaps had been given up by then, if any.
     pub earlier_gaps: BTreeMap<PartitionId, u64>,
-    /// The producer ids that losses have taken out of use, oldest first.
+    /// Of the present producer id.
+    pub outcomes: Outcomes,
+    /// The producer ids that losses have taken out of use, and the last whose epochs ran out. Oldest first.
     pub retired: Vec<Retired>,
     pub phase: Phase,
     /// The date on which the unfinished transaction began, as clients are told it.
@@ -82,15 +87,21 @@ pub struct State {
     pub owner: Option<Name>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Retired {
     id: ProducerId,
     /// Its last transaction and the decision on it, if both are known.
     last: Option<(TransactionSerial, Outcome)>,
+    outcomes: Outcomes,
+    is_exhausted: bool,
 }
 
 hawser_format::schema! {
-    struct Retired { 0 id: ProducerId, 1 last: Option<(TransactionSerial, Outcome)> }
+    struct Retired {
+        0 id: ProducerId, 1 last: Option<(TransactionSerial, Outcome)>,
+        2 outcomes: Outcomes [since 5, ignorable],
+        3 is_exhausted: bool [since 5, ignorable],
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -120,6 +131,7 @@ impl State {
             serial: TransactionSerial::default(),
             earlier_truncations: BTreeMap::new(),
             earlier_gaps: BTreeMap::new(),
+            outcomes: Outcomes::default(),
             retired: Vec::new(),
             start_date: Timestamp::default(),
             phase: Phase::Idle { last: None },
@@ -143,6 +155,12 @@ impl State {
 
     pub fn partition_count(&self) -> usize {
         self.unfinished().map_or(0, |(_, partitions)| partitions.len())
+    }
+
+    /// How many partitions it names in all, with those of earlier transactions.
+    pub fn listed_partitions(&self) -> usize {
+        let retired = self.retired.iter().map(|it| it.outcomes.run_count());
+        self.partition_count() + self.outcomes.run_count() + retired.sum::<usize>()
     }
 
     /// The phase by Kafka's number for it, which is its place in [`STATUS_NAMES`].
@@ -323,7 +341,8 @@ impl State {
             }
             Phase::Open { .. } | Phase::Idle { .. } => Phase::Idle { last: None },
         };
-        self.retire(context, None);
+        self.outcomes.is_cut_short = true;
+        self.retire(context, false);
     }
 
     /// A partition may have lost the marker or some records of this transaction, and leaves it to an
@@ -335,10 +354,7 @@ impl State {
             if matches!(self.phase, Phase::Open { .. }) {
                 self.close(Outcome::Abort, next_epoch(self.producer));
             }
-            // An idle id's abort may be that of an empty transaction, which has no serial number.
-            let outcome =
-                self.outcome().filter(|&it| it == Outcome::Commit || self.marker().is_some());
-            self.retire(context, outcome.map(|it| (self.serial, it)));
+            self.retire(context, false);
         }
         match &mut self.phase {
             Phase::Ending { marker, unmarked, .. } if marker.producer.id == open.producer => {
@@ -348,8 +364,11 @@ impl State {
         }
     }
 
-    fn retire(&mut self, context: &mut Context, last: Option<(TransactionSerial, Outcome)>) {
-        self.retired.push(Retired { id: self.producer.id, last });
+    fn retire(&mut self, context: &mut Context, is_exhausted: bool) {
+        let outcomes = std::mem::take(&mut self.outcomes);
+        let last = outcomes.last.filter(|_| !outcomes.is_cut_short);
+        self.retired.retain(|it| !(it.is_exhausted && is_exhausted));
+        self.retired.push(Retired { id: self.producer.id, last, outcomes, is_exhausted });
         self.retired.drain(..self.retired.len().saturating_sub(MOST_RETIRED));
         (self.producer, self.former) = (new_identity(context), None);
     }
@@ -359,11 +378,11 @@ impl State {
         retired.chain([self.producer.id]).chain(self.marker().map(|it| it.producer.id))
     }
 
-    /// The decision on a retired producer id's open transaction. It is known only if that id had just
-    /// one transaction after the partition's last marker.
+    /// The decision on a retired producer id's open transaction.
     pub fn decision_on(&self, open: OpenTransaction) -> Option<Outcome> {
-        let (serial, outcome) = self.retired.iter().find(|it| it.id == open.producer)?.last?;
-        (serial == open.last_marker.next()).then_some(outcome)
+        let retired = self.retired.iter().find(|it| it.id == open.producer)?;
+        let only = retired.last.filter(|(serial, _)| *serial == open.last_marker.next());
+        only.map(|(_, outcome)| outcome).or_else(|| retired.outcomes.of(open))
     }
 
     /// Aborts the open transaction. The producer has not been replaced, so it may claim the new
@@ -404,6 +423,7 @@ impl State {
             unreachable!("only an open transaction is closed")
         };
         let marker = Marker { producer, serial: self.serial, outcome };
+        self.outcomes.note(self.serial, outcome, partitions);
         self.phase = Phase::Ending { since: *since, marker, unmarked: std::mem::take(partitions) };
     }
 
@@ -421,7 +441,10 @@ impl State {
 
     fn bump_epoch(&mut self, context: &mut Context, former: Option<ProducerIdentity>) {
         let next = next_epoch(self.producer);
-        self.producer = if next.epoch < ProducerEpoch::LAST { next } else { new_identity(context) };
+        match next.epoch < ProducerEpoch::LAST {
+            true => self.producer = next,
+            false => self.retire(context, true),
+        }
         self.former = former;
     }
 }

@@ -163,7 +163,7 @@ impl Transaction {
         }
         let bytes = self.state.partitions_added_by(call) * TRANSACTION_PARTITION_BYTES;
         let written =
-            memory_size(&self.id) + self.state.partition_count() * TRANSACTION_PARTITION_BYTES;
+            memory_size(&self.id) + self.state.listed_partitions() * TRANSACTION_PARTITION_BYTES;
         if !matches!(call, Call::Verify { .. }) && !context.workload.admits(written + bytes) {
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
@@ -266,7 +266,7 @@ impl Transaction {
         // The cluster time may have gone back.
         self.state.updated_at = self.state.updated_at.min(context.now.latest);
         let (id, state, now) = (&self.id, &self.state, context.now);
-        let bytes = memory_size(id) + state.partition_count() * TRANSACTION_PARTITION_BYTES;
+        let bytes = memory_size(id) + state.listed_partitions() * TRANSACTION_PARTITION_BYTES;
         shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
         let listed = of_listed(id.len());
         shared.listing_budget.recharge(&mut self.listing_account, state.owner.as_ref(), listed);

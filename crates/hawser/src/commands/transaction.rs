@@ -35,7 +35,7 @@ enum Command {
     Abort {
         #[command(flatten)]
         choice: Choice,
-        /// Every transaction in doubt
+        /// Every transaction in doubt that is not known to have been committed
         #[arg(long, conflicts_with = "producer_id", required_unless_present = "producer_id")]
         in_doubt: bool,
     },
@@ -101,13 +101,20 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
     target.ask(&Request::Operate { operations: Vec::new(), dry_run: true })?;
     let (mut status, asked_at) = once_reported(target)?;
     let (mut decided, mut progress_at) = (Vec::<TransactionInDoubt>::new(), Instant::now());
+    // To hide a part of a committed transaction, the operator must name it.
+    let is_spared = |it: &TransactionInDoubt| {
+        choice.producer_id.is_none() && it.decided == Some(Outcome::Commit)
+    };
+    let is_chosen = |it: &TransactionInDoubt| choice.has(it) && !is_spared(it);
+    let mut spared;
     let ending = loop {
-        let is_listed = status.transactions.listed.iter().any(|it| choice.has(it));
+        let is_listed = status.transactions.listed.iter().any(is_chosen);
         let known = match choice.producer_id {
             Some(id) => ask_leaders(target, ProducerId::new(id))?,
             None => std::mem::take(&mut status.transactions.listed),
         };
-        let chosen = Vec::from_iter(known.iter().filter(|it| choice.has(it)));
+        let chosen = Vec::from_iter(known.iter().filter(|it| is_chosen(it)));
+        spared = Vec::from_iter(known.iter().filter(|it| choice.has(it) && is_spared(it)).cloned());
         if let Some(aborted) = chosen.iter().find(|it| it.decided == Some(Outcome::Abort))
             && outcome == Outcome::Commit
         {
@@ -141,6 +148,12 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
         false => format!("{verb}:\n{}", table(decided)),
     });
     ending?;
+    ensure!(
+        spared.is_empty(),
+        "these were committed in their other partitions, and so are left in doubt. Commit each, or \
+         abort it by its producer id, and run this command again:\n{}",
+        table(&spared)
+    );
     ensure_complete(&status, asked_at)?;
     ensure!(
         choice.producer_id.is_none() || !decided.is_empty(),

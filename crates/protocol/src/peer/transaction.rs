@@ -43,6 +43,9 @@ pub struct OpenTransaction {
     /// The partition has lost records since the transaction began. The coordinator then retires the
     /// producer id, and sends the partition no marker of it.
     pub spans_loss: bool,
+    /// No marker can be missing between that one and the last of the open batches. So they are all of the
+    /// next transaction that added the partition.
+    pub is_next: bool,
 }
 
 /// What a coordinator says of an open transaction whose producer id it has issued.
@@ -124,6 +127,7 @@ hawser_format::schema! {
     struct OpenTransaction {
         0 partition: PartitionId, 1 producer: ProducerId, 2 last_marker: TransactionSerial,
         3 spans_loss: bool,
+        4 is_next: bool [since 5, ignorable],
     }
     enum Claim {
         0 Live, 1 Marking, 2 Retired { 0 transactional_id: Arc<str>, 1 outcome: Option<Outcome> },

@@ -1,6 +1,10 @@
 //! `hawser transaction`, and the rights that it takes.
 
+use std::process::Command;
+
 use hawser_harness::{PATIENCE, retry_for, run};
+use hawser_protocol::kafka::StrBytes;
+use hawser_protocol::kafka::messages::EndTxnRequest;
 use serde_json::Value;
 
 use super::*;
@@ -60,5 +64,43 @@ fn an_operator_with_the_right_decides_the_transactions_that_their_coordinator_ha
 
     assert_eq!(say("admin", "consume scans --until end")?, format!("{}\n{}\n", shown[0], shown[1]));
     assert_eq!(say("truck", "transaction list --json")?.trim(), "[]");
+    locked.finish()
+}
+
+#[test]
+fn aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere() -> Result<()> {
+    let shape = crate::one_broker().disks(2).set("broker.coordinator.partitions", 1);
+    let mut locked = Locked::with_truck(shape)?;
+    let producer = open_a_transaction(&mut locked.log_in("admin")?, "bank", "credit")?;
+    run(&mut locked.hawser("admin", "move scans 0 --broker 1 --disk disk-0"))?;
+    run(&mut locked.hawser("admin", "move __transaction_state 0 --broker 1 --disk disk-1"))?;
+    let disk = locked.cluster.node(1).disks[0].clone();
+    let image = disk.with_extension("image");
+    locked.cluster.kill(1)?;
+    run(Command::new("cp").arg("-a").args([&disk, &image]))?;
+    locked.cluster.restart(1)?;
+    let commit = EndTxnRequest::default().with_transactional_id(StrBytes::from("bank").into());
+    let commit = commit.with_producer_id(producer.to_wire().into()).with_committed(true);
+    retry_for(PATIENCE, || {
+        locked.log_in("admin")?.call(&commit, 3)?;
+        let shown = run(&mut locked.hawser("admin", "consume scans --until end"))?;
+        anyhow::ensure!(shown == "credit\n", "it is not committed yet");
+        Ok(())
+    })?;
+    // At a start the controller notes how far the disk had come, and so will know the image for an old one.
+    locked.cluster.terminate(1)?;
+    locked.cluster.restart(1)?;
+    locked.cluster.terminate(1)?;
+    std::fs::remove_dir_all(&disk)?;
+    std::fs::rename(image, disk)?;
+    locked.cluster.restart(1)?;
+    let say = |words: &str| run(&mut locked.hawser("admin", words));
+    retry_for(PATIENCE, || say("elect-unclean scans 0 --accept-loss"))?;
+
+    let refusal = say("transaction abort --in-doubt").unwrap_err().to_string();
+
+    assert!(refusal.contains("were committed in their other partitions"), "{refusal}");
+    say(&format!("transaction commit {producer}"))?;
+    assert_eq!(say("consume scans --until end")?, "credit\n");
     locked.finish()
 }

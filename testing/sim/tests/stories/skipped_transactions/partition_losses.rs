@@ -213,3 +213,25 @@ fn a_producer_that_uses_many_partitions_need_not_repeat_its_writes() {
         sim.run_for(millis(100));
     }
 }
+
+#[test]
+fn the_outcome_is_told_whatever_the_producer_did_before_and_after() {
+    for protocol in PROTOCOLS {
+        for (lost, sequel) in [Abort, Commit].into_iter().flat_map(|it| SEQUELS.map(|s| (it, s))) {
+            let (mut sim, mut story) = story_on(SPARED, HARMED, protocol);
+            let elsewhere = sim.create_partition(SPARED);
+            story.write_to(&mut sim, elsewhere).unwrap();
+            story.end(&mut sim, if lost == Abort { Commit } else { Abort }).unwrap();
+            lose_marker(&mut sim, &mut story, lost);
+            story.attempt(&mut sim, sequel);
+            let old = sim.leader(story.truck.log).unwrap();
+            sim.kill(old, Crash);
+            sim.run_until_led_by_another_than(story.truck.log, old);
+            sim.clear_all();
+
+            let told = Vec::from_iter(sim.transactions_in_doubt().iter().map(|it| it.decided));
+
+            assert_eq!(told, [Some(lost)], "{protocol:?}, {sequel:?}");
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! How one producer id's transactions ended, for a partition that has lost a marker and asks.
+//!
+//! A batch does not carry its transaction's serial number, so a partition knows only that of its last
+//! marker. What is open there is of a later transaction that added the partition.
+//!
+//! # Invariant
+//!
+//! An outcome is given only if every transaction that the open batches can belong to had it, including
+//! those that have been forgotten.
+
+use std::collections::BTreeSet;
+
+use hawser_model::{PartitionId, TransactionSerial};
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
+use hawser_protocol::peer::transaction::OpenTransaction;
+
+/// Every record of the transactional id has them all, at about ten bytes each.
+const MOST_RUNS: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcomes {
+    /// For each run of a partition's transactions that ended alike, the last of them. Oldest first.
+    runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
+    /// The latest commit that may be missing from the runs, or zero.
+    forgotten_commit: TransactionSerial,
+    forgotten_abort: TransactionSerial,
+    /// The last transaction that was decided.
+    pub last: Option<(TransactionSerial, Outcome)>,
+    /// The coordinator's log may have lost later transactions.
+    pub is_cut_short: bool,
+}
+
+hawser_format::schema! {
+    struct Outcomes {
+        0 runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
+        1 forgotten_commit: TransactionSerial [optional],
+        2 forgotten_abort: TransactionSerial [optional],
+        3 last: Option<(TransactionSerial, Outcome)> [optional],
+        4 is_cut_short: bool [optional],
+    }
+}
+
+impl Outcomes {
+    /// Of a record of feature level 4, which has at most the `outcome` of its own transaction.
+    pub fn of_one(serial: TransactionSerial, outcome: Option<Outcome>, is_open: bool) -> Self {
+        let is_accounted_for = is_open || outcome.is_some();
+        let before = TransactionSerial::new(serial.get().saturating_sub(is_accounted_for.into()));
+        let mut outcomes =
+            Self { forgotten_commit: before, forgotten_abort: before, ..Self::default() };
+        if let Some(outcome) = outcome {
+            outcomes.forget(serial, outcome);
+            outcomes.last = Some((serial, outcome));
+        }
+        outcomes
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn note(
+        &mut self,
+        serial: TransactionSerial,
+        outcome: Outcome,
+        partitions: &BTreeSet<PartitionId>,
+    ) {
+        let mut unmet = partitions.clone();
+        self.runs.reverse();
+        self.runs
+            .retain(|(partition, (_, earlier))| !unmet.remove(partition) || *earlier != outcome);
+        self.runs.reverse();
+        self.runs.extend(partitions.iter().take(MOST_RUNS + 1).map(|&it| (it, (serial, outcome))));
+        let kept = self.runs.split_off(self.runs.len().saturating_sub(MOST_RUNS));
+        for (_, (serial, outcome)) in std::mem::replace(&mut self.runs, kept) {
+            self.forget(serial, outcome);
+        }
+        self.last = Some((serial, outcome));
+    }
+
+    fn forget(&mut self, serial: TransactionSerial, outcome: Outcome) {
+        match outcome {
+            Commit => self.forgotten_commit = serial,
+            Abort => self.forgotten_abort = serial,
+        }
+    }
+
+    pub fn of(&self, open: OpenTransaction) -> Option<Outcome> {
+        let is_later = |serial: TransactionSerial| serial.follows(open.last_marker);
+        let runs = self.runs.iter().filter(|it| it.0 == open.partition && is_later(it.1.0));
+        let mut runs = runs.map(|&(_, last)| last).peekable();
+        let own = runs.peek().copied().filter(|_| open.is_next);
+        if let Some((serial, outcome)) = own
+            && serial == open.last_marker.next()
+        {
+            return Some(outcome);
+        }
+        if own.is_none() && self.is_cut_short {
+            return None;
+        }
+        let forgotten = [(self.forgotten_commit, Commit), (self.forgotten_abort, Abort)];
+        let mut possible = (runs.take(if own.is_some() { 1 } else { usize::MAX }))
+            .chain(forgotten.into_iter().filter(|it| is_later(it.0)))
+            .map(|(_, outcome)| outcome);
+        let first = possible.next()?;
+        possible.all(|it| it == first).then_some(first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{ProducerId, TopicId};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// A transaction adds a range of partitions. With the larger stride, runs are forgotten.
+        #[test]
+        fn an_outcome_is_never_wrong_and_unknown_only_once_runs_are_forgotten(
+            transactions in vec((0..4u32, 1..4u32, any::<bool>()), 1..30),
+            stride in prop_oneof![Just(1u32), Just(100)],
+        ) {
+            let partition = |index| PartitionId { topic: TopicId::new(1), index };
+            let (mut outcomes, mut truth) = (Outcomes::default(), Vec::new());
+            for (serial, (first, count, is_commit)) in (1..).map(TransactionSerial::new).zip(transactions) {
+                let added = BTreeSet::from_iter((first * stride..(first + count) * stride).map(partition));
+                let outcome = if is_commit { Commit } else { Abort };
+                outcomes.note(serial, outcome, &added);
+                truth.push((serial, outcome, added));
+            }
+            prop_assert!(outcomes.run_count() <= MOST_RUNS);
+            for partition in (0..7).map(|index| partition(index * stride)) {
+                let (producer, mut last_marker) = (ProducerId::new(1), TransactionSerial::default());
+                for &(serial, outcome, _) in truth.iter().filter(|it| it.2.contains(&partition)) {
+                    for is_next in [true, false] {
+                        let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next };
+                        let (told, may_be_unknown) = (outcomes.of(open), stride > 1 || !is_next);
+                        prop_assert!(told == Some(outcome) || told.is_none() && may_be_unknown);
+                    }
+                    last_marker = serial;
+                }
+            }
+        }
+    }
+}
