@@ -5,6 +5,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
+- [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
 - [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
 - [One stray `Recover` request made healthy controllers drop their logs](stray-recovery-empties-controllers.md)
 - [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
@@ -132,6 +134,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
+- [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
 - [sarama was told for good that its offsets were unstable](sarama-is-told-that-offsets-are-unstable.md)
 - [A retry got another append time after its topic's timestamp type had changed](retry-goes-by-the-present-timestamp-type.md)
 - [A batch that was too large to decompress counted as empty](unreadable-batch-counts-as-empty.md)
@@ -256,6 +259,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [A commit of every offset read was refused whole during a revocation](commit-is-refused-whole-at-a-revocation.md)
 - [A refused broker with a hung disk had the active controller replaced every two seconds](refused-broker-unseats-controllers.md)
 - [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)

@@ -12,7 +12,7 @@ Those are the connections of clients that give no name and use its versions, and
 **Cost.** Those reconnections. A KafkaJS commit fails if it is sent at the moment of the closing, as it does while the coordinator loads. It also fails on a connection that had so far carried only writes outside transactions.
 
 **Tests.** `a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator` was an expected failure.
-`a_client_that_never_repeats_an_end_commits_at_a_new_coordinator_that_it_was_connected_to` replaces the story that asserted the trust. `a_new_coordinator_leaves_alone_the_connections_that_have_no_transactions` is new.
+`a_client_that_never_repeats_an_end_commits_at_a_new_coordinator_that_it_was_connected_to` replaces the story that asserted the trust. `a_new_coordinator_closes_no_connection_that_a_write_could_cross` is new.
 
 **Review.** KafkaJS looks its group's coordinator up at any broker before it sends offsets. That connection then passed for a consumer's and was left open, so its only try to commit there was refused. Now it is closed too:
 `a_client_that_never_repeats_an_end_commits_where_it_had_only_looked_its_group_up` fails without that. The story of the connections that are left alone now marks its consumer by a heartbeat.

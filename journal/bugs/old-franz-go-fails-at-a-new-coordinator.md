@@ -9,4 +9,4 @@ Fixed. A refusal of a correct client. What [the fix for franz-go](franz-go-taken
 
 **Fix.** No client is asked for a repeat. Offsets that may be late have their connection closed, and are taken on a new one. See [the design](../late-requests.md).
 
-**Test.** `a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned` was an expected failure.
+**Test.** `kafkajs_needs_only_one_try_to_send_its_offsets_at_a_coordinator_that_has_returned` was an expected failure.

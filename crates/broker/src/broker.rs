@@ -18,6 +18,7 @@ use hawser_protocol::peer::Message;
 use hawser_protocol::peer::control::{FromBroker, FromController};
 use hawser_protocol::peer::status_query::Extent;
 
+use crate::changes;
 use crate::config::Config;
 use crate::coordinators::Coordinators;
 use crate::env::Shared;
@@ -165,7 +166,7 @@ impl Broker {
         let env = &mut self.shared.env();
         match event {
             Event::Connected { connection, client, user, listener } => {
-                self.requests.connect(connection, (client, listener), user, env.view.now());
+                self.requests.connect(connection, (client, listener), user, env.view);
             }
             Event::Software { connection, greeting } => {
                 self.requests.note_software(connection, &greeting)
@@ -190,10 +191,13 @@ impl Broker {
                 env.out.push(Effect::Answer { id, reply: None })
             }
             Event::Ask { id, rights, author, request } => {
-                author.inspect(|it| it.asks(&env.view.cluster, &request));
-                operator::ask(env, id, &rights, request, |view, producer| {
+                let author = author.inspect(|it| it.asks(&env.view.cluster, &request));
+                operator::ask(env, (id, author.is_some()), &rights, request, |view, producer| {
                     self.coordinators.doubts_of(view, self.replicas.replicas(), producer)
                 })
+            }
+            Event::Probed { id, at } => {
+                env.out.end_probe(id, at.is_some_and(|at| changes::is_fresh(env.view, at)))
             }
             Event::MirrorCall { id, call } => {
                 self.mirrors.serve(env, (&mut self.replicas, &mut self.coordinators), id, call)
@@ -275,6 +279,7 @@ impl Broker {
             (Waiter::Operator(id), outcome) => {
                 env.out.push(Effect::Answer { id, reply: outcome.answer() })
             }
+            (Waiter::Change(change), outcome) => changes::resume(env, change, outcome),
             (Waiter::Mirror { id, place }, outcome) => self.mirrors.resume(env, id, place, outcome),
             (Waiter::Nobody, _) => {}
         }

@@ -42,6 +42,11 @@ impl Clock {
         self.steady
     }
 
+    /// The machine's clocks, for [`Self::most_time_since`].
+    pub fn outside(&self) -> Now {
+        self.outside
+    }
+
     /// For what others count on to end in time. Pauses count, and so does a suspension of the machine,
     /// which only its wall clock shows.
     pub fn most_time_since(&self, moment: Now) -> Duration {

@@ -375,7 +375,12 @@ impl ControllerLink {
         self.send(
             view,
             out,
-            FromBroker::Ask { id, request, witness: view.cluster.witness().map(Box::new) },
+            FromBroker::Ask {
+                id,
+                request,
+                witness: view.cluster.witness().map(Box::new),
+                as_of: self.asks.as_of(serial),
+            },
         );
     }
 }

@@ -6,7 +6,6 @@
 //! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
-mod callers;
 mod in_doubt;
 mod late_commits;
 mod late_writes;
@@ -35,10 +34,9 @@ use crate::view::View;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
-pub use callers::Callers;
 pub use in_doubt::Finding;
 use in_doubt::InDoubt;
-pub use late_commits::LateCommits;
+pub use late_commits::{Doubt, Doubts, LateCommits, REPEAT, Subjects};
 pub use late_writes::{Arrival, LateWrites};
 use markers::Markers;
 use outputs::Outputs;
@@ -57,7 +55,6 @@ pub struct Coordinators {
     partition_adds: PartitionAdds,
     markers: Markers,
     late_commits: LateCommits,
-    callers: Callers,
     in_doubt: InDoubt,
     pings: Pings,
     work: StepWork,
@@ -100,7 +97,6 @@ impl Coordinators {
             partition_adds,
             markers,
             late_commits,
-            callers: Callers::default(),
             in_doubt,
             pings,
             work: StepWork::default(),
@@ -223,12 +219,8 @@ impl Coordinators {
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.callers.forget(connection);
+        self.late_commits.disconnect(connection);
         self.markers.late_writes.disconnect(connection);
-    }
-
-    pub fn callers(&mut self) -> &mut Callers {
-        &mut self.callers
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {
@@ -382,7 +374,7 @@ impl Coordinators {
     }
 
     fn split<'a>(&'a mut self, replicas: &'a mut ReplicaManager) -> (&'a mut AllShards, Host<'a>) {
-        let Self { shards, outputs, producer_ids, work, callers, .. } = self;
-        (shards, Host { replicas, outputs, producer_ids, work, callers })
+        let Self { shards, outputs, producer_ids, work, .. } = self;
+        (shards, Host { replicas, outputs, producer_ids, work })
     }
 }

@@ -22,6 +22,24 @@ pub struct RequestId {
     pub serial: u64,
 }
 
+/// Whoever waits for the answer to one request.
+#[derive(Clone, Copy, Debug)]
+pub enum Caller {
+    Kafka(RequestId),
+    /// By the id of its [`Event::Ask`](crate::Event::Ask).
+    Http(u64),
+}
+
+/// What must show that a client still waits for an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// No news has come that it has closed its connection. This takes no time.
+    NotClosed,
+    /// Its machine has also acknowledged the answer's first byte. That takes a round trip, and often
+    /// 40 ms more. It is fresh only the first time for each request.
+    Acknowledged,
+}
+
 /// Identifies one disk session within this process. A disk that is reopened gets a new slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DiskSlot(pub u32);
@@ -36,6 +54,12 @@ pub enum Effect {
     },
     /// Closes a client's connection, if it is still open, once its requests have been answered.
     Close(ConnectionId),
+    /// Finds out whether a client still waits. It must get exactly one [`Event::Probed`](crate::Event::Probed).
+    Probe {
+        id: u64,
+        caller: Caller,
+        proof: Proof,
+    },
     /// Answers an [`Event::Ask`](crate::Event::Ask). The reply is `None` if no controller answered in time.
     Answer {
         id: u64,

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use hawser_access::audit::Author;
 use hawser_access::{Rights, User};
 use hawser_mirror::calls;
-use hawser_model::{NodeId, Nonce};
+use hawser_model::{NodeId, Nonce, Now};
 use hawser_protocol::kafka::Request;
 use hawser_protocol::peer::{Message, admin};
 use hawser_storage::Completion;
@@ -35,6 +35,11 @@ pub enum Event {
         request: Request,
     },
     Disconnected(ConnectionId),
+    /// Answers an [`Effect::Probe`](crate::Effect::Probe), with the time at which the client still waited.
+    Probed {
+        id: u64,
+        at: Option<Now>,
+    },
     /// A request to the controller from the HTTP interface, answered by [`Effect::Answer`](crate::Effect::Answer).
     Ask {
         id: u64,

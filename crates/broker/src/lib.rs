@@ -20,6 +20,7 @@
 pub mod admission;
 mod backfills;
 mod broker;
+mod changes;
 mod clock;
 mod cluster_time;
 mod commit_waits;
@@ -63,7 +64,7 @@ mod workers;
 
 pub use broker::Broker;
 pub use config::{Config, ListenerId, Security, Settings};
-pub use event::{ConnectionId, DiskSlot, Effect, Greeting, RequestId};
+pub use event::{Caller, ConnectionId, DiskSlot, Effect, Greeting, Proof, RequestId};
 pub use group_lag::GroupOffsets;
 pub use hawser_coordinator::partition_for;
 pub use input::{DiskEvent, Event};

@@ -11,9 +11,10 @@ use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
 use hawser_protocol::peer::admin::{MirrorChange, Rejection, Reply, Request, TransactionInDoubt};
 use hawser_protocol::peer::control::LEASE;
 
+use crate::changes;
 use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
-use crate::event::Effect;
+use crate::event::{Caller, Effect};
 use crate::requests::check_group_change;
 use crate::view::View;
 use crate::waiter::Waiter;
@@ -22,7 +23,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn ask(
     env: &mut Env,
-    id: u64,
+    (id, has_client): (u64, bool),
     rights: &Rights,
     request: Request,
     in_doubt: impl FnOnce(&View, ProducerId) -> Vec<TransactionInDoubt>,
@@ -44,6 +45,16 @@ pub fn ask(
         (_, Request::Status, Some(wait)) => Reply::Waiting(wait.clone().into()),
         (_, Request::Operate { .. }, Some(wait)) if wait.has_a_command() => {
             Reply::Waiting(wait.clone().into())
+        }
+        // Nothing says since when the client has waited.
+        (_, request, _) if has_client => {
+            return changes::ask(
+                env,
+                (Caller::Http(id), 0),
+                request,
+                timeout,
+                Waiter::Operator(id),
+            );
         }
         (_, request, _) => return env.ask(request, timeout, Waiter::Operator(id)),
     };

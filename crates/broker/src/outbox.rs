@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::Message;
+use slab::Slab;
 
-use crate::event::Effect;
+use crate::event::{Caller, Effect, Proof};
 use crate::waiter::{Outcome, Waiter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +29,7 @@ pub struct Outbox {
     loopback: VecDeque<Message>,
     timers: BTreeMap<Timer, Waiter>,
     last_timer: u64,
+    probes: Slab<Waiter>,
     just_woken: Vec<(Waiter, Outcome)>,
     /// A stack, with the next waiter to resume on top.
     to_resume: Vec<(Waiter, Outcome)>,
@@ -57,6 +59,17 @@ impl Outbox {
 
     pub fn wake(&mut self, waiter: impl Into<Waiter>, outcome: Outcome) {
         self.just_woken.push((waiter.into(), outcome));
+    }
+
+    /// The wait ends with [`Outcome::Probed`].
+    pub fn probe(&mut self, caller: Caller, proof: Proof, waiter: impl Into<Waiter>) {
+        let id = self.probes.insert(waiter.into()) as u64;
+        self.push(Effect::Probe { id, caller, proof });
+    }
+
+    pub fn end_probe(&mut self, id: u64, waits: bool) {
+        let waiter = self.probes.remove(id as usize);
+        self.wake(waiter, Outcome::Probed(waits));
     }
 
     pub fn set_timer(&mut self, due: Instant, waiter: impl Into<Waiter>) -> Timer {

@@ -24,7 +24,6 @@ mod prefetching;
 mod produce;
 mod profile;
 mod purgatory;
-mod purpose;
 mod sasl;
 mod transaction_admin;
 mod transactions;
@@ -35,7 +34,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
-use hawser_model::{Instant, Nonce, PartitionId};
+use hawser_model::{Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
@@ -84,9 +83,9 @@ impl Requests {
         connection: ConnectionId,
         client: (IpAddr, ListenerId),
         user: User,
-        now: Instant,
+        view: &View,
     ) {
-        self.connections.open(connection, client, user, now);
+        self.connections.open(connection, client, user, view);
         self.producers.connect(connection);
     }
 
@@ -127,7 +126,7 @@ impl Requests {
         if let RequestBody::ApiVersions(it) = &request.body {
             self.note_software(id.connection, &Greeting::new(it, request.header.version));
         }
-        self.connections.note_use(cx, id.connection, &request);
+        self.connections.note_use(id.connection, &request);
         let reviewed =
             self.connections.review(id.connection, cx.view.cluster.access(), Some(&request.body));
         let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
@@ -162,6 +161,13 @@ impl Requests {
                     Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),
                 }
             }
+            // These name what they delete only loosely, and it may have been replaced since they were sent.
+            RequestBody::DeleteRecords(_)
+            | RequestBody::DeleteGroups(_)
+            | RequestBody::OffsetDelete(_) => self.purgatory.begin(cx, id, |cx| {
+                cx.probe(0);
+                Progress::Wait(Waiting::Unproven((id, request).into()))
+            }),
             _ => self
                 .purgatory
                 .begin(cx, id, |cx| handle(cx, &mut self.metadata, sender, rights, request)),
@@ -186,6 +192,16 @@ impl Requests {
             DeleteGroups(it) => it.resume(cx, place, outcome).map(DeleteGroups),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
+            Unproven(it) => {
+                let ((id, request), access) = (*it, cx.view.cluster.access());
+                match (outcome, self.connections.review(id.connection, access, Some(&request.body)))
+                {
+                    (Outcome::Probed(true), Some((sender, rights))) => {
+                        handle(cx, &mut self.metadata, sender, rights, request)
+                    }
+                    _ => respond(Response::HangUp),
+                }
+            }
             Held(mut response) => {
                 purgatory::withdraw_if_unsafe(&mut response, place, outcome);
                 cx.complete(response, |response| *response).map(Held)
@@ -260,9 +276,7 @@ fn handle(
     audit::note(cx.view, sender, &rights, &request.body);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
-        Metadata(it) => metadata
-            .handle(cx, rights, (listener, profile.lists_departed_brokers), version, it)
-            .map(Waiting::Metadata),
+        Metadata(it) => metadata.handle(cx, rights, sender, version, it).map(Waiting::Metadata),
         FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
             .map(Waiting::FindCoordinator),
         ApiVersions(_) => respond(api_versions(version)),
@@ -282,17 +296,16 @@ fn handle(
         ConsumerGroupHeartbeat(it) => {
             respond(membership::consumer_heartbeat(cx, &rights, sender.client, header, it))
         }
-        OffsetCommit(it) => {
-            offset_commit::handle(cx, source, &rights, version, it).map(Waiting::OffsetCommit)
-        }
+        OffsetCommit(it) => offset_commit::handle(cx, (source, profile), &rights, version, it)
+            .map(Waiting::OffsetCommit),
         OffsetFetch(it) => {
             offset_fetch::handle(cx, &rights, profile, version, it).map(Waiting::OffsetFetch)
         }
-        OffsetDelete(it) => respond(group_admin::delete_offsets(cx, &rights, it)),
+        OffsetDelete(it) => respond(group_admin::delete_offsets(cx, sender, &rights, it)),
         ListGroups(it) => listing::groups(cx, rights, version, it).map(Waiting::Listing),
         DescribeGroups(it) => respond(group_admin::describe(cx, &rights, version, it)),
         ConsumerGroupDescribe(it) => respond(group_admin::describe_consumers(cx, &rights, it)),
-        DeleteGroups(it) => group_admin::delete(cx, rights, it).map(Waiting::DeleteGroups),
+        DeleteGroups(it) => group_admin::delete(cx, sender, rights, it).map(Waiting::DeleteGroups),
 
         InitProducerId(it) => transactions::init_producer_id(cx, source, &rights, version, it)
             .map(Waiting::Transaction),
@@ -402,7 +415,7 @@ mod tests {
             id.connection,
             ([127, 0, 0, 1].into(), ListenerId(0)),
             User::anonymous(),
-            shared.view.now(),
+            &shared.view,
         );
         let partitions = ["scans", "no-such-topic", "scans"].map(|name| produce::PartitionData {
             topic: TopicRef::Name(name.into()),
@@ -462,7 +475,7 @@ mod tests {
             ConnectionId(1),
             ([127, 0, 0, 1].into(), ListenerId(0)),
             user,
-            shared.view.now(),
+            &shared.view,
         );
 
         let topic = TopicRef::Name("scans".into());
@@ -499,6 +512,9 @@ mod tests {
                 let effects = submit(&mut shared, &mut manager);
                 fsync(&mut shared, &mut manager, &effects);
                 for effect in effects {
+                    if let Effect::Probe { id, .. } = effect {
+                        shared.out.end_probe(id, true);
+                    }
                     let Effect::Send { message: Message::ToController(message), .. } = effect
                     else {
                         continue;

@@ -11,7 +11,8 @@
 use bytes::Bytes;
 use hawser_coordinator::{Granted, Reply};
 use hawser_model::{
-    Compaction, LeaderEpoch, NodeId, Offset, PartitionId, ReplicaId, TransactionSerial,
+    Compaction, Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId, ReplicaId,
+    TransactionSerial,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
@@ -21,7 +22,7 @@ use hawser_protocol::peer::transaction::Delivery;
 use hawser_storage::{Headers, ReadError, TimeMatch};
 use hawser_tiering::{Aborted, Failure};
 
-use crate::event::ConnectionId;
+use crate::event::{Caller, ConnectionId};
 
 #[derive(Debug)]
 pub enum Waiter {
@@ -30,6 +31,7 @@ pub enum Waiter {
     Fetch(SessionKey),
     /// A request from the HTTP interface, by the id of its event.
     Operator(u64),
+    Change(Box<Change>),
     /// One partition of a mirror's call.
     Mirror {
         id: u64,
@@ -39,6 +41,26 @@ pub enum Waiter {
     Coordinators(CoordinatorTask),
     /// The outcome is of no interest.
     Nobody,
+}
+
+/// A client's change on its way to the controller. It waits for a probe, or for the controller.
+pub struct Change {
+    pub request: admin::Request,
+    pub caller: Caller,
+    /// An index of the metadata log from before the caller was last known to wait.
+    pub as_of: u64,
+    /// When it was last sent, if the caller's acknowledgement has been asked for.
+    pub proven_at: Option<Now>,
+    pub deadline: Instant,
+    /// Who gets the controller's answer.
+    pub waiter: Waiter,
+}
+
+/// Leaves out the request, which may hold the hash of a password.
+impl std::fmt::Debug for Change {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.waiter.fmt(f)
+    }
 }
 
 /// One item of a request in the purgatory, such as one partition of a Produce request.
@@ -178,6 +200,8 @@ pub enum Outcome {
     Committed(Result<(), InDoubt>),
     /// Whether a replica is confirmed to have been the leader when the wait began.
     Confirmed(bool),
+    /// Whether a client has just shown that it still waits.
+    Probed(bool),
     Read(Chunk),
     ReadHeaders(Headers),
     ReadPage(Bytes),

@@ -24,6 +24,7 @@ use crate::heard::full_controllers;
 use crate::image::MetadataImage;
 use crate::leases::Leases;
 use crate::log_start_batch::LogStartBatch;
+use crate::overtaking::Overtaking;
 use crate::pacing::Pacing;
 use crate::publisher::Publisher;
 use crate::quorum::{Complaint, Quorum};
@@ -43,6 +44,7 @@ pub struct Active {
     state_machine: StateMachine,
     publisher: Publisher,
     pacing: Pacing,
+    overtaking: Overtaking,
     creation_queue: CreationQueue,
     log_starts: LogStartBatch,
     /// Registrations that were accepted but are not committed yet, so their brokers have not been
@@ -98,6 +100,7 @@ impl Active {
             state_machine,
             publisher: Publisher::default(),
             pacing: Pacing::default(),
+            overtaking: Overtaking::after(image.applied.index),
             creation_queue: CreationQueue::default(),
             log_starts: LogStartBatch::default(),
             uncommitted_registrations: BTreeMap::new(),
@@ -168,19 +171,20 @@ impl Active {
                     must_count: must_count(&request),
                 }));
             }
-            FromBroker::Ask { id, request, .. } if CreationQueue::concerns(&request) => {
-                self.creation_queue.push(now, Ask { from, id, request });
+            FromBroker::Ask { id, request, as_of, .. } if CreationQueue::concerns(&request) => {
+                self.creation_queue.push(now, Ask { from, id, request, as_of });
                 self.admit_creations(now, quorum);
             }
             FromBroker::Ask {
                 id,
                 request: request @ (Request::AdvanceLogStarts(_) | Request::Tier(_)),
+                as_of,
                 ..
             } => {
-                self.log_starts.push(Ask { from, id, request });
+                self.log_starts.push(Ask { from, id, request, as_of });
             }
-            FromBroker::Ask { id, request, .. } => {
-                self.answer(now, Ask { from, id, request }, quorum)
+            FromBroker::Ask { id, request, as_of, .. } => {
+                self.answer(now, Ask { from, id, request, as_of }, quorum)
             }
             FromBroker::Relay { to, message, .. } => {
                 let metadata_log_id = quorum.image().cluster.metadata_log_id();
@@ -222,10 +226,13 @@ impl Active {
         }
     }
 
-    fn answer(&mut self, now: Instant, Ask { from, id, request }: Ask, quorum: &Quorum) {
+    fn answer(&mut self, now: Instant, Ask { from, id, request, as_of }: Ask, quorum: &Quorum) {
         let may_revoke = request.may_revoke();
         let must_count = must_count(&request);
+        let (cluster, index) = (self.state_machine.pending().cluster(), quorum.last().index + 1);
+        let admission = self.overtaking.admit(cluster, (&request, as_of), index);
         let mut reply = match request {
+            _ if let Err(later) = admission => Reply::Overtaken(later),
             Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),
             request => self.state_machine.ask(now, id, request, &quorum.heard(now)),
         };

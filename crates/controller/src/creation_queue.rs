@@ -44,6 +44,7 @@ pub struct Ask {
     pub from: NodeId,
     pub id: AskId,
     pub request: Request,
+    pub as_of: Option<u64>,
 }
 
 impl CreationQueue {
@@ -138,7 +139,7 @@ mod tests {
             let request =
                 Request::AlterTopics { topics: vec![change.clone()], validate_only: false };
             let id = AskId { boot: Nonce::new(1), serial };
-            queue.push(now, Ask { from: NodeId::new(1), id, request });
+            queue.push(now, Ask { from: NodeId::new(1), id, request, as_of: None });
         }
 
         assert_eq!(std::iter::from_fn(|| queue.next(now, |_| true, |_| false)).count(), 9);

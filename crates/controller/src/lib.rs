@@ -24,6 +24,7 @@ mod leases;
 mod log_start_batch;
 mod membership;
 mod notes;
+mod overtaking;
 mod pacing;
 mod publisher;
 mod quorum;

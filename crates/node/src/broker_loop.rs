@@ -4,7 +4,7 @@
 use std::mem::replace;
 use std::sync::Arc;
 
-use hawser_broker::{Broker, Effect, Event};
+use hawser_broker::{Broker, Caller, Effect, Event};
 use hawser_protocol::kafka::Response;
 use tokio::sync::Notify;
 
@@ -104,6 +104,12 @@ impl BrokerLoop {
         match effect {
             Effect::Respond { id, response } => self.answers.put(id, response),
             Effect::Close(connection) => self.answers.close(connection),
+            Effect::Probe { id, caller: Caller::Kafka(request), proof } => {
+                self.answers.probe(id, request, proof)
+            }
+            Effect::Probe { id, caller: Caller::Http(ask), proof } => {
+                self.relay.probe(id, ask, proof)
+            }
             Effect::Answer { id, reply } => self.relay.answer(id, reply),
             Effect::Send { to, message } => self.peers.send(to, message),
             Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),

@@ -53,7 +53,7 @@ use crate::listener::Listener;
 use crate::log::{AddressThrottle, LogThrottle};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
-use crate::socket::{self, FirstWindow, Socket};
+use crate::socket::{self, FirstWindow, Presence, Socket};
 
 /// Each takes up to a millisecond, and a thousand clients may be given the same listing at once.
 const LISTING_WRITES_PER_ROUND: usize = 4;
@@ -166,7 +166,7 @@ impl Clients {
         permit: ConnectionPermit,
         (pool_entry, eviction): (PoolEntry, Eviction),
     ) {
-        let (client, pipeline) = (permit.client, Arc::new(Pipeline::default()));
+        let (client, pipeline) = (permit.client, Arc::new(Pipeline::of(Presence::of(&stream))));
         self.pipelines.write().insert(id, Arc::clone(&pipeline));
 
         let pool_entry = Mutex::new(Some(pool_entry));

@@ -36,7 +36,7 @@ use crate::lifecycle::Lifecycle;
 use crate::metrics::{Metrics, plain};
 use crate::mirrors::Mirrors;
 use crate::process;
-use crate::relay::Relay;
+use crate::relay::{Line, Relay};
 use crate::status_query::StatusCollector;
 use crate::tiering::Tiering;
 
@@ -163,11 +163,12 @@ async fn ask(
     addressee: Addressee,
     Extension(rights): Extension<Rights>,
     Extension(author): Extension<Author>,
+    Extension(line): Extension<Line>,
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
     node.ensure_is(addressee)?;
     let silence = "no controller answered in time; the request may or may not have taken effect";
-    match node.broker()?.0.ask_for(author, rights, request).await {
+    match node.broker()?.0.ask_for((author, line), rights, request).await {
         Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),
         Some(reply) => Ok(Json(reply)),
         None => Err((StatusCode::SERVICE_UNAVAILABLE, silence.to_owned())),

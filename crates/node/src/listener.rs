@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use crate::config::{Config, Role};
 use crate::eviction_pool::PoolEntry;
 use crate::metrics::Metrics;
+use crate::socket::Presence;
 use crate::tls::Tls;
 
 #[derive(Default)]
@@ -37,6 +38,7 @@ pub struct Visit {
     pub client: IpAddr,
     pub certificate: Option<Vec<u8>>,
     pub pool_entry: Option<PoolEntry>,
+    pub presence: Presence,
 }
 
 impl Listener {

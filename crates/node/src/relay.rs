@@ -1,43 +1,55 @@
 //! Passes the HTTP port's administrative requests to the active controller, by way of the broker.
 
+mod line;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hawser_access::Rights;
 use hawser_access::audit::{self, Author};
-use hawser_broker::Event;
+use hawser_broker::{Event, Proof};
 use hawser_model::Map;
 use hawser_protocol::peer::admin;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+pub use self::line::Line;
+use crate::clock;
 use crate::mailbox::Mailbox;
 
 pub struct Relay {
     events: Mailbox<Event>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<admin::Reply>>>,
+    /// The connection of each request that a client has made, and the thread that serves it.
+    lines: Mutex<Map<u64, (Line, Handle)>>,
 }
 
 impl Relay {
     pub fn new(events: Mailbox<Event>) -> Arc<Self> {
-        Arc::new(Self { events, next_id: AtomicU64::new(0), waiting: Mutex::default() })
+        Arc::new(Self {
+            events,
+            next_id: AtomicU64::new(0),
+            waiting: Mutex::default(),
+            lines: Mutex::default(),
+        })
     }
 
     /// `None` if no controller answered in time.
     pub async fn ask(&self, rights: Rights, request: admin::Request) -> Option<admin::Reply> {
-        self.pass_on(None, rights, request).await
+        self.pass_on(None, None, rights, request).await
     }
 
     /// The same for a client, whose changes are audited.
     pub async fn ask_for(
         &self,
-        author: Author,
+        (author, line): (Author, Line),
         rights: Rights,
         request: admin::Request,
     ) -> Option<admin::Reply> {
         let author = audit::is_change(&request).then_some(author);
-        let reply = self.pass_on(author.clone(), rights, request).await;
+        let reply = self.pass_on(author.clone(), Some(line), rights, request).await;
         author.inspect(|it| it.hears(reply.as_ref()));
         reply
     }
@@ -45,17 +57,31 @@ impl Relay {
     async fn pass_on(
         &self,
         author: Option<Author>,
+        line: Option<Line>,
         rights: Rights,
         request: admin::Request,
     ) -> Option<admin::Reply> {
         let (id, (sender, reply)) =
             (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         self.waiting.lock().insert(id, sender);
+        self.lines.lock().extend(line.map(|it| (id, (it, Handle::current()))));
         self.events.send(Event::Ask { id, rights, author, request });
         reply.await.ok()
     }
 
+    pub fn probe(&self, id: u64, ask: u64, proof: Proof) {
+        let events = self.events.clone();
+        let Some((line, thread)) = self.lines.lock().get(&ask).cloned() else {
+            return events.send(Event::Probed { id, at: None });
+        };
+        thread.spawn(async move {
+            let at = line.has_waiting_client(proof).await.then(clock::now);
+            events.send(Event::Probed { id, at });
+        });
+    }
+
     pub fn answer(&self, id: u64, reply: Option<admin::Reply>) {
+        self.lines.lock().remove(&id);
         if let (Some(sender), Some(reply)) = (self.waiting.lock().remove(&id), reply) {
             // Whoever asked may have gone.
             let _ = sender.send(reply);

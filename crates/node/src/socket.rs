@@ -2,6 +2,7 @@
 
 mod first_window;
 mod movable;
+mod presence;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -23,6 +24,7 @@ use crate::eviction_pool::EvictionPool;
 use crate::shortage;
 pub use first_window::FirstWindow;
 pub use movable::Socket;
+pub use presence::Presence;
 
 /// The listen backlog. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;

@@ -1,4 +1,4 @@
-//! Transactions that follow aborts without a pause, on a cluster that has no fault.
+//! Transactions that follow aborts, on a cluster that has no fault.
 
 use std::fmt::Write as _;
 use std::io::Write as _;
@@ -26,11 +26,20 @@ pub fn transact_with_aborts(
     let (subject, each) = (&cluster, transactions.div_ceil(PRODUCERS));
     thread::scope(|scope| {
         let start = |nth| {
-            scope.spawn(move || run(subject, client, client_id, &format!("truck-{nth}"), each))
+            scope.spawn(move || {
+                run(subject, client, client_id, &format!("truck-{nth}"), (each, None))
+            })
         };
         let producers = Vec::from_iter((0..PRODUCERS).map(start));
         producers.into_iter().try_for_each(|it| it.join().expect("no panic"))
     })?;
+    cluster.finish()
+}
+
+/// Likewise for one producer, which is idle halfway while all its leaders and coordinators leave and return.
+pub fn transact_across_moves(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    run(&cluster, client, None, "truck", (12, Some(6)))?;
     cluster.finish()
 }
 
@@ -39,7 +48,7 @@ fn run(
     client: Client,
     client_id: Option<&str>,
     name: &str,
-    transactions: usize,
+    (transactions, moves_before): (usize, Option<usize>),
 ) -> Result<()> {
     let admin = cluster.admin();
     admin.create_topic(name, PARTITIONS)?;
@@ -54,11 +63,26 @@ fn run(
     // A producer that hangs stops reading, so another thread writes to it.
     let mut input = producer.take_input().context("it has no input")?;
     let (progress, written) = mpsc::channel();
+    let (go_on, moved) = mpsc::channel();
     thread::spawn(move || {
-        (0..transactions)
-            .try_for_each(|it| progress.send(input.write_all(script(client, it).as_bytes())))
+        (0..transactions).try_for_each(|it| {
+            if moves_before == Some(it) {
+                _ = moved.recv();
+            }
+            progress.send(input.write_all(script(client, it).as_bytes()))
+        })
     });
     for number in 0..transactions {
+        if moves_before == Some(number) {
+            let so_far = (0..number).filter(|&it| is_committed(it)).flat_map(scans);
+            retry(|| Ledger::read(cluster, name)?.check_holds_exactly(so_far.clone()))?;
+            for topic in ["__transaction_state", "__consumer_offsets", name] {
+                admin.lead_elsewhere_and_back(topic)?;
+            }
+            admin.committed_offsets(name)?;
+            admin.end_offsets(name)?;
+            go_on.send(())?;
+        }
         let result = written.recv_timeout(PATIENCE);
         producer.ensure_running()?;
         result.with_context(|| format!("{name} hangs before transaction {number}"))??;

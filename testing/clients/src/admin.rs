@@ -81,7 +81,31 @@ impl Admin {
         let targets: Vec<Vec<BrokerId>> = retry(|| {
             self.partitions(topic)?.iter().map(|partition| self.without_leader(partition)).collect()
         })?;
-        let moves = (0..).zip(&targets).map(|(index, brokers)| {
+        self.reassign(topic, &targets)
+    }
+
+    /// Has each partition led by its second replica, and then by its first again.
+    pub fn lead_elsewhere_and_back(&self, topic: &str) -> Result<()> {
+        for _ in 0..2 {
+            let partitions = retry(|| self.partitions(topic))?;
+            let mut targets = Vec::from_iter(partitions.into_iter().map(|it| it.replica_nodes));
+            targets.iter_mut().for_each(|it| it.swap(0, 1));
+            self.reassign(topic, &targets)?;
+            retry(|| {
+                self.ask_any(1, &ElectLeadersRequest::default().with_topic_partitions(None))?;
+                let now = self.partitions(topic)?;
+                ensure!(
+                    now.iter().zip(&targets).all(|(it, due)| it.leader_id == due[0]),
+                    "{now:?}"
+                );
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn reassign(&self, topic: &str, targets: &[Vec<BrokerId>]) -> Result<()> {
+        let moves = (0..).zip(targets).map(|(index, brokers)| {
             let partition = ReassignablePartition::default().with_partition_index(index);
             partition.with_replicas(Some(brokers.clone()))
         });

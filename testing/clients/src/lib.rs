@@ -10,7 +10,7 @@ mod program;
 mod subject;
 mod transcript;
 
-pub use aborts::transact_with_aborts;
+pub use aborts::{transact_across_moves, transact_with_aborts};
 pub use admin::{Admin, name};
 pub use client::{Client, tool};
 pub use connection::Connection;

@@ -266,6 +266,9 @@ impl Cluster {
             match effect {
                 Effect::Send { to, message } => self.in_transit.push_back((node, to, message)),
                 Effect::Disk { slot, command } => machine.disks[slot.0 as usize].submit(command),
+                Effect::Probe { id, .. } => {
+                    machine.inbox.push(hawser_broker::Event::Probed { id, at: Some(machine.now) })
+                }
                 Effect::Ready => machine.is_ready = true,
                 Effect::Answer { reply, .. } => self.replies.extend(reply),
                 Effect::Respond { id, response } => {

@@ -88,6 +88,10 @@ impl Asks {
         allowed
     }
 
+    pub fn as_of(&self, serial: u64) -> Option<u64> {
+        if let Waiter::Change(it) = &self.open.get(&serial)?.waiter { Some(it.as_of) } else { None }
+    }
+
     fn end(&mut self, out: &mut Outbox, ask: Ask, applied: Position) {
         let answer = ask.answer.filter(|(position, _)| position.index <= applied.index);
         match ask.held.filter(|_| answer.is_some()) {

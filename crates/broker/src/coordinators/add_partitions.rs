@@ -37,7 +37,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(200);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A transactional producer that wants to write.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub struct Writer {
     pub transactional_id: Arc<str>,
     pub producer: ProducerIdentity,

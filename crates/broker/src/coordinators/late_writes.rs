@@ -10,7 +10,8 @@
 //! A write is admitted only if it is known to have been sent after its producer's barrier in the
 //! partition. That is known if its connection was opened later, or if it follows there an admitted
 //! write, or a request of the transaction that it would join. Any other connection is closed. A
-//! repeat proves nothing, since both copies may be late.
+//! repeat proves nothing, since both copies may be late. Only a client that a closure would harm is
+//! probed first, and its write is admitted if it still waits for that and for no later one.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier,
 //! except for the new records of a producer epoch that has never aborted in the partition.
@@ -39,7 +40,8 @@ pub struct LateWrites {
     barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
     forgotten_at: Option<Instant>,
     /// The open connections that have carried a request of transactions v1.
-    connections: Map<ConnectionId, Activity>,
+    /// With how many requests that was.
+    connections: Map<ConnectionId, (Activity, u64)>,
 }
 
 /// What was known of a connection when a write came on it. What is learnt while the write waits may
@@ -49,6 +51,14 @@ pub struct Arrival {
     source: Source,
     activity: Activity,
     closes_at_abort: bool,
+    number: u64,
+}
+
+impl Arrival {
+    /// A probe that began at this time has shown that the client still waits for the write.
+    pub fn note_proof(&mut self, at: Instant) {
+        self.source.opened_at = at;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,8 +97,25 @@ struct Tally {
 
 impl LateWrites {
     pub fn arrive(&mut self, source: Source, closes_at_abort: bool) -> Arrival {
-        let activity = self.connections.entry(ConnectionId(source.connection)).or_default();
-        Arrival { source, activity: *activity, closes_at_abort }
+        let (activity, count) =
+            self.connections.entry(ConnectionId(source.connection)).or_default();
+        *count += 1;
+        Arrival { source, activity: *activity, closes_at_abort, number: *count }
+    }
+
+    /// Whether a probe could settle that a write is not late. It could not if the producer has written
+    /// anything else since, here or on another connection, as it would after giving this write up.
+    pub fn may_be_awaited(
+        &self,
+        arrival: &Arrival,
+        writer: (ReplicaId, ProducerId),
+        epoch: LeaderEpoch,
+    ) -> bool {
+        let latest = self.connections.get(&ConnectionId(arrival.source.connection));
+        let barrier = self.barriers.get(&writer).filter(|it| it.leader_epoch == epoch);
+        arrival.activity != Activity::Aborting
+            && latest.is_some_and(|(_, count)| *count == arrival.number)
+            && barrier.is_none_or(|it| it.trusted.is_none())
     }
 
     /// Like [`Self::arrive`], for a request that adds partitions to a transaction.
@@ -98,13 +125,20 @@ impl LateWrites {
 
     /// A request that has arrived belongs to this transaction. Its connection may have closed since.
     pub fn note_transaction(&mut self, source: Source, transaction: Granted) {
-        if let Some(activity) = self.connections.get_mut(&ConnectionId(source.connection)) {
+        if let Some((activity, _)) = self.connections.get_mut(&ConnectionId(source.connection)) {
             *activity = Activity::In(transaction);
         }
     }
 
+    pub fn last_transaction(&self, source: Source) -> Option<TransactionSerial> {
+        let (activity, _) = self.connections.get(&ConnectionId(source.connection))?;
+        if let Activity::In(it) = activity { Some(it.serial) } else { None }
+    }
+
     pub fn note_abort(&mut self, source: Source) {
-        self.connections.insert(ConnectionId(source.connection), Activity::Aborting);
+        let (activity, count) =
+            self.connections.entry(ConnectionId(source.connection)).or_default();
+        (*activity, *count) = (Activity::Aborting, *count + 1);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
@@ -131,7 +165,10 @@ impl LateWrites {
             barrier.at = Some(now);
             if let Some(suspect) = barrier.trusted.take_if(|_| tally != complete)
                 && suspect.closes_at_abort
-                && self.connections.get(&suspect.connection) != Some(&Activity::Aborting)
+                && self
+                    .connections
+                    .get(&suspect.connection)
+                    .is_none_or(|it| it.0 != Activity::Aborting)
             {
                 out.push(Effect::Close(suspect.connection));
             }
@@ -156,7 +193,7 @@ impl LateWrites {
     pub fn admit(
         &mut self,
         (leading, has_lost_records): (Leading, bool),
-        Arrival { source, activity, closes_at_abort }: Arrival,
+        Arrival { source, activity, closes_at_abort, .. }: Arrival,
         (stamp, serial): (Stamp, Option<TransactionSerial>),
         now: Instant,
     ) -> Result<(), ErrorCode> {

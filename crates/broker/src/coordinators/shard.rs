@@ -18,7 +18,6 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Log, is_given_up};
 use hawser_storage::Priority;
 
-use super::callers::Callers;
 use super::outputs::{Held, Outputs};
 use super::replay::replay;
 use super::topics::{Creation, Kind, partition_at, partitions_led};
@@ -30,9 +29,7 @@ use crate::producer_ids::ProducerIds;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::Leading;
 use crate::view::View;
-use crate::waiter::{
-    CoordinatorTask, InternalTopic, Outcome, RequestItem, ShardId, ShardTask, Waiter,
-};
+use crate::waiter::{CoordinatorTask, Outcome, RequestItem, ShardId, ShardTask, Waiter};
 
 const LOAD_CHUNK_BYTES: u32 = 1 << 20;
 /// Ends the step between two chunks, so that a long load does not delay the broker's other work.
@@ -66,7 +63,6 @@ pub struct Host<'a> {
     pub outputs: &'a mut Outputs,
     pub producer_ids: &'a mut ProducerIds,
     pub work: &'a mut StepWork,
-    pub callers: &'a mut Callers,
 }
 
 /// Whether a request needs to write to its coordinator's partition.
@@ -265,7 +261,7 @@ impl<M: Kind> Shard<M> {
 
     /// Replays the log from offset `next`, a chunk at a time, and then marks the shard as loaded.
     fn load(&mut self, env: &mut Env, host: &mut Host, mut next: Offset) {
-        let Some(leading @ Leading { leader, log, .. }) = self.leading(host.replicas) else {
+        let Some(Leading { leader, log, .. }) = self.leading(host.replicas) else {
             return;
         };
         // A record may have been replayed whose tombstone is now gone. Nothing is appended during a
@@ -286,9 +282,6 @@ impl<M: Kind> Shard<M> {
             self.load_after(env, RETRY_PAUSE, next);
         } else if rest.is_empty() {
             self.is_loaded = true;
-            if matches!(M::ID, InternalTopic::Transactions) && leading.elected_at().is_some() {
-                host.callers.close(env.out, self.id.index);
-            }
             self.run(env, host, None, M::resume);
         } else if let Some(chunk) = log.in_memory(rest.clone()).map(first_chunk) {
             let end = chunk.last().expect("the range is not empty").header.end();

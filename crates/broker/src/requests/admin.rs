@@ -73,7 +73,8 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
+    let (author, client, exchange) =
+        (sender.user.clone(), sender.client, Exchange::as_of(sender.as_of));
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {
         author,

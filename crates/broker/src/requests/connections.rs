@@ -10,18 +10,17 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use hawser_access::{Proof, Rights, User};
-use hawser_coordinator::transactions::Source;
+use hawser_coordinator::transactions::{Probing, Source};
+use hawser_model::Map;
 use hawser_model::metadata::{Access, AccessVersion};
-use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
 
-use super::context::Context;
 use super::profile::{Profile, Software};
-use super::purpose::Purpose;
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, Greeting};
 use crate::lease::needs_lease;
+use crate::view::View;
 
 #[derive(Default)]
 pub struct Connections {
@@ -34,10 +33,11 @@ pub struct Connection {
     pub listener: ListenerId,
     pub user: User,
     pub source: Source,
+    /// The index of the metadata log when it was opened.
+    pub as_of: u64,
     /// For its latest request.
     pub profile: Profile,
     software: Software,
-    purpose: Purpose,
     rights: Option<(AccessVersion, Rights)>,
 }
 
@@ -64,13 +64,19 @@ impl Connections {
         id: ConnectionId,
         (client, listener): (IpAddr, ListenerId),
         user: User,
-        since: Instant,
+        view: &View,
     ) {
-        let source = Source { connection: id.0, opened_at: since, abort_awaits_add: false };
-        let (profile, software, purpose, rights) = Default::default();
+        let (since, as_of) = (view.now(), view.cluster.position.index);
+        let source = Source {
+            connection: id.0,
+            opened_at: since,
+            abort_awaits_add: false,
+            probing: Probing::Needless,
+        };
+        let (profile, software, rights) = Default::default();
         self.open.insert(
             id,
-            Connection { client, listener, user, source, profile, software, purpose, rights },
+            Connection { client, listener, user, source, as_of, profile, software, rights },
         );
     }
 
@@ -94,10 +100,14 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    pub fn note_use(&mut self, cx: &mut Context, id: ConnectionId, request: &Request) {
-        if let Some(Connection { profile, software, purpose, .. }) = self.open.get_mut(&id) {
+    pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
+        if let Some(Connection { source, profile, software, .. }) = self.open.get_mut(&id) {
             *profile = software.profile(request.header.key, request.header.version);
-            purpose.note(cx, id, *profile, &request.body);
+            source.probing = if profile.is_probed_in_transactions {
+                Probing::Possible
+            } else {
+                Probing::Needless
+            };
         }
     }
 

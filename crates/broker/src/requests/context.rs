@@ -8,22 +8,24 @@ use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
+use hawser_coordinator::{Context as ShardContext, Groups, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
+    Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+    TransactionSerial,
 };
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::Marker;
 
+use crate::changes;
 use crate::coordinators::{
-    self, Arrival, Callers, Coordinator, Coordinators, Finding, Intent, LateCommits, LateWrites,
-    Writer,
+    self, Arrival, Coordinator, Coordinators, Finding, Intent, LateCommits, LateWrites, Writer,
 };
 use crate::disks::{Disks, Query};
 use crate::env::Env;
+use crate::event::{Caller, ConnectionId, Proof, RequestId};
 use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::{Leading, Replicas};
@@ -38,6 +40,7 @@ pub struct Context<'a> {
     /// The request's key in the purgatory, and how many of its waits are not over.
     key: usize,
     waits: usize,
+    request: RequestId,
 }
 
 /// How far a handler has come with its request.
@@ -68,12 +71,13 @@ impl<'a> Context<'a> {
         replicas: &'a mut ReplicaManager,
         coordinators: &'a mut Coordinators,
     ) -> Self {
-        Self { view: env.view, env, replicas, coordinators, key: 0, waits: 0 }
+        let request = RequestId { connection: ConnectionId(0), serial: 0 };
+        Self { view: env.view, env, replicas, coordinators, key: 0, waits: 0, request }
     }
 
     /// Turns to another request.
-    pub fn enter(&mut self, key: usize, waits: usize) {
-        (self.key, self.waits) = (key, waits);
+    pub fn enter(&mut self, request: RequestId, key: usize, waits: usize) {
+        (self.request, self.key, self.waits) = (request, key, waits);
     }
 
     pub fn waits(&self) -> usize {
@@ -112,6 +116,24 @@ impl<'a> Context<'a> {
     pub fn ask(&mut self, place: Option<usize>, request: admin::Request, timeout: Duration) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
         self.env.ask(request, timeout, waiter);
+    }
+
+    /// Like [`Self::ask`], for a change. `as_of` is that of the client's connection.
+    pub fn change(
+        &mut self,
+        place: Option<usize>,
+        as_of: u64,
+        request: admin::Request,
+        timeout: Duration,
+    ) {
+        let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
+        changes::ask(&mut self.env, (Caller::Kafka(self.request), as_of), request, timeout, waiter);
+    }
+
+    /// Waits for proof that the client has not abandoned the request.
+    pub fn probe(&mut self, place: usize) {
+        let waiter = self.begin_wait(place);
+        self.env.out.probe(Caller::Kafka(self.request), Proof::Acknowledged, waiter);
     }
 }
 
@@ -289,12 +311,14 @@ impl Context<'_> {
         );
     }
 
-    pub fn callers(&mut self) -> &mut Callers {
-        self.coordinators.callers()
-    }
-
     pub fn late_commits(&mut self) -> &mut LateCommits {
         self.coordinators.late_commits()
+    }
+
+    /// When this broker became the group's coordinator, if another has been before.
+    pub fn coordinates_since(&self, group: &str) -> Option<Instant> {
+        let log = coordinators::coordinating_partition::<Groups>(self.view, group).ok()?;
+        self.leading(self.view.cluster.partition(log)?).ok()?.elected_at()
     }
 
     pub fn late_writes(&mut self) -> &mut LateWrites {
@@ -317,6 +341,18 @@ impl Context<'_> {
             partition.written_off.is_some() || partition.retained_skips().next().is_some(),
         );
         self.coordinators.late_writes().admit(log, arrival, write, self.view.now())
+    }
+
+    /// Whether a probe could settle that a transaction's write is not late.
+    pub fn may_be_awaited(
+        &mut self,
+        partition: PartitionId,
+        arrival: &Arrival,
+        producer: ProducerId,
+    ) -> bool {
+        let Some(partition) = self.view.cluster.partition(partition) else { return false };
+        let Ok(replica_id) = self.leading(partition).map(|it| it.replica_id) else { return false };
+        self.late_writes().may_be_awaited(arrival, (replica_id, producer), partition.epoch)
     }
 
     /// A transaction's offsets are stored, and their client is being told so.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use hawser_access::Operation::{Delete, Describe, Read};
 use hawser_access::{Resource, Rights};
+use hawser_coordinator::transactions::Source;
 use hawser_coordinator::{Context as ShardContext, Entry, Groups};
+use hawser_model::PartitionId;
 use hawser_protocol::kafka::messages::delete_groups_response::DeletableGroupResult;
 use hawser_protocol::kafka::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
@@ -17,9 +19,11 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
+use super::connections::Connection;
 use super::context::{Context, Progress};
+use super::profile::Profile;
 use super::wire::{code_of, distinct, message};
-use crate::coordinators::Intent;
+use crate::coordinators::{Intent, REPEAT, Subjects};
 use crate::waiter::Outcome;
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
@@ -109,6 +113,7 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 /// A DeleteGroups that is under way.
 #[derive(Debug)]
 pub struct Deletion {
+    sender: (Source, Profile),
     rights: Rights,
     results: Vec<DeletableGroupResult>,
     /// How many of the groups have been looked at.
@@ -118,12 +123,14 @@ pub struct Deletion {
 
 pub fn delete(
     cx: &mut Context,
+    sender: &Connection,
     rights: Rights,
     request: DeleteGroupsRequest,
 ) -> Progress<Deletion> {
     let groups = distinct(request.groups_names, GroupId::clone).into_iter();
     let results = groups.map(|it| DeletableGroupResult::default().with_group_id(it)).collect();
-    Deletion { rights, results, done: 0, written_bytes: 0 }.resume(cx, 0, Outcome::Due)
+    Deletion { sender: (sender.source, sender.profile), rights, results, done: 0, written_bytes: 0 }
+        .resume(cx, 0, Outcome::Due)
 }
 
 impl Deletion {
@@ -152,14 +159,33 @@ impl Deletion {
                 self.written_bytes += context.out.entries.iter().map(Entry::bytes).sum::<usize>();
                 deleted
             };
-            let result = (self.rights.check(Delete, Resource::Group(group)))
-                .and_then(|()| cx.call_coordinator(place, group, Intent::Write, delete));
+            let result = (self.rights.check(Delete, Resource::Group(group))).and_then(|()| {
+                delete_unless_late(cx, self.sender, (group, &[]), |cx| {
+                    cx.call_coordinator(place, group, Intent::Write, delete)
+                })
+            });
             self.results[place].error_code = code_of(&result);
         }
         if self.done < self.results.len() {
             cx.sleep(0, PAUSE_BETWEEN_SLICES);
         }
     }
+}
+
+/// A probe has shown that the client waits. But a deletion that a newer connection has made already
+/// must be repeated too, since a proxy may have answered. No partition stands for the whole group.
+fn delete_unless_late<T>(
+    cx: &mut Context,
+    (source, profile): (Source, Profile),
+    (group, partitions): (&str, &[PartitionId]),
+    delete: impl FnOnce(&mut Context) -> Result<T, ErrorCode>,
+) -> Result<T, ErrorCode> {
+    let (subjects, now) = (Subjects::partitions(group, partitions.iter().copied()), cx.view.now());
+    let doubt = cx.late_commits().doubts(&subjects, source, None).forward;
+    if !profile.is_probed_for_offsets && cx.late_commits().must_be_repeated(source, doubt) {
+        return Err(REPEAT);
+    }
+    delete(cx).inspect(|_| cx.late_commits().note(&subjects, source, true, now))
 }
 
 /// Lets `act` read from each group's coordinator, if the client may describe the group.
@@ -180,6 +206,7 @@ fn for_each_group<T>(
 
 pub fn delete_offsets(
     cx: &mut Context,
+    sender: &Connection,
     rights: &Rights,
     request: OffsetDeleteRequest,
 ) -> OffsetDeleteResponse {
@@ -194,10 +221,15 @@ pub fn delete_offsets(
         found.extend(indexes.map(|index| Ok(cx.view.find_for(rights, Read, &name, index)?.id)));
     }
     let known: Vec<_> = found.iter().flatten().copied().collect();
-    let results =
+    let delete = |cx: &mut Context| {
         cx.call_coordinator(0, &group_id, Intent::Write, |groups: &mut Groups, context| {
             groups.delete_offsets(context, &group_id, &known)
-        });
+        })
+    };
+    let results = match known[..] {
+        [] => delete(cx),
+        _ => delete_unless_late(cx, (sender.source, sender.profile), (&group_id, &known), delete),
+    };
     let mut results = match results {
         Ok(results) => results.into_iter(),
         Err(code) => return refuse_offset_delete(code),

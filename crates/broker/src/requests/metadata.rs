@@ -21,6 +21,7 @@ use self::cache::MetadataCache;
 use self::departed::Departed;
 use self::describe::{Question, describe, refusal};
 use self::slices::{Asking, SharedAnswer, Slices};
+use super::connections::Connection;
 use super::context::{Context, Progress, respond};
 use super::wire::text;
 use crate::clock::Every;
@@ -79,11 +80,12 @@ impl Responder {
         &mut self,
         cx: &mut Context,
         rights: Rights,
-        (listener, lists_departed): (ListenerId, bool),
+        sender: &Connection,
         version: i16,
         request: MetadataRequest,
     ) -> Progress<Awaiting> {
-        let view = cx.view;
+        let (view, listener) = (cx.view, sender.listener);
+        let lists_departed = sender.profile.lists_departed_brokers;
         if listener != ListenerId::default()
             && self.listener_warnings.is_due(WARNING_INTERVAL, view.now())
         {
@@ -107,8 +109,7 @@ impl Responder {
             cluster_operations: request.include_cluster_authorized_operations,
         };
         if !names.is_empty() {
-            self.create(cx, question, names, extras, (listener, lists_departed))
-                .map(Awaiting::Creation)
+            self.create(cx, question, names, extras, sender).map(Awaiting::Creation)
         } else if extras.are_none() {
             let key = (version, question, audience);
             if let Some(known) = self.cache.get(&key) {
@@ -129,8 +130,9 @@ impl Responder {
         question: Question,
         names: Vec<String>,
         extras: Extras,
-        (listener, lists_departed): (ListenerId, bool),
+        sender: &Connection,
     ) -> Progress<AwaitingTopics> {
+        let (listener, lists_departed) = (sender.listener, sender.profile.lists_departed_brokers);
         let topics = names.iter().map(|name| NewTopic {
             name: name.clone(),
             layout: Layout::Counts { partitions: None, replicas: None },
@@ -138,7 +140,7 @@ impl Responder {
         });
         let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
         let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
-        cx.ask(may_wait.then_some(0), request, WAIT_FOR_CREATION);
+        cx.change(may_wait.then_some(0), sender.as_of, request, WAIT_FOR_CREATION);
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;

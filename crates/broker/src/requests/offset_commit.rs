@@ -6,9 +6,9 @@ use std::time::Duration;
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
-use hawser_coordinator::groups::{Commit, Committed, Committer};
+use hawser_coordinator::groups::{Commit, Committed, Committer, Position};
 use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
-use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
+use hawser_model::{Instant, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -25,7 +25,9 @@ use hawser_protocol::peer::transaction::Protocol;
 use super::context::{Context, Progress};
 use super::profile::Profile;
 use super::wire::{code_of, user_of};
-use crate::coordinators::{Arrival, Intent, LateCommits, Writer, coordinating_partition};
+use crate::coordinators::{
+    Arrival, Doubt, Doubts, Intent, REPEAT, Subjects, Writer, coordinating_partition,
+};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -49,6 +51,18 @@ pub struct OffsetCommit {
     joining: Option<Joining>,
     /// Where a transaction's offsets are being stored and by whom, if their answer earns trust.
     storing: Option<(PartitionId, ProducerId, Source)>,
+    /// Offsets that are in doubt, while they wait for proof that their client still waits.
+    doubted: Option<Plain>,
+}
+
+/// An OffsetCommit, whose valid offsets have been taken out of its request.
+#[derive(Debug)]
+struct Plain {
+    request: OffsetCommitRequest,
+    rights: Rights,
+    version: i16,
+    source: Source,
+    offsets: Vec<(PartitionId, Committed)>,
 }
 
 #[derive(Debug)]
@@ -57,6 +71,9 @@ struct Joining {
     rights: Rights,
     version: i16,
     arrival: Arrival,
+    source: Source,
+    /// If it can be probed and then join again, with when it came.
+    again: Option<(Writer, Instant)>,
     producer: ProducerIdentity,
     /// The group's partition of `__consumer_offsets`.
     partition: PartitionId,
@@ -109,14 +126,14 @@ fn committed(view: &View, offset: i64, epoch: i32, metadata: Option<&StrBytes>) 
 
 pub fn handle(
     cx: &mut Context,
-    source: Source,
+    (source, profile): (Source, Profile),
     rights: &Rights,
     version: i16,
-    request: OffsetCommitRequest,
+    mut request: OffsetCommitRequest,
 ) -> Progress<OffsetCommit> {
     let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
     let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
-    let topics = request.topics.into_iter().map(|topic| {
+    let topics = request.topics.drain(..).map(|topic| {
         let named = match version {
             TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
             _ => TopicRef::Name(topic.name.0.clone()),
@@ -133,45 +150,39 @@ pub fn handle(
         answer.with_name(topic.name).with_topic_id(topic.topic_id)
     });
     let response = OffsetCommitResponse::default().with_topics(topics.collect()).into();
-    let commit = Commit {
-        group: &request.group_id,
-        member: &request.member_id,
-        instance: request.group_instance_id.as_deref(),
-        generation: request.generation_id_or_member_epoch,
-        by: Committer::Client { version },
-        offsets: offsets.valid,
+    let mut commit = OffsetCommit {
+        response,
+        stored: offsets.permitted,
+        joining: None,
+        storing: None,
+        doubted: None,
     };
-    let stored = offsets.permitted.and_then(|()| store_unless_late(cx, rights, source, commit));
-    cx.complete(
-        OffsetCommit { response, stored, joining: None, storing: None },
-        OffsetCommit::into_response,
-    )
+    if commit.stored.is_ok() {
+        let plain =
+            Plain { request, rights: rights.clone(), version, source, offsets: offsets.valid };
+        let doubt;
+        (commit.stored, doubt) = store(cx, rights, plain.commit(), (source, false));
+        let most = if profile.is_probed_for_offsets { Doubt::Overtaken } else { Doubt::Replaced };
+        match doubt.min(most) {
+            Doubt::None => {}
+            doubt if cx.late_commits().must_be_repeated(source, doubt) => {}
+            _ => commit.doubted = Some(plain),
+        }
+    }
+    cx.complete(commit, OffsetCommit::into_response)
 }
 
-/// This broker knows nothing of the connections on which a client committed at other coordinators.
-/// So it takes no commit on a connection that is older than its election.
-fn store_unless_late(
-    cx: &mut Context,
-    rights: &Rights,
-    source: Source,
-    commit: Commit,
-) -> Result<(), ErrorCode> {
-    let committers = LateCommits::committers(&commit);
-    if cx.late_commits().may_be_late(&committers, source) {
-        return Err(MAY_BE_LATE);
-    }
-    let log = coordinating_partition::<Groups>(cx.view, commit.group).ok();
-    let leading = log.and_then(|id| cx.leading(cx.view.cluster.partition(id)?).ok());
-    let predates_election = leading.is_some_and(|it| it.elected_at() >= Some(source.opened_at));
-    cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
-        if predates_election {
-            return Err(MAY_BE_LATE);
+impl Plain {
+    fn commit(&self) -> Commit<'_> {
+        Commit {
+            group: &self.request.group_id,
+            member: &self.request.member_id,
+            instance: self.request.group_instance_id.as_deref(),
+            generation: self.request.generation_id_or_member_epoch,
+            by: Committer::Client { version: self.version },
+            offsets: self.offsets.clone(),
         }
-        context.user = user_of(rights);
-        groups.commit(context, commit)
-    })?;
-    cx.late_commits().note(&committers, source);
-    Ok(())
+    }
 }
 
 pub fn in_transaction(
@@ -206,17 +217,28 @@ pub fn in_transaction(
         let transactional_id = request.transactional_id.as_str().into();
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
+        let again = profile.is_probed_in_transactions.then(|| (writer.clone(), cx.view.now()));
         cx.add_to_transaction(0, writer, partition);
         if profile.counts_offset_commits && offsets.valid.len() == count {
             storing = Some((partition, producer.id, source));
         }
         let arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
         let (rights, offsets) = (rights.clone(), offsets.valid);
-        Ok(Joining { request, rights, version, arrival, producer, partition, offsets })
+        Ok(Joining {
+            request,
+            rights,
+            version,
+            arrival,
+            source,
+            again,
+            producer,
+            partition,
+            offsets,
+        })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
-        OffsetCommit { response, stored, joining: joining.ok(), storing },
+        OffsetCommit { response, stored, joining: joining.ok(), storing, doubted: None },
         OffsetCommit::into_response,
     )
 }
@@ -225,11 +247,18 @@ impl OffsetCommit {
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         self.stored = match (self.joining.take(), outcome) {
             (Some(joining), Outcome::Admitted(admission)) => {
-                let Joining { request, rights, version, arrival, producer, partition, offsets } =
-                    joining;
+                let Joining { arrival, producer, partition, .. } = joining;
                 let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: None };
                 let admission = admission
                     .and_then(|serial| cx.refuse_if_late(partition, arrival, (stamp, serial)));
+                if admission == Err(MAY_BE_LATE)
+                    && joining.again.is_some()
+                    && cx.may_be_awaited(partition, &arrival, producer.id)
+                {
+                    cx.probe(0);
+                    return Progress::Wait(Self { joining: Some(joining), ..self });
+                }
+                let Joining { request, rights, version, source, offsets, .. } = joining;
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -240,9 +269,28 @@ impl OffsetCommit {
                 };
                 admission
                     .map_err(|code| refusal(code, version))
-                    .and_then(|()| store(cx, &rights, commit))
+                    .and_then(|()| store(cx, &rights, commit, (source, true)).0)
+            }
+            (None, Outcome::Released(Ok(()))) if self.doubted.is_some() => {
+                cx.probe(0);
+                Err(MAY_BE_LATE)
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
+            (None, Outcome::Probed(true)) if let Some(plain) = self.doubted.take() => {
+                let now = cx.view.now();
+                cx.late_commits().note_proof(plain.source, now);
+                store(cx, &plain.rights, plain.commit(), (plain.source, true)).0
+            }
+            (Some(mut it), Outcome::Probed(true))
+                if let Some((writer, came_at)) = it.again.clone()
+                    && cx.may_be_awaited(it.partition, &it.arrival, it.producer.id) =>
+            {
+                it.arrival.note_proof(came_at);
+                cx.add_to_transaction(0, writer, it.partition);
+                self.joining = Some(Joining { again: None, ..it });
+                Ok(())
+            }
+            (_, Outcome::Probed(_)) => Err(MAY_BE_LATE),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
         };
         if let (Some((log, producer, source)), Ok(()), 0) = (self.storing, self.stored, cx.waits())
@@ -274,11 +322,45 @@ impl OffsetCommit {
     }
 }
 
-fn store(cx: &mut Context, rights: &Rights, commit: Commit) -> Result<(), ErrorCode> {
-    cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
-        context.user = user_of(rights);
-        groups.commit(context, commit)
-    })
+/// A commit that is not known to be timely is refused with [`REPEAT`] if it is in any doubt.
+fn store(
+    cx: &mut Context,
+    rights: &Rights,
+    commit: Commit,
+    (source, is_timely): (Source, bool),
+) -> (Result<(), ErrorCode>, Doubt) {
+    let (subjects, since, now) =
+        (Subjects::of(&commit), cx.coordinates_since(commit.group), cx.view.now());
+    let doubts = if is_timely {
+        Doubts::default()
+    } else {
+        cx.late_commits().doubts(&subjects, source, since)
+    };
+    let (mut doubt, mut is_rewind) = (Doubt::None, false);
+    let stored =
+        cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
+            let mut undoes = false;
+            for (partition, new) in &commit.offsets {
+                let Position { committed: old, pending } =
+                    groups.position(commit.group, *partition, context.cluster);
+                is_rewind |= old.is_some_and(|old| new.offset < old.offset);
+                // It would take the place of an open transaction's offset.
+                undoes |= pending
+                    || old.is_some_and(|old| {
+                        old.offset == new.offset && old.metadata != new.metadata
+                    });
+            }
+            doubt = if is_rewind || undoes { doubts.back } else { doubts.forward };
+            if doubt != Doubt::None {
+                return Err(REPEAT);
+            }
+            context.user = user_of(rights);
+            groups.commit(context, commit)
+        });
+    if stored.is_ok() {
+        cx.late_commits().note(&subjects, source, is_rewind, now);
+    }
+    (stored, doubt)
 }
 
 fn refusal(code: ErrorCode, version: i16) -> ErrorCode {

@@ -27,6 +27,7 @@ enum Library {
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
     KafkaPython3,
+    Sarama,
     Other,
 }
 
@@ -51,9 +52,6 @@ pub struct Profile {
     /// A connection that an abort makes suspect is closed before the abort is answered, and not at
     /// its next write. KafkaJS can lose records when it retries.
     pub closes_at_abort: bool,
-    /// Likewise one that a new coordinator would suspect is closed when that has loaded. KafkaJS
-    /// repeats neither its offsets nor its commit.
-    pub closes_at_coordinator_load: bool,
     /// An abort leaves a connection trusted if each AddOffsetsToTxn was followed by offsets that were
     /// answered there. kafka-python 2 never reconnects to a coordinator.
     pub counts_offset_commits: bool,
@@ -62,6 +60,11 @@ pub struct Profile {
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
     /// that one has died.
     pub ignores_rack: bool,
+    /// KafkaJS's write or call that may be late is taken if a probe shows that its client still
+    /// waits. Other clients prove that by sending it again on a new connection.
+    pub is_probed_in_transactions: bool,
+    /// Likewise a change of a group's offsets. sarama and librdkafka's admin client do not repeat one.
+    pub is_probed_for_offsets: bool,
 }
 
 impl Software {
@@ -71,6 +74,7 @@ impl Software {
             "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
+            "sarama" => Library::Sarama,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
             _ => Library::OldLibrdkafka,
@@ -84,9 +88,9 @@ impl Software {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
                 Profile {
                     closes_at_abort: is_like_kafkajs,
-                    closes_at_coordinator_load: is_like_kafkajs,
                     waits_for_archive: is_like_kafkajs,
                     ignores_rack: is_like_kafkajs,
+                    is_probed_in_transactions: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
                     ..none
                 }
@@ -98,10 +102,12 @@ impl Software {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
+                is_probed_for_offsets: true,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
                 ..none
             },
             Library::KafkaPython3 => Profile { makes_transaction_errors_fatal: true, ..none },
+            Library::Sarama => Profile { is_probed_for_offsets: true, ..none },
             Library::Other => none,
         }
     }
@@ -151,7 +157,7 @@ mod tests {
 
     #[test]
     fn a_client_that_names_itself_is_not_guessed_at() {
-        assert_eq!(profile(&[("sarama", "1.62.0", 3)], 7), Profile::default());
+        assert_eq!(profile(&[("kafka-go", "0.4.47", 3)], 7), Profile::default());
         assert_eq!(profile(&[("kgo", "1.22.3", 3), ("", "", 0)], 7), Profile::default());
         assert!(profile(&[], 7).waits_for_archive && !profile(&[], 8).waits_for_archive);
     }

@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use hawser_protocol::kafka::{ErrorCode, Response};
+use hawser_protocol::kafka::{ErrorCode, Request, Response};
 use slab::Slab;
 
 use super::context::{Context, Progress};
@@ -54,6 +54,8 @@ pub enum Waiting {
     Transaction(Box<transactions::Transaction>),
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
+    /// A deletion that is served once its client has shown that it still waits.
+    Unproven(Box<(RequestId, Request)>),
     /// A response that is built, but not yet safe to send. See [`withdraw_if_unsafe`].
     Held(Box<Response>),
 }
@@ -66,7 +68,7 @@ impl Purgatory {
         id: RequestId,
         handle: impl FnOnce(&mut Context) -> Progress<Waiting>,
     ) {
-        cx.enter(self.0.vacant_key(), 0);
+        cx.enter(id, self.0.vacant_key(), 0);
         let progress = handle(cx);
         self.keep_or_respond(cx, id, progress);
     }
@@ -80,7 +82,7 @@ impl Purgatory {
     ) {
         let Entry { id, waits, request } = self.0.remove(item.key);
         assert_eq!(self.0.vacant_key(), item.key, "a request's other waits know it by its key");
-        cx.enter(item.key, waits - 1);
+        cx.enter(id, item.key, waits - 1);
         let progress = resume(cx, request);
         self.keep_or_respond(cx, id, progress);
     }
@@ -110,7 +112,7 @@ impl Purgatory {
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
                 Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
                 | DeleteGroups(_) | Held(_) => &mut counts.coordinator,
-                DeleteRecords(_) | Admin(_) => &mut counts.admin,
+                DeleteRecords(_) | Admin(_) | Unproven(_) => &mut counts.admin,
             } += 1;
         }
         counts

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Probing, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -41,6 +41,8 @@ pub struct Transaction {
     source: Source,
     version: i16,
     asked: Asked,
+    /// The user, the transactional id and the call, if a probe may settle that it is not late.
+    again: Option<(Option<Name>, Name, Call)>,
 }
 
 #[derive(Debug)]
@@ -63,7 +65,7 @@ pub fn init_producer_id(
     version: i16,
     request: InitProducerIdRequest,
 ) -> Progress<Transaction> {
-    let init = Transaction { source, version, asked: Asked::Init };
+    let init = Transaction { source, version, asked: Asked::Init, again: None };
     let permitted = match &request.transactional_id {
         Some(id) => may_transact(rights, id),
         None if rights.may_write_somewhere() => Ok(()),
@@ -109,7 +111,7 @@ pub fn add_partitions(
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
     let asked = Asked::AddPartitions(topics, found);
-    Transaction { source, version, asked }.call(
+    Transaction { source, version, asked, again: None }.call(
         cx,
         None,
         &request.v3_and_below_transactional_id,
@@ -143,10 +145,12 @@ pub fn add_offsets(
     let permitted = may_transact(rights, &request.transactional_id)
         .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
     if let Err(code) = permitted {
-        return Transaction { source, version, asked: Asked::AddOffsets }.answer(Err(code));
+        return Transaction { source, version, asked: Asked::AddOffsets, again: None }
+            .answer(Err(code));
     }
     cx.create_internal_topic::<Groups>();
-    let waiting = Transaction { source, version, asked: Asked::AwaitingGroupsTopic(request) };
+    let waiting =
+        Transaction { source, version, asked: Asked::AwaitingGroupsTopic(request), again: None };
     if cx.waits() > 0 { Progress::Wait(waiting) } else { waiting.resume(cx, Outcome::Due) }
 }
 
@@ -169,7 +173,7 @@ pub fn end(
         cx.late_writes().note_abort(source);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
-    Transaction { source, version, asked: Asked::End { renews } }.call(
+    Transaction { source, version, asked: Asked::End { renews }, again: None }.call(
         cx,
         None,
         &request.transactional_id,
@@ -183,7 +187,7 @@ fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
 
 impl Transaction {
     fn call(
-        self,
+        mut self,
         cx: &mut Context,
         user: Option<Name>,
         id: &str,
@@ -192,15 +196,30 @@ impl Transaction {
         if matches!(call, Ok(Call::Add { .. })) {
             cx.late_writes().watch(self.source);
         }
+        if let (Ok(call), Probing::Possible) = (&call, self.source.probing) {
+            self.again = Some((user.clone(), id.into(), call.clone()));
+        }
         match call.map(|call| cx.call_transactions(user, id, self.source, call)) {
             Ok(()) => Progress::Wait(self),
             Err(code) => self.answer(Err(code)),
         }
     }
 
-    pub fn resume(self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
+    pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
+        if let Outcome::Probed(waits) = outcome {
+            let Some((user, id, call)) = self.again.take().filter(|_| waits) else {
+                return self.answer(Err(MAY_BE_LATE));
+            };
+            self.source.probing =
+                Probing::Passed { last: cx.late_writes().last_transaction(self.source) };
+            return self.call(cx, user, &id, Ok(call));
+        }
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
             let granted = outcome.granted();
+            if granted == Err(MAY_BE_LATE) && self.again.is_some() {
+                cx.probe(0);
+                return Progress::Wait(self);
+            }
             if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =
                 (granted, &self.asked)
             {

@@ -93,8 +93,10 @@ impl Rig {
 
     pub fn ask(&mut self, request: Request) -> Reply {
         let id = AskId { boot: Nonce::default(), serial: self.steps };
-        self.inbox
-            .push(from_broker(self.observer(), FromBroker::Ask { id, request, witness: None }));
+        self.inbox.push(from_broker(
+            self.observer(),
+            FromBroker::Ask { id, request, witness: None, as_of: None },
+        ));
         loop {
             self.step();
             if let Some(reply) = self.reply.take() {

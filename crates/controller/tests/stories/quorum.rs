@@ -401,7 +401,12 @@ fn a_request_of_another_clusters_broker_is_not_served() {
 
     for (serial, witness) in [(1, theirs), (2, ours)] {
         let id = AskId { boot: Default::default(), serial };
-        let ask = FromBroker::Ask { id, request: Request::Barrier, witness: Some(witness.into()) };
+        let ask = FromBroker::Ask {
+            id,
+            request: Request::Barrier,
+            witness: Some(witness.into()),
+            as_of: None,
+        };
         world.tell(active, Event::Message { from: A, message: Message::ToController(ask) });
         world.run_for(seconds(1));
         assert_eq!(world.answers.contains_key(&id), witness == ours);

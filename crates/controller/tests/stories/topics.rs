@@ -224,7 +224,8 @@ fn large_topics_are_created_one_after_another_as_the_brokers_take_them_up() {
     for serial in 0..4 {
         let id = AskId { boot: Nonce::default(), serial };
         let request = creation(&format!("scans-{serial}"), counts(1000, 3));
-        let message = Message::ToController(FromBroker::Ask { id, request, witness: None });
+        let message =
+            Message::ToController(FromBroker::Ask { id, request, witness: None, as_of: None });
         world.tell(active, Event::Message { from: A, message });
     }
     let created = |world: &World| world.cluster().partitions().count();
@@ -248,7 +249,8 @@ fn log_start_offsets_are_committed_in_batches_however_often_they_are_proposed() 
         let proposal = StartProposal { partition, start, reason: DeletionReason::DeleteRecords };
         let id = AskId { boot: Nonce::default(), serial };
         let request = Request::AdvanceLogStarts(vec![proposal]);
-        let message = Message::ToController(FromBroker::Ask { id, request, witness: None });
+        let message =
+            Message::ToController(FromBroker::Ask { id, request, witness: None, as_of: None });
         world.tell(active, Event::Message { from: A, message });
         world.run_for(millis(5));
     }
@@ -275,7 +277,8 @@ fn changes_to_the_configs_of_many_topics_wait_for_the_brokers_too() {
             validate_only: false,
         };
         let id = AskId { boot: Nonce::default(), serial: 1_000_000 + serial };
-        let message = Message::ToController(FromBroker::Ask { id, request, witness: None });
+        let message =
+            Message::ToController(FromBroker::Ask { id, request, witness: None, as_of: None });
         world.tell(active, Event::Message { from: A, message });
     }
     let retention =

@@ -11,9 +11,10 @@
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
 //! Nothing here is written to the log. A new coordinator trusts only the connections that are opened
-//! after it has loaded, since its predecessors' last EndTxn came before that.
+//! after it has loaded, since its predecessors' last EndTxn came before that. A client that a
+//! closure would harm is trusted on an older one, if a probe has shown that it still waits.
 
-use hawser_model::{Instant, ProducerIdentity};
+use hawser_model::{Instant, ProducerIdentity, TransactionSerial};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Protocol;
@@ -30,6 +31,20 @@ pub struct Source {
     pub opened_at: Instant,
     /// Whether its client aborts without waiting for the answer to its AddPartitionsToTxn.
     pub abort_awaits_add: bool,
+    pub probing: Probing,
+}
+
+/// Whether a request that may be late can be vouched for by a probe of its connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Probing {
+    /// Its client can repeat it on a new connection, which is the better proof.
+    #[default]
+    Needless,
+    Possible,
+    /// Its client still waits. The connection has last carried a request of this transaction.
+    Passed {
+        last: Option<TransactionSerial>,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -80,8 +95,13 @@ impl LateCalls {
         let follows_load = Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
-        let is_timely = follows_load && last_end.is_none_or(follows);
+        // A client may keep its connection after a request has timed out. An EndTxn of an earlier
+        // transaction would then follow that one's requests.
+        let is_vouched_for = matches!(source.probing, Probing::Passed { last }
+            if !matches!(call, Call::End { .. }) || last.is_none_or(|it| it == state.serial));
+        let is_timely = last_end.map_or(follows_load || is_vouched_for, follows);
         match *call {
+            Call::Init { former: None, .. } if is_vouched_for => self.newest_start = now,
             Call::Init { former: None, .. } => {
                 if !follows_load || source.opened_at < self.newest_start {
                     return Err(MAY_BE_LATE);

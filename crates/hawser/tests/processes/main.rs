@@ -1,5 +1,6 @@
 //! The binary as its users meet it: real processes, sockets, signals and folders.
 
+mod abandoned;
 mod alerts;
 mod browser;
 mod certificates;

@@ -83,7 +83,7 @@ impl Barrier {
 
     fn ask(&self, id: AskId) {
         for controller in self.peers.controllers() {
-            let ask = FromBroker::Ask { id, request: Request::Barrier, witness: None };
+            let ask = FromBroker::Ask { id, request: Request::Barrier, witness: None, as_of: None };
             self.peers.send(controller, Message::ToController(ask));
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_broker::admission::Account;
-use hawser_broker::{ConnectionId, RequestId};
+use hawser_broker::{ConnectionId, Event, Proof, RequestId};
 use hawser_model::Instant;
 use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
@@ -16,6 +16,7 @@ use hawser_protocol::kafka::Response;
 
 use super::Clients;
 use super::unread::OverBudget;
+use crate::clock;
 use crate::io_threads::IoThread;
 
 type Answers = Vec<(RequestId, Response)>;
@@ -48,6 +49,21 @@ impl Outbox {
         if let Some(pipeline) = self.clients.pipelines.read().get(&connection) {
             pipeline.hang_up_when_empty();
         }
+    }
+
+    pub fn probe(&self, id: u64, request: RequestId, proof: Proof) {
+        let pipeline = self.clients.pipelines.read().get(&request.connection).cloned();
+        let events = self.clients.events.clone();
+        let report =
+            move |waits: bool| events.send(Event::Probed { id, at: waits.then(clock::now) });
+        let Some(pipeline) = pipeline.filter(|it| it.presence.seems_open()) else {
+            return report(false);
+        };
+        if proof == Proof::NotClosed {
+            return report(true);
+        }
+        let (written, presence) = (pipeline.write_ahead(request.serial), pipeline.presence.clone());
+        tokio::spawn(async move { report(written.await.is_ok() && presence.acknowledges().await) });
     }
 
     /// Closes each connection as soon as it is owed no response.

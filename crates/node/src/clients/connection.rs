@@ -19,7 +19,7 @@ use super::Clients;
 use super::decode::Decoded;
 use super::frames::{End, Frame, Frames, LINGER};
 use super::login::{self, Failure};
-use super::pipeline::Pipeline;
+use super::pipeline::{Next, Pipeline};
 use super::quotas::Meter;
 use super::screen::{Screen, UserScreen};
 use super::session::Session;
@@ -38,6 +38,8 @@ const LONGEST_SHARING: Duration = Duration::from_millis(500);
 const USUAL_ANSWER_BYTES: usize = 256;
 /// A connection is closed once it has been found idle this many times in a row.
 const IDLE_CHECKS: u32 = 4;
+/// Any response of under 16 MiB begins with this, so it can be sent before the response is known.
+const FIRST_BYTE: u8 = 0;
 
 /// What has been read of an HTTP request, if that is why no more of Kafka's are read.
 type HttpStart = Option<Bytes>;
@@ -104,7 +106,8 @@ impl Connection<'_> {
         let Some(serve) = self.listener.http.get() else { return };
         let input = Box::new(AsyncReadExt::chain(io::Cursor::new(start), input));
         let (client, pool_entry) = (self.client, self.pool_entry.lock().take());
-        serve(Visit { input, output: Box::new(output), client, certificate, pool_entry })
+        let presence = self.pipeline.presence.clone();
+        serve(Visit { input, output: Box::new(output), client, certificate, pool_entry, presence })
             .join_next()
             .await;
     }
@@ -307,12 +310,29 @@ impl Connection<'_> {
         meter: &Meter<'_>,
         tab: &Tab<'_>,
     ) -> io::Result<()> {
+        let mut is_ahead = false;
         loop {
-            let first = self.pipeline.next_answer().await;
+            let first = match self.pipeline.next().await {
+                Next::Answer(header, response) => (header, response),
+                Next::FirstByte(prober) => {
+                    if !std::mem::replace(&mut is_ahead, true) {
+                        output.write_u8(FIRST_BYTE).await?;
+                        output.flush().await?;
+                    }
+                    _ = prober.send(());
+                    continue;
+                }
+            };
             let is_large_listing = is_listing(first.0.key)
                 && matches!(&first.1, Response::Encoded(body) if body.len() > WRITE_BYTES);
             let (mut bytes, hangs_up) = self.gather(first, meter, tab);
             self.clients.metrics.client_sent_bytes.inc_by(bytes.remaining() as u64);
+            if is_ahead && bytes.has_remaining() {
+                is_ahead = false;
+                if bytes.get_u8() != FIRST_BYTE {
+                    return Ok(());
+                }
+            }
             // A listing is charged once for all its clients, so none may have a copy.
             if bytes.is_shared() && !is_large_listing {
                 let sharing = timeout(LONGEST_SHARING, self.send(&mut output, &mut bytes, false));

@@ -15,16 +15,19 @@ use std::time::Instant;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response, must_await};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::gate::Pass;
 use super::shares::Share;
 use super::unread::{Held, LARGE_BYTES};
 use crate::listings::is_listing;
+use crate::socket::Presence;
 
 #[derive(Default)]
 pub struct Pipeline {
     state: Mutex<State>,
     share: OnceLock<Arc<Share>>,
+    pub presence: Presence,
 }
 
 #[derive(Default)]
@@ -45,6 +48,15 @@ struct State {
     is_reading: bool,
     is_abandoned: bool,
     hangs_up_when_empty: bool,
+    /// Who waits for the first byte of which response to be written ahead of the rest.
+    probes: Vec<(u64, oneshot::Sender<()>)>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are answers")]
+pub enum Next {
+    Answer(Header, Response),
+    /// The next response's first byte must be written, and then this sender told.
+    FirstByte(oneshot::Sender<()>),
 }
 
 struct Slot {
@@ -60,6 +72,21 @@ enum Stage {
 }
 
 impl Pipeline {
+    pub fn of(presence: Presence) -> Self {
+        Self { presence, ..Self::default() }
+    }
+
+    /// The receiver is told once the first byte of this request's response has been written, if that
+    /// is before the response is ready.
+    pub fn write_ahead(&self, serial: u64) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut state) = (oneshot::channel(), self.state.lock());
+        if !state.is_abandoned && serial >= state.first {
+            state.probes.push((serial, sender));
+            state.wake();
+        }
+        receiver
+    }
+
     /// Says whose connection this is, before its first request.
     pub fn belongs_to(&self, share: Arc<Share>) -> &Share {
         self.share.get_or_init(|| share)
@@ -140,6 +167,7 @@ impl Pipeline {
         let mut state = self.state.lock();
         state.is_abandoned = true;
         state.large.clear();
+        state.probes.clear();
         for slot in &mut state.slots {
             if let Stage::Answered(response) = &mut slot.stage {
                 *response = Response::Silence;
@@ -157,14 +185,16 @@ impl Pipeline {
     /// Waits for the next response in order. Call it only after the responses taken earlier have
     /// been written, since it releases their memory.
     pub async fn next_answer(&self) -> (Header, Response) {
+        self.when(State::next_answer).await
+    }
+
+    /// Like [`Self::next_answer`], for the one who writes to the socket.
+    pub async fn next(&self) -> Next {
         self.when(|state| {
-            state.large.retain(|(serial, _)| *serial >= state.first);
-            if state.hangs_up_when_empty && state.slots.is_empty() && !state.is_reading {
-                let key = ApiKey::ApiVersions;
-                let nothing = Header { key, version: 0, correlation_id: 0, client_id: None };
-                return Some((nothing, Response::HangUp));
-            }
-            state.pop()
+            state.next_answer().map(|it| Next::Answer(it.0, it.1)).or_else(|| {
+                let place = state.probes.iter().position(|it| it.0 == state.first)?;
+                Some(Next::FirstByte(state.probes.swap_remove(place).1))
+            })
         })
         .await
     }
@@ -244,10 +274,21 @@ impl Slot {
 }
 
 impl State {
+    fn next_answer(&mut self) -> Option<(Header, Response)> {
+        self.large.retain(|(serial, _)| *serial >= self.first);
+        if self.hangs_up_when_empty && self.slots.is_empty() && !self.is_reading {
+            let key = ApiKey::ApiVersions;
+            let nothing = Header { key, version: 0, correlation_id: 0, client_id: None };
+            return Some((nothing, Response::HangUp));
+        }
+        self.pop()
+    }
+
     fn pop(&mut self) -> Option<(Header, Response)> {
         let slot = self.slots.pop_front_if(|slot| matches!(slot.stage, Stage::Answered(_)))?;
         let Stage::Answered(response) = slot.stage else { unreachable!("it was just checked") };
         self.first += 1;
+        self.probes.retain(|it| it.0 >= self.first);
         self.waiting_bytes -= slot.answer_bytes;
         if self.wants_room {
             self.wake();

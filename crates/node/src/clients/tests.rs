@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
-use hawser_broker::RequestId;
+use hawser_broker::{Proof, RequestId};
 use hawser_model::Timestamp;
 use hawser_protocol::batch::{Builder, Compression};
 use hawser_protocol::kafka::messages::{ApiVersionsRequest, DeleteRecordsRequest, FetchRequest};
@@ -122,6 +122,28 @@ fn frame<C: client::Call>(request: &C, version: i16, correlation_id: i32) -> Vec
     let mut bytes = BytesMut::new();
     client::encode_request(request, version, correlation_id, &mut bytes).unwrap();
     bytes.to_vec()
+}
+
+#[tokio::test]
+async fn a_probe_tells_whether_the_client_waits_and_leaves_its_answer_whole() {
+    let mut rig = Rig::new(|_| {}).await;
+    let mut client = rig.client_sending(&pings(2)).await;
+    let [(first, _), (second, _)] = [rig.request().await, rig.request().await];
+    let waits = async |rig: &mut Rig, request| {
+        Outbox::new(Arc::clone(&rig.clients)).probe(7, request, Proof::Acknowledged);
+        rig.next(|it| if let Event::Probed { id: 7, at } = it { Some(at.is_some()) } else { None })
+            .await
+    };
+
+    assert!(waits(&mut rig, first).await && waits(&mut rig, first).await);
+    assert_eq!(client.peek(&mut [0; 2]).await.unwrap(), 1);
+    rig.answer(first);
+    let mut answer = [0; 14];
+    client.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"\0\0\0\x0a\0\0\0\0answer");
+
+    drop(client);
+    assert!(!waits(&mut rig, second).await);
 }
 
 fn pings(count: i32) -> Vec<u8> {

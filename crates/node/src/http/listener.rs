@@ -28,7 +28,8 @@ use tokio::time::timeout;
 
 use crate::eviction_pool::{EvictionPool, PoolEntry};
 use crate::listener::{Listener, Visit};
-use crate::socket::{self, Socket};
+use crate::relay::Line;
+use crate::socket::{self, Presence, Socket};
 use crate::tls::{self, Tls};
 use crate::{api, open_files};
 
@@ -75,11 +76,16 @@ pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>)
 /// within that listener's limits on connections.
 pub fn take_visits(listener: &Listener, routes: Router, thread: Handle) {
     let is_encrypted = listener.tls.is_some();
-    let start = move |Visit { input, output, client, certificate, pool_entry }| {
+    let start = move |Visit { input, output, client, certificate, pool_entry, presence }| {
         let (certificate, mut task) = (certificate.map(Arc::from), JoinSet::new());
         let visitor = Visitor { is_encrypted, certificate, ..Visitor::new(client, pool_entry) };
         task.spawn_on(
-            converse(tokio::io::join(input, output), visitor, routes.clone(), api::names_a_process),
+            converse(
+                (tokio::io::join(input, output), presence),
+                visitor,
+                routes.clone(),
+                api::names_a_process,
+            ),
             &thread,
         );
         task
@@ -88,26 +94,34 @@ pub fn take_visits(listener: &Listener, routes: Router, thread: Handle) {
 }
 
 async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc<Tls>>) {
-    let mut stream = BufReader::new(stream);
+    let (presence, mut stream) = (Presence::of(&stream), BufReader::new(stream));
     let Ok(Ok(first)) = timeout(HEAD_TIMEOUT, stream.fill_buf()).await else { return };
     let Some(tls) = tls.filter(|_| first.starts_with(&[tls::HANDSHAKE_BYTE])) else {
-        return converse(stream, visitor, routes, |_| true).await;
+        return converse((stream, presence), visitor, routes, |_| true).await;
     };
     if let Ok(stream) = tls.accept_visitor(stream).await {
         let certificate = tls::certificate_of(&stream).map(Arc::from);
-        converse(stream, Visitor { is_encrypted: true, certificate, ..visitor }, routes, |_| true)
-            .await;
+        converse(
+            (stream, presence),
+            Visitor { is_encrypted: true, certificate, ..visitor },
+            routes,
+            |_| true,
+        )
+        .await;
     }
 }
 
 /// At a path that `is_answered` refuses, the connection is closed without a word.
 async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    (stream, presence): (impl AsyncRead + AsyncWrite + Send + 'static, Presence),
     visitor: Visitor,
     routes: Router,
     is_answered: fn(&str) -> bool,
 ) {
-    let service = TowerToHyperService::new(routes.layer(Extension(visitor)));
+    let (input, output) = tokio::io::split(stream);
+    let line = Line::new(output, presence);
+    let stream = tokio::io::join(input, line.clone());
+    let service = TowerToHyperService::new(routes.layer((Extension(visitor), Extension(line))));
     let service = service_fn(move |request: Request<Incoming>| {
         let answer = is_answered(request.uri().path()).then(|| service.call(request));
         async { answer.ok_or(io::ErrorKind::InvalidData)?.await.map_err(io::Error::other) }

@@ -165,7 +165,10 @@ async fn only_a_few_large_admin_requests_wait_for_one_step_of_the_controller() {
     let ask = |serial, topics| {
         let request = Request::DeleteTopics(vec![TopicId::new(1); topics]);
         let id = AskId { boot: Nonce::new(1), serial };
-        a.peers.send(B, Message::ToController(FromBroker::Ask { id, request, witness: None }));
+        a.peers.send(
+            B,
+            Message::ToController(FromBroker::Ask { id, request, witness: None, as_of: None }),
+        );
     };
     for _step in 0..2 {
         (0..10).for_each(|serial| ask(serial, 100_000));

@@ -8,6 +8,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::thread::{self, ThreadId};
 
@@ -16,11 +17,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 /// One task may read and write it at once, through two references.
-pub struct Socket(Mutex<Watched>);
+pub struct Socket(pub(super) Arc<Mutex<Watched>>);
 
-struct Watched {
+pub(super) struct Watched {
     /// `None` if registering the socket with another thread's event loop failed.
-    stream: Option<TcpStream>,
+    pub stream: Option<TcpStream>,
     by: ThreadId,
 }
 
@@ -30,7 +31,7 @@ thread_local! {
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self(Mutex::new(Watched { stream: Some(stream), by: THIS_THREAD.with(|id| *id) }))
+        Self(Mutex::new(Watched { stream: Some(stream), by: THIS_THREAD.with(|id| *id) }).into())
     }
 
     /// The next byte, which stays unread. It is 0 if the stream has ended.

@@ -125,6 +125,9 @@ pub enum Reply {
     /// Made by the broker: no controller serves it, and they say why.
     Waiting(Box<MetadataWait>),
     TransactionsInDoubt(Vec<TransactionInDoubt>),
+    /// Nothing was done, since the request might undo the change at this index of the metadata log.
+    /// The broker asks again if its client still waits.
+    Overtaken(u64),
 }
 
 /// A leader's proposal to delete the committed records before an offset.
@@ -243,6 +246,7 @@ hawser_format::schema! {
         20 Waiting(wait: Box<MetadataWait>),
         21 TransactionsInDoubt(list: Vec<TransactionInDoubt>),
         60 Controller(active: Box<ActiveController>),
+        70 Overtaken(index: u64) [since 5],
     }
     struct StartProposal { 0 partition: PartitionId, 1 start: LogStart, 2 reason: DeletionReason }
     enum DeletionReason { 0 Retention(retention: Retention), 1 DeleteRecords, 2 Source, 3 Forgotten }

@@ -1,22 +1,23 @@
 //! A transaction that follows an abort at once is whole, whatever its producer's client id.
 
 use anyhow::Result;
-use hawser_clients::{Client, transact_with_aborts};
+use hawser_clients::{Client, transact_across_moves, transact_with_aborts};
 
 fn goes_on_after_aborts(client: Client) -> Result<()> {
     [None, Some("billing")].into_iter().try_for_each(|id| transact_with_aborts(client, id, 120))
 }
 
 macro_rules! each {
-    ($($test:ident: $client:ident,)*) => {$(
+    ($check:ident; $($test:ident: $client:ident,)*) => {$(
         #[test]
         fn $test() -> Result<()> {
-            goes_on_after_aborts(Client::$client)
+            $check(Client::$client)
         }
     )*};
 }
 
 each! {
+    goes_on_after_aborts;
     java_goes_on_after_aborts: Java,
     confluent_kafka_goes_on_after_aborts: ConfluentKafka,
     franz_go_goes_on_after_aborts: FranzGo,
@@ -24,4 +25,15 @@ each! {
     kafka_python_goes_on_after_aborts: KafkaPython,
     kafkajs_goes_on_after_aborts: KafkaJs,
     aiokafka_goes_on_after_aborts: Aiokafka,
+}
+
+each! {
+    transact_across_moves;
+    java_goes_on_when_its_leaders_have_left_and_returned: Java,
+    confluent_kafka_goes_on_when_its_leaders_have_left_and_returned: ConfluentKafka,
+    franz_go_goes_on_when_its_leaders_have_left_and_returned: FranzGo,
+    sarama_goes_on_when_its_leaders_have_left_and_returned: Sarama,
+    kafka_python_goes_on_when_its_leaders_have_left_and_returned: KafkaPython,
+    kafkajs_goes_on_when_its_leaders_have_left_and_returned: KafkaJs,
+    aiokafka_goes_on_when_its_leaders_have_left_and_returned: Aiokafka,
 }

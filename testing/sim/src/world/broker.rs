@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_broker::admission::Admission;
-use hawser_broker::{Broker, Effect};
+use hawser_broker::{Broker, Caller, Effect};
 use hawser_model::{Instant, NodeId, Nonce, Now};
 use tracing::info;
 
@@ -47,6 +47,10 @@ impl Sim {
         match effect {
             Effect::Respond { id, response } => self.respond(node, id, response),
             Effect::Close(connection) => self.hang_up_after_answers(connection),
+            Effect::Probe { id, caller: Caller::Kafka(request), proof } => {
+                self.probe(node, id, request.connection, proof)
+            }
+            Effect::Probe { .. } => unreachable!("the simulated operator has no connection"),
             Effect::Answer { id, reply } => self.hear_answer(id, reply),
             Effect::Send { to, message } => self.send_message(node, to, message),
             Effect::Locate { node: peer, .. } => {

@@ -190,6 +190,21 @@ impl Sim {
         on.pending.clone()
     }
 
+    /// Sends a request that the network holds up, and closes the connection, of which the broker hears
+    /// nothing for a minute more.
+    pub fn abandon<R: Call>(
+        &mut self,
+        on: &Connection,
+        request: &R,
+        version: i16,
+        delay: Duration,
+    ) {
+        self.stall_connection(on.ends, delay);
+        self.call(on.ends, request, version, millis(1));
+        self.stall_connection(on.ends, delay + Duration::from_secs(60));
+        self.run_for(millis(2));
+    }
+
     pub fn request_on<R: Call>(
         &mut self,
         on: &Connection,

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_access::User;
 use hawser_broker::admission::{Demand, Ticket};
-use hawser_broker::{ConnectionId, Event, RequestId};
+use hawser_broker::{ConnectionId, Event, Proof, RequestId};
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::kafka::client::{self, Call};
 use hawser_protocol::kafka::{self, Header, Request, RequestBody, Response};
@@ -336,6 +336,23 @@ impl Sim {
                 sim.read_requests(node, id.connection)
             });
         }
+    }
+
+    pub(super) fn probe(&mut self, node: NodeId, id: u64, connection: ConnectionId, proof: Proof) {
+        let session = self.connections.sessions.get(&connection).filter(|it| !it.closed);
+        let client = session.map(|it| it.client);
+        let delay = match proof {
+            Proof::NotClosed => Duration::ZERO,
+            Proof::Acknowledged => self.arrival_time() - self.now(),
+        };
+        self.in_process(node, delay, move |sim| {
+            let socket = client.map(|client| sim.connections.sockets.get(&(client, node)));
+            let waits = socket.is_some_and(|it| {
+                proof == Proof::NotClosed || it.is_some_and(|it| it.id == connection)
+            });
+            let at = waits.then(|| sim.clocks(node));
+            sim.tell_broker(node, Event::Probed { id, at });
+        });
     }
 
     pub(super) fn hang_up_after_answers(&mut self, id: ConnectionId) {

@@ -59,7 +59,7 @@ pub fn commit_offset(
 }
 
 /// A partition to read, the group's own, and who leads that.
-fn billing() -> (Sim, PartitionId, PartitionId, NodeId) {
+pub fn billing() -> (Sim, PartitionId, PartitionId, NodeId) {
     let (mut sim, scans, _) = three_replicas_in(setup());
     let offsets = coordinate(&mut sim, Topic::GROUPS);
     let coordinator = sim.leader(offsets).unwrap();
@@ -100,7 +100,11 @@ fn a_deposed_coordinator_neither_tells_an_old_offset_nor_takes_a_new_one() {
 }
 
 /// Joins the group, and returns the member's commits of offsets 73 and 101.
-fn commits_of_a_member(sim: &mut Sim, node: NodeId, read: PartitionId) -> [OffsetCommitRequest; 2] {
+pub fn commits_of_a_member(
+    sim: &mut Sim,
+    node: NodeId,
+    read: PartitionId,
+) -> [OffsetCommitRequest; 2] {
     let target = sim.target(read);
     let join = ConsumerGroupHeartbeatRequest::default()
         .with_group_id(GROUP.into())
@@ -122,7 +126,8 @@ fn a_members_late_commit_does_not_set_its_offset_back() {
     let abandoned = sim.open(coordinator);
     sim.request(coordinator, &latest, 9).unwrap();
 
-    assert_eq!(sim.request_on(&abandoned, &late, 9).err(), Some(ErrorCode::NetworkException));
+    let refused = sim.request_on(&abandoned, &late, 9).unwrap().topics[0].partitions[0].error_code;
+    assert_eq!(refused, ErrorCode::CoordinatorLoadInProgress.code());
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
 }
 

@@ -85,11 +85,11 @@ fn a_write_that_came_ahead_of_the_next_transactions_first_request_is_not_part_of
 }
 
 #[test]
-fn a_new_leader_takes_its_first_write_unless_it_has_ever_aborted_there() {
-    for (first, due) in [(Commit, Ok(4)), (Abort, Err(ErrorCode::NetworkException))] {
+fn a_new_leader_takes_its_first_write_but_no_late_one() {
+    for first in [Commit, Abort] {
         let (mut sim, mut truck) = truck(Protocol::V1);
         let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
-        let kept = sim.open(heir);
+        let [abandoned, kept] = [(); 2].map(|()| sim.open(heir));
         for outcome in [first, Commit] {
             truck.begin(&mut sim);
             truck.write(&mut sim, "earlier").unwrap();
@@ -98,8 +98,54 @@ fn a_new_leader_takes_its_first_write_unless_it_has_ever_aborted_there() {
         truck.begin(&mut sim);
         lead_at(&mut sim, truck.scans, heir);
 
-        assert_eq!(send(&mut sim, &kept, &mut truck, "third"), due);
+        if first == Abort {
+            let late = Truck { ..truck }.write_request(&sim, "aborted");
+            sim.abandon(&abandoned, &late, PRODUCE_VERSION, millis(10));
+            sim.run_for(seconds(1));
+        }
+        assert_eq!(send(&mut sim, &kept, &mut truck, "third"), Ok(4));
     }
+}
+
+/// Its first transaction has added the partition, and has been aborted before any write came.
+fn after_an_empty_abort() -> (Sim, Truck, Connection) {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let kept = sim.open(sim.leader(truck.scans).unwrap());
+    truck.begin(&mut sim);
+    truck.end(&mut sim, Abort).unwrap();
+    truck.begin(&mut sim);
+    (sim, truck, kept)
+}
+
+#[test]
+fn its_first_write_after_an_abort_that_wrote_nothing_is_taken() {
+    let (mut sim, mut truck, kept) = after_an_empty_abort();
+    assert_eq!(send(&mut sim, &kept, &mut truck, "first"), Ok(1));
+}
+
+#[test]
+fn a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it() {
+    let (mut sim, truck, kept) = after_an_empty_abort();
+    for value in ["aborted", "second"] {
+        sim.begin_on(&kept, &Truck { ..truck }.write_request(&sim, value), PRODUCE_VERSION);
+    }
+    sim.run_for(seconds(1));
+
+    assert_eq!(truck.bounds(&mut sim), [1, 1], "the aborted write is in the next transaction");
+}
+
+#[test]
+fn a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers() {
+    let (mut sim, first) = truck(Protocol::V1);
+    let [abandoned, standby] = [(); 2].map(|()| sim.open(sim.leader(first.log).unwrap()));
+    let (running, init) =
+        (Truck::new(&mut sim, "truck", Protocol::V1, first.scans), Truck::init_request("truck"));
+
+    sim.abandon(&abandoned, &init, 1, millis(10));
+    sim.run_for(seconds(1));
+    let granted = sim.request_on(&standby, &init, 1).unwrap();
+
+    assert_eq!(granted.producer_epoch, running.identity.epoch.to_wire() + 1);
 }
 
 #[test]

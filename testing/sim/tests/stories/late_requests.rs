@@ -1,6 +1,8 @@
 //! In transactions v1, a request that arrives late on a connection that its producer has given up
 //! does nothing to the next transaction. A producer that still uses such a connection goes on.
 
+mod abandoned;
+
 use std::time::Duration;
 
 use hawser_model::ProducerIdentity;
@@ -8,7 +10,7 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::kafka::ErrorCode::NetworkException;
 use hawser_protocol::kafka::messages::{
-    FindCoordinatorRequest, HeartbeatRequest, MetadataRequest, ProduceRequest,
+    EndTxnRequest, FindCoordinatorRequest, HeartbeatRequest, MetadataRequest, ProduceRequest,
     TxnOffsetCommitRequest,
 };
 use hawser_protocol::peer::transaction::Protocol;
@@ -144,17 +146,17 @@ fn a_client_that_never_repeats_an_end_commits_where_it_had_only_looked_its_group
 }
 
 #[test]
-fn a_new_coordinator_leaves_alone_the_connections_that_have_no_transactions() {
+fn a_new_coordinator_closes_no_connection_that_a_write_could_cross() {
     let (mut sim, truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
-    let consumer = sim.open(heir);
-    sim.request_on(&consumer, &MetadataRequest::default(), 6).unwrap();
+    let [producer, consumer] = [(); 2].map(|()| sim.open(heir));
     sim.request_on(&consumer, &HeartbeatRequest::default(), 3).unwrap();
-    sim.request_on(&consumer, &FindCoordinatorRequest::default(), 2).unwrap();
+    for connection in [&producer, &consumer] {
+        sim.request_on(connection, &MetadataRequest::default(), 6).unwrap();
+        sim.request_on(connection, &FindCoordinatorRequest::default(), 2).unwrap();
+    }
     lead_elsewhere(&mut sim, truck.log, |sim| {
-        // A connection that had been opened anew would be trusted.
-        let ended = sim.request_on(&consumer, &truck.end_request(Commit), KAFKAJS);
-        assert_eq!(ended.err(), Some(NetworkException));
+        assert!(sim.is_open(&producer) && sim.is_open(&consumer))
     });
 }
 
@@ -375,15 +377,18 @@ fn librdkafkas_late_copy_of_offsets_that_were_answered_is_kept_out() {
 
 #[test]
 fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator() {
-    end_late_at_the_next_coordinator(3);
+    end_late_at_the_next_coordinator(|sim, on, end| _ = sim.request_on(on, end, 3));
 }
 
 #[test]
 fn a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator() {
-    end_late_at_the_next_coordinator(KAFKAJS);
+    end_late_at_the_next_coordinator(|sim, on, end| {
+        sim.abandon(on, end, KAFKAJS, millis(10));
+        sim.run_for(seconds(1));
+    });
 }
 
-fn end_late_at_the_next_coordinator(version: i16) {
+fn end_late_at_the_next_coordinator(send: fn(&mut Sim, &Connection, &EndTxnRequest)) {
     let (mut sim, mut truck) = under_way();
     let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
     let (abandoned, late) = (connect_to(&mut sim, heir), truck.end_request(Commit));
@@ -391,7 +396,7 @@ fn end_late_at_the_next_coordinator(version: i16) {
     truck.begin(&mut sim);
     truck.write(&mut sim, "half of the second").unwrap();
 
-    lead_elsewhere(&mut sim, truck.log, |sim| _ = sim.request_on(&abandoned, &late, version));
+    lead_elsewhere(&mut sim, truck.log, |sim| send(sim, &abandoned, &late));
 
     assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
 }
@@ -556,16 +561,6 @@ fn late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone()
         assert_eq!(truck.bounds(&mut sim), [4, 4]);
         truck.begin(&mut sim);
     }
-}
-
-#[test]
-fn a_client_of_kafkajs_versions_that_is_not_kafkajs_can_retry_at_a_coordinator_that_has_returned() {
-    let mut client = Unnamed::new(1);
-    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
-    lead_elsewhere(&mut client.sim, offsets, |_| {});
-    client.control = connect(&mut client.sim, client.truck.log);
-
-    assert_eq!([73; 2].map(|it| client.send_offset(it)), [Err(NetworkException), Ok(())]);
 }
 
 #[test]

@@ -48,8 +48,9 @@ impl fmt::Debug for Author {
 
 #[derive(Clone, Copy, Debug)]
 enum Stage {
-    /// Waits for the leader to be confirmed, with the offset that the client sent.
-    Confirming(ReplicaId, i64),
+    /// Waits for the leader to be confirmed, with the offset that the client sent, and the log's end
+    /// at a time when the client still waited. No later record is deleted.
+    Confirming(ReplicaId, i64, Offset),
     /// Waits for the controller to commit this log start offset.
     Proposing(ReplicaId, Offset),
     /// Waits to propose it again.
@@ -70,7 +71,11 @@ pub fn handle(
         .flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name.0, it)));
     let deletions = Vec::from_iter(asked.map(|(topic, asked)| {
         let leader = leader(cx, rights, topic, asked.partition_index);
-        (topic.clone(), asked.partition_index, leader.map(|it| Stage::Confirming(it, asked.offset)))
+        (
+            topic.clone(),
+            asked.partition_index,
+            leader.map(|it| Stage::Confirming(it.replica_id, asked.offset, it.log.end())),
+        )
     }));
     let must_check =
         cx.view.config.security.authenticates && deletions.iter().any(|it| it.2.is_ok());
@@ -83,18 +88,18 @@ pub fn handle(
     request.confirm_leaders(cx)
 }
 
-fn leader(
-    cx: &Context,
+fn leader<'a>(
+    cx: &'a Context,
     rights: &Rights,
     topic: &StrBytes,
     index: i32,
-) -> Result<ReplicaId, ErrorCode> {
+) -> Result<Leading<'a>, ErrorCode> {
     let named = cx.view.find_for(rights, Delete, &TopicRef::Name(topic.clone()), index)?;
     named.check_open_to_clients()?;
     if !named.topic.settings.cleanup.delete {
         return Err(ErrorCode::PolicyViolation);
     }
-    Ok(cx.leading(named.partition)?.replica_id)
+    cx.leading(named.partition)
 }
 
 impl DeleteRecords {
@@ -117,12 +122,12 @@ impl DeleteRecords {
             return Progress::Respond(Response::HangUp);
         };
         for (topic, index, stage) in &mut self.deletions {
-            let Ok(Stage::Confirming(before, _)) = *stage else { continue };
+            let Ok(Stage::Confirming(before, ..)) = *stage else { continue };
             match leader(cx, &rights, topic, *index) {
                 Err(code) => *stage = Err(code),
                 Ok(_) if !is_up_to_date => *stage = Err(ErrorCode::RequestTimedOut),
                 // The topic may have been deleted and created again.
-                Ok(now) if now != before => *stage = Err(ErrorCode::NotLeaderOrFollower),
+                Ok(now) if now.replica_id != before => *stage = Err(ErrorCode::NotLeaderOrFollower),
                 Ok(_) => {}
             }
         }
@@ -131,7 +136,7 @@ impl DeleteRecords {
 
     fn confirm_leaders(self, cx: &mut Context) -> Progress<Self> {
         for (place, (_, _, stage)) in self.deletions.iter().enumerate() {
-            if let Ok(Stage::Confirming(replica_id, _)) = *stage {
+            if let Ok(Stage::Confirming(replica_id, ..)) = *stage {
                 cx.confirm_leader(place, replica_id);
             }
         }
@@ -159,8 +164,8 @@ fn advance(
     deadline: Instant,
 ) -> Result<Stage, ErrorCode> {
     let (replica_id, start) = match (stage, outcome) {
-        (Stage::Confirming(replica_id, before), Outcome::Confirmed(true)) => {
-            (replica_id, wanted_start(cx, replica_id, before)?)
+        (Stage::Confirming(replica_id, before, end), Outcome::Confirmed(true)) => {
+            (replica_id, wanted_start(cx, replica_id, before, end)?)
         }
         (Stage::Proposing(replica_id, start), _)
             if let Some(it) = cx.replicas().as_leading(replica_id) =>
@@ -180,10 +185,15 @@ fn advance(
     Ok(Stage::Proposing(replica_id, start))
 }
 
-fn wanted_start(cx: &mut Context, replica_id: ReplicaId, before: i64) -> Result<Offset, ErrorCode> {
+fn wanted_start(
+    cx: &mut Context,
+    replica_id: ReplicaId,
+    before: i64,
+    end: Offset,
+) -> Result<Offset, ErrorCode> {
     let leading = cx.replicas().as_leading(replica_id);
     let Leading { leader, log, .. } = leading.ok_or(ErrorCode::NotLeaderOrFollower)?;
-    let (asked, committed) = (Offset::from_wire(before), log.committed());
+    let (asked, committed) = (Offset::from_wire(before), log.committed().min(end));
     match asked {
         Some(offset) if offset <= committed => Ok(offset),
         _ if !leader.knows_high_watermark(log) => {

@@ -193,7 +193,8 @@ impl World {
         while self.now < end && !self.answers.contains_key(&id) {
             let via = self.brokers.values().rfind(|broker| broker.run.is_some())?.id;
             for controller in self.controller_ids() {
-                let ask = FromBroker::Ask { id, request: request.clone(), witness: None };
+                let ask =
+                    FromBroker::Ask { id, request: request.clone(), witness: None, as_of: None };
                 self.send(via, controller, Message::ToController(ask));
             }
             self.wait_for(millis(200), |world| world.answers.contains_key(&id));

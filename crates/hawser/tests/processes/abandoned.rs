@@ -1,0 +1,73 @@
+//! A change that its client has abandoned undoes no later one, whichever node has held it up.
+
+use std::io::Write;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, Node, PATIENCE, retry_for};
+use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use hawser_protocol::kafka::messages::{ApiVersionsRequest, IncrementalAlterConfigsRequest};
+use hawser_protocol::peer::admin::{Edit, Request, SettingsChange};
+
+use crate::client::Connection;
+use crate::shell::say;
+
+const TOPIC: i8 = 2;
+const BROKER: i8 = 4;
+
+fn connect(node: &Node) -> Result<Connection> {
+    let mut connection = Connection::to(node.kafka.as_ref().unwrap())?;
+    connection.call(&ApiVersionsRequest::default(), 2)?;
+    Ok(connection)
+}
+
+/// Sets one config of the topic, or of the cluster.
+fn change(kind: i8, value: &'static str) -> IncrementalAlterConfigsRequest {
+    let (name, config) =
+        if kind == TOPIC { ("scans", "retention.ms") } else { ("", "max.connections.per.ip") };
+    let config = AlterableConfig::default().with_name(config.into()).with_value(Some(value.into()));
+    let resource = AlterConfigsResource::default().with_resource_type(kind);
+    let resource = resource.with_resource_name(name.into()).with_configs(vec![config]);
+    IncrementalAlterConfigsRequest::default().with_resources(vec![resource])
+}
+
+fn make(connection: &mut Connection, change: &IncrementalAlterConfigsRequest) -> Result<()> {
+    retry_for(PATIENCE, || {
+        let result = connection.call(change, 1)?.responses.remove(0);
+        anyhow::ensure!(result.error_code == 0, "{result:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_paused_broker_makes_only_the_changes_that_somebody_waits_for() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    let (paused, mut kept) = (cluster.node(3), connect(cluster.node(2))?);
+    let (mut kafka, mut http) = (connect(paused)?, Connection::to(&paused.http)?);
+    let edits = vec![("max.connections.per.ip".to_owned(), Edit::Set("11111".to_owned()))];
+    let changes = vec![SettingsChange { edits, ..Default::default() }];
+    let body = serde_json::to_string(&Request::AlterSettings { changes, validate_only: false })?;
+
+    cluster.pause(3)?;
+    kafka.send(&change(TOPIC, "11111"), 1)?;
+    let head =
+        format!("POST /admin HTTP/1.1\r\nhost: {}\r\ncontent-type: application/json", paused.http);
+    write!(http.0, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+    drop((kafka, http));
+    for kind in [TOPIC, BROKER] {
+        make(&mut connect(cluster.node(1))?, &change(kind, "22222"))?;
+    }
+    cluster.resume(3)?;
+    say(&cluster, "status --wait 60s")?;
+    // It reaches the controller behind whatever that broker had in its sockets.
+    retry_for(PATIENCE, || paused.post("/admin", &serde_json::to_value(Request::Barrier)?))?;
+
+    for command in ["topic settings scans", "config list"] {
+        let told = say(&cluster, command)?;
+        assert!(told.contains("22222"), "{told}");
+    }
+    make(&mut kept, &change(TOPIC, "33333"))?;
+    cluster.finish()
+}

@@ -1,0 +1,156 @@
+//! A change that its client has abandoned undoes no later one. One whose client still waits is made.
+
+use hawser_model::Offset;
+use hawser_model::metadata::Topic;
+use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::kafka::messages::{DeleteGroupsRequest, DeleteTopicsRequest};
+use hawser_sim::clients::requests::{self, LIBRDKAFKA};
+use hawser_sim::story::Connection;
+
+use super::{KAFKAJS, Unnamed, connect, lead_elsewhere, under_way};
+use crate::groups::{GROUP, billing, commit_offset, commits_of_a_member, coordinate, fetch_offset};
+use crate::stage::*;
+use crate::transactions::result;
+
+fn commit_on(sim: &mut Sim, on: &Connection, read: PartitionId, at: i64) -> Result<(), ErrorCode> {
+    let request = requests::offset_commit(&GROUP, &sim.target(read), at);
+    result(sim.request_on(on, &request, 9)?.topics[0].partitions[0].error_code)
+}
+
+#[test]
+fn a_deletion_does_not_follow_a_later_change_of_its_topic_unless_its_client_waits() {
+    for is_held_up_by_its_broker in [false, true] {
+        let mut sim = Sim::with_brokers(4);
+        let scans = sim.create_partition([A, B, C]);
+        let deletion = DeleteTopicsRequest::default().with_timeout_ms(30_000);
+        let deletion = deletion.with_topic_names(vec![sim.target(scans).topic]);
+        let [abandoned, kept] = [D, A].map(|it| sim.open(it));
+        if is_held_up_by_its_broker {
+            cut_off(&mut sim, D);
+        }
+        sim.abandon(
+            &abandoned,
+            &deletion,
+            4,
+            seconds(if is_held_up_by_its_broker { 0 } else { 5 }),
+        );
+
+        configure(&mut sim, A, scans, "retention.ms", "-1");
+        sim.clear_all();
+        sim.run_for(seconds(10));
+
+        assert!(sim.cluster().topic(scans.topic).is_some(), "the abandoned deletion was made");
+        assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
+    }
+}
+
+#[test]
+fn a_deletion_of_records_takes_none_that_was_written_after_its_client_gave_up() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let deletion = requests::delete_records(&sim.target(scans), Offset::new(1));
+    let abandoned = sim.open(A);
+    sim.abandon(&abandoned, &deletion, 2, seconds(1));
+
+    sim.write(&truck.pack("later"));
+    sim.run_for(seconds(5));
+
+    assert_eq!(sim.start_offset(scans), 0);
+}
+
+#[test]
+fn a_commit_does_not_undo_a_transactions_offset() {
+    for is_ended_first in [false, true] {
+        let mut client = Unnamed::new(3);
+        let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+        let (coordinator, scans) = (client.sim.leader(offsets).unwrap(), client.truck.scans);
+        let late = requests::offset_commit(&GROUP, &client.sim.target(scans), 20);
+        let abandoned = client.sim.open(coordinator);
+        client.sim.abandon(&abandoned, &late, 9, seconds(1));
+
+        client.send_offset(50).unwrap();
+        client.sim.run_for(seconds(if is_ended_first { 0 } else { 2 }));
+        client.end(Commit);
+        client.sim.run_for(seconds(2));
+
+        assert_eq!(fetch_offset(&mut client.sim, coordinator, scans), Ok(50));
+    }
+}
+
+#[test]
+fn neither_a_commit_nor_a_deletion_of_its_group_undoes_the_other() {
+    for software in ["", LIBRDKAFKA] {
+        let (mut sim, scans, _, coordinator) = billing();
+        let [one, other] = [(); 2].map(|()| sim.open_as(coordinator, software));
+        let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+        commit_on(&mut sim, &one, scans, 10).unwrap();
+        sim.abandon(&one, &requests::offset_commit(&GROUP, &sim.target(scans), 20), 9, seconds(1));
+        sim.abandon(&other, &deletion, 2, seconds(3));
+
+        assert_eq!(sim.request(coordinator, &deletion, 2).unwrap().results[0].error_code, 0);
+        sim.run_for(seconds(2));
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(-1));
+
+        commit_offset(&mut sim, coordinator, scans, 50).unwrap();
+        sim.run_for(seconds(2));
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(50));
+    }
+}
+
+#[test]
+fn two_instances_that_overlap_both_move_their_offset_forward() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let instances = [(); 2].map(|()| sim.open(coordinator));
+    for (offset, instance) in (1..6).zip(instances.iter().cycle()) {
+        assert_eq!(commit_on(&mut sim, instance, scans, offset), Ok(()));
+    }
+}
+
+#[test]
+fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
+    let refused = Err(ErrorCode::CoordinatorLoadInProgress);
+    for (software, first) in [(LIBRDKAFKA, Ok(())), ("sarama", Ok(())), ("", refused)] {
+        let (mut sim, scans, _, coordinator) = billing();
+        let admin = sim.open_as(coordinator, software);
+        commit_offset(&mut sim, coordinator, scans, 100).unwrap();
+
+        assert_eq!([7; 2].map(|it| commit_on(&mut sim, &admin, scans, it)), [first, Ok(())]);
+        assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(7));
+    }
+}
+
+#[test]
+fn a_members_only_try_to_commit_is_taken_by_a_coordinator_that_has_returned() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let [first, second] = commits_of_a_member(&mut sim, coordinator, scans);
+    let kept = sim.open(coordinator);
+    sim.request_on(&kept, &first, 9).unwrap();
+    lead_elsewhere(&mut sim, offsets, |_| {});
+
+    sim.request_on(&kept, &second, 9).unwrap();
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
+}
+
+#[test]
+fn a_late_end_is_kept_out_although_its_client_has_kept_the_connection_open() {
+    let (mut sim, mut truck) = under_way();
+    let (kept, late, log) = (connect(&mut sim, truck.log), truck.end_request(Commit), truck.log);
+    sim.request_on(&kept, &truck.add_request(&sim), KAFKAJS).unwrap();
+    lead_elsewhere(&mut sim, log, |sim| {
+        truck.end(sim, Commit).unwrap();
+        truck.begin(sim);
+        truck.write(sim, "half of the second").unwrap();
+    });
+
+    assert_eq!(sim.request_on(&kept, &late, KAFKAJS).err(), Some(ErrorCode::NetworkException));
+}
+
+#[test]
+fn kafkajs_needs_only_one_try_to_send_its_offsets_at_a_coordinator_that_has_returned() {
+    let mut client = Unnamed::new(1);
+    let offsets = coordinate(&mut client.sim, Topic::GROUPS);
+    lead_elsewhere(&mut client.sim, offsets, |_| {});
+    client.control = connect(&mut client.sim, client.truck.log);
+
+    assert_eq!(client.send_offset(73), Ok(()));
+}
