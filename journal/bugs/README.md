@@ -12,6 +12,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
 - [Two disks that were mounted late forked the metadata](late-mounts-fork-the-metadata.md)
 - [Heartbeats that were read after a controller's restore let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
+- [A restore followed its source's later expiry, hung when it was repeated, and forgot its losses](restore-has-no-fixed-plan.md)
+- [Records left all disks for a copy of the store that only one broker had, and a purge there counted as done](uploads-go-to-one-brokers-store.md)
+- [A copy of a cluster deleted the original's objects](copy-of-a-cluster-deletes-objects.md)
+- [After a return to a backup, two topics shared a folder, and one deleted the other's objects](restore-deletes-another-topics-objects.md)
+- [Turning tiering off after a move deleted records that the disks were told to keep](tiering-off-after-a-move.md)
 - [Raising min ISR after a salvage let a released replica lead, with no loss accepted](raised-min-isr-hides-a-forgotten-isr.md)
 - [Records expired early if the controllers were restored from an older backup, and then from a newer one](second-restore-expires-records-early.md)
 - [A reversal did not list a transaction that the promotion had aborted](reversal-omits-an-aborted-transaction.md)
@@ -141,6 +146,12 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A producer whose archived state every replica had lost was believed](producer-without-a-trace-is-believed.md)
 - [A re-created topic took a later batch first](later-batch-passes-a-refused-one.md)
 - [A retry was stored twice if its producer had a new login](retry-under-a-new-login-is-stored-twice.md)
+- [A transaction that the store had whole was listed as in doubt, and still showed once it was aborted](uploaded-transaction-is-in-doubt.md)
+- [After an unclean election, turning tiering off and on set the earliest offset back](tiering-again-after-a-loss.md)
+- [`hawser restore NAME` silently took another cluster's topic of that name](restore-takes-a-namesake.md)
+- [A restore brought back deleted records or replaced configs, or refused a sound store](restore-misjudges-the-last-manifest.md)
+- [A restore past a damaged object showed half of a transaction](restore-past-damage-shows-half-a-transaction.md)
+- [A restore took a share that was away, or a folder that it could not read, for lost objects](absent-store-passes-for-lost-objects.md)
 - [A mirror committed an aborted transaction whose marker had been compacted away](copy-misses-a-purged-marker.md)
 - [Of five controllers, a salvage could race an election, and the metadata forked](salvage-races-an-election.md)
 - [After a promotion, records that were copied from a Hawser were kept for up to a second term of retention](retention-restarts-at-a-promotion.md)
@@ -261,6 +272,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [A commit of every offset read was refused whole during a revocation](commit-is-refused-whole-at-a-revocation.md)
+- [While the store was away, 16 waiting partitions starved a fetch's others](waiting-objects-starve-a-fetch.md)
+- [A killed upload left records in a folder store for good](staged-file-outlives-its-topic.md)
+- [With uploads paused, `retention.bytes` deleted nothing after a change of leader](paused-uploads-stop-retention-by-size.md)
+- [A tiered partition uploaded and expired nothing if every node had forgotten its log start offset](lost-log-start-stops-uploads.md)
+- [One lost upload made a partition's history unreadable, or stopped other topics' uploads](lost-upload-hides-earlier-objects.md)
 - [A refused broker with a hung disk had the active controller replaced every two seconds](refused-broker-unseats-controllers.md)
 - [After the cluster time went back, one object stopped a tiered partition's expiry](tiered-seeds-after-lost-metadata.md)
 - [Busy cores slow a move](busy-cores-slow-a-move.md)

@@ -15,12 +15,13 @@ mod proposals;
 mod purges;
 mod reads;
 mod store;
+mod sweeps;
 mod turns;
 mod uploads;
 
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, Topic, TopicFolder, Uploaded};
+use hawser_model::metadata::{Partition, Tiered, Topic, TopicFolder, Uploaded};
 use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::peer::admin::UploadLag;
 use hawser_storage::ReadError;
@@ -32,6 +33,7 @@ use self::proposals::Proposals;
 use self::purges::Purges;
 use self::reads::Reads;
 use self::store::Store;
+use self::sweeps::Sweep;
 use self::turns::Turns;
 use self::uploads::Upload;
 use crate::disks::{Disks, Query};
@@ -47,6 +49,7 @@ pub struct Tier {
     reads: Reads,
     uploads: Turns<Upload>,
     expiries: Turns<Expiry>,
+    sweeps: Turns<Sweep>,
     proposals: Proposals,
     purges: Purges,
     lag: LagSurvey,
@@ -77,6 +80,8 @@ struct Led<'a> {
     topic: &'a Topic,
     partition: &'a Partition,
     folder: TopicFolder,
+    /// Whether the feature level has [`Tiered::expired_end`].
+    tracks_expiry: bool,
 }
 
 impl<'a> Led<'a> {
@@ -85,7 +90,13 @@ impl<'a> Led<'a> {
         let epoch = hosted.replica.log.tier().and(hosted.replica.leader())?.epoch();
         let partition = view.cluster.partition(id).filter(|it| it.epoch == epoch)?;
         let (topic, folder) = (view.cluster.topic(id.topic)?, view.cluster.folder_of(id.topic)?);
-        Some(Self { id, replica_id, topic, partition, folder })
+        let tracks_expiry = view.cluster.feature_level() >= Tiered::LEVEL;
+        Some(Self { id, replica_id, topic, partition, folder, tracks_expiry })
+    }
+
+    /// What the metadata can have of this [`Tiered::expired_end`].
+    fn recorded(self, expired_end: Offset) -> Offset {
+        if self.tracks_expiry { expired_end } else { Offset::ZERO }
     }
 
     fn uploaded(self) -> Option<&'a Uploaded> {
@@ -99,6 +110,7 @@ impl Tier {
         let led = hosted.and_then(|it| Led::by(env.view, it));
         self.uploads.follow(env, replica_id, led);
         self.expiries.follow(env, replica_id, led);
+        self.sweeps.follow(env, replica_id, led);
     }
 
     pub fn wake_upload(&mut self, replica_id: ReplicaId) {
@@ -108,7 +120,7 @@ impl Tier {
     /// The records before this offset are past the local retention.
     pub fn expire_locally(&mut self, view: &View, hosted: &mut Hosted, before: Offset) {
         hosted.replica.log.expire_locally(before);
-        self.spare(view, hosted, before);
+        self.spare(view, hosted, before, before);
         self.uploads.wake(hosted.replica.id);
         self.expiries.wake(hosted.replica.id);
     }
@@ -117,17 +129,18 @@ impl Tier {
     pub fn spare_gaps(&mut self, view: &View, hosted: &Hosted) {
         let end = Led::by(view, hosted).and_then(Led::uploaded).map(|it| it.end);
         if let Some(gap) = hosted.replica.log.gaps().iter().rfind(|it| Some(it.start) < end) {
-            self.spare(view, hosted, gap.end);
+            self.spare(view, hosted, gap.end, Offset::ZERO);
         }
     }
 
     /// A leader proposes to raise the local start to this offset, as far as that is uploaded.
-    fn spare(&mut self, view: &View, hosted: &Hosted, before: Offset) {
+    fn spare(&mut self, view: &View, hosted: &Hosted, before: Offset, expired_end: Offset) {
         if let Some(led) = Led::by(view, hosted)
             && let Some(tiered) = &led.partition.tiered
-            && tiered.local_start < before.min(tiered.uploaded.end)
+            && (tiered.local_start < before.min(tiered.uploaded.end)
+                || tiered.expired_end < led.recorded(expired_end).min(tiered.uploaded.end))
         {
-            self.proposals.advance(led, &tiered.uploaded, before.min(tiered.uploaded.end));
+            self.proposals.advance(led, &tiered.uploaded, before, expired_end);
         }
     }
 
@@ -171,6 +184,7 @@ impl Tier {
         match task {
             TierTask::Upload(turn) => self.uploads.resume(work, turn, outcome),
             TierTask::Expire(turn) => self.expiries.resume(work, turn, outcome),
+            TierTask::Sweep(turn) => self.sweeps.resume(work, turn, outcome),
             TierTask::Proposed => proposals.finish(),
             TierTask::Purged => self.purges.finish(env.view, proposals, outcome),
         }
@@ -182,11 +196,12 @@ impl Tier {
         let work = &mut Work { env, parts, store, proposals };
         self.uploads.settle(work);
         self.expiries.settle(work);
+        self.sweeps.settle(work);
         proposals.send(env);
     }
 
     pub fn is_settled(&self) -> bool {
-        self.uploads.is_settled() && self.expiries.is_settled()
+        self.uploads.is_settled() && self.expiries.is_settled() && self.sweeps.is_settled()
     }
 
     pub fn tick(&mut self, env: &mut Env, replicas: &Replicas, disks: &Disks) {

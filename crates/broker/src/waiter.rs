@@ -125,6 +125,7 @@ pub enum ReplicaTask {
 pub enum TierTask {
     Upload(Turn),
     Expire(Turn),
+    Sweep(Turn),
     Proposed,
     Purged,
 }

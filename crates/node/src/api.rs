@@ -47,7 +47,12 @@ pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
 pub const NEW_MIRROR: &str = "/mirrors";
 /// GET from a broker: a [`StoredTopic`] for each topic in its object store.
 pub const STORED_TOPICS: &str = "/api/stored-topics";
-/// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and its objects' end.
+/// GET from a broker: each [`Restore`] that has begun, and has not been ended.
+pub const RESTORES: &str = "/api/restores";
+/// GET from a broker: the `Loss` by which a restore gets past an [`Obstacle`], unless that can be read.
+pub const RESTORE_LOSS: &str = "/api/restore-loss/{mirror}/{partition}/{offset}";
+/// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and the damaged manifests that
+/// may know more, with their keys.
 pub const STORED_HISTORIES: &str = "/api/stored-histories/{cluster}/{topic}/{partition}";
 /// GET from a broker: [`CheckedObjects`] for the partition's first objects that end after the offset, if any.
 pub const CHECKED_OBJECTS: &str = "/api/checked-objects/{topic}/{partition}/{offset}";
@@ -93,7 +98,44 @@ pub struct StoredHistory {
     pub topic: String,
     pub partitions: u32,
     pub configs: BTreeMap<String, String>,
+    /// Those of the partition's other manifests.
+    pub other_configs: Vec<BTreeMap<String, String>>,
     pub greatest_time: Option<hawser_model::Timestamp>,
+    /// Its transactions in doubt, if any.
+    pub in_doubt: Option<hawser_model::metadata::Loss>,
+    /// The producer and the first offset of each committed transaction whose end was not uploaded.
+    pub unended: Vec<(hawser_model::ProducerId, Offset)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restore {
+    /// It has the plan.
+    pub mirror: hawser_model::metadata::Mirror,
+    pub source_id: hawser_model::metadata::SourceTopicId,
+    pub topic: String,
+    pub configs: BTreeMap<String, String>,
+}
+
+/// Where a restore cannot read on. A mirror's troubles carry it as text.
+#[derive(Clone, Copy, Debug)]
+pub struct Obstacle {
+    pub partition: u32,
+    pub offset: Offset,
+}
+
+impl Obstacle {
+    pub fn within(trouble: &str) -> Option<Self> {
+        let (offset, rest) =
+            trouble.split_once("cannot read offset ")?.1.split_once(" of partition ")?;
+        let partition = rest.split(':').next()?.parse().ok()?;
+        Some(Self { partition, offset: Offset::new(offset.parse().ok()?) })
+    }
+}
+
+impl std::fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "cannot read offset {} of partition {}", self.offset, self.partition)
+    }
 }
 
 /// A topic that has objects.

@@ -135,7 +135,7 @@ impl<'a> Node<'a> {
         let metrics = Arc::new(Metrics::default());
         let listeners = Listener::all(config, &metrics)?;
         let owner = Owner { cluster: config.cluster.clone(), node: config.id };
-        let folders = Folders::new(config);
+        let (folders, boot) = (Folders::new(config), Nonce::new(rand::random()));
         let store = || {
             ControllerStore::new(config, owner.clone(), Arc::clone(&folders), roles.broker.clone())
         };
@@ -150,11 +150,11 @@ impl<'a> Node<'a> {
         let to_ask = roles.broker.is_none().then(|| Arc::clone(&peers));
         Ok(Self {
             config,
-            tiering: Tiering::start(config, Arc::clone(&metrics))?,
+            tiering: Tiering::start(config, boot, Arc::clone(&metrics))?,
             store: roles.controller.is_some().then(store),
             owner,
             folders,
-            boot: Nonce::new(rand::random()),
+            boot,
             authenticator: Authenticator::start(
                 config,
                 to_ask,

@@ -6,22 +6,29 @@
 //! reached keeps no node from starting.
 
 mod bucket;
+mod folder;
+mod receipts;
 mod roll;
+mod signer;
 
-use std::sync::{Arc, Once};
-use std::time::Instant;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hawser_model::metadata::{Cluster, TopicFolder};
-use hawser_model::{Map, Nonce, Offset};
+use hawser_model::{Map, Nonce};
 use hawser_tiering::{
-    Command, Failure, History, Job, Limits, Output, Reply, Request, Response, StoreError,
+    Command, Failure, Job, Limits, Output, Reply, Request, Response, StoreError, object_key,
+    topic_folder,
 };
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use self::bucket::Bucket;
+use self::roll::Roll;
+use self::signer::Signer;
 use crate::config::{Config, Role, TieringSettings};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -29,6 +36,11 @@ use crate::threads;
 
 /// Receiving takes a core for each 1.5 GB/s. On the operations' thread it would hold up every read.
 const MOST_REQUEST_THREADS: usize = 4;
+/// The other brokers get this long to renew their signs after one has started.
+const WAIT_FOR_SIGNS: Duration = Duration::from_secs(5);
+const LOOK_FOR_SIGNS_EVERY: Duration = Duration::from_millis(200);
+/// Earlier uploads are looked for in this many partitions of each of this many topics, on the broker's thread.
+const SAMPLED: usize = 32;
 
 type Recipient = Box<dyn FnOnce(Result<Reply, Failure>) + Send>;
 
@@ -45,22 +57,78 @@ struct Running {
     inputs: Mailbox<Input>,
     bucket: Arc<Bucket>,
     thread: Handle,
-    signer: roll::Signer,
-    signing: Once,
+    boot: Nonce,
+    /// The checksum of `tiering.url`.
+    url: u64,
+    roll: watch::Sender<Option<Roll>>,
+    /// The index in the metadata log as of which `roll` is.
+    learned: AtomicU64,
+}
+
+impl Running {
+    /// See [`roll`].
+    async fn call_roll(&self, deletes: bool) -> Result<(), Failure> {
+        loop {
+            let roll = self.roll.borrow().clone();
+            let roll = roll.ok_or(Failure::Unavailable("this broker has not registered".into()))?;
+            let signs = roll.call(&self.bucket).await?;
+            let verdict = match deletes {
+                true => roll.ensure_owner(&signs),
+                false => roll.ensure_shared(&signs, self.url),
+            };
+            if verdict.is_ok() || roll.since.elapsed() > WAIT_FOR_SIGNS {
+                return verdict;
+            }
+            tokio::time::sleep(LOOK_FOR_SIGNS_EVERY).await;
+        }
+    }
+
+    /// All brokers may have been given a wrong store together.
+    async fn ensure_has_any(&self, folders: &[TopicFolder]) -> Result<(), Failure> {
+        let Some(&first) = folders.first() else { return Ok(()) };
+        let found = self.bucket.folders(format!("{}/", first.cluster)).await?;
+        if folders.iter().any(|&it| found.contains(&topic_folder(it))) {
+            return Ok(());
+        }
+        Err(Failure::Unavailable(format!(
+            "it lacks this cluster's earlier uploads, such as {}. See that `tiering.url` is right, \
+             and that it is mounted. If they are lost, give them up with DeleteRecords",
+            topic_folder(first)
+        )))
+    }
+}
+
+/// Some of the folders that have retained records.
+fn used_folders(cluster: &Cluster) -> Vec<TopicFolder> {
+    let topics = cluster.topics().filter(|it| it.is_tiered()).take(SAMPLED).filter(|topic| {
+        let mut partitions = topic.partitions.iter().take(SAMPLED);
+        partitions.any(|it| it.tiered.as_ref().is_some_and(|to| to.uploaded.end > it.start.offset))
+    });
+    topics.filter_map(|it| cluster.folder_of(it.id)).collect()
 }
 
 impl Tiering {
-    pub fn start(config: &Config, metrics: Arc<Metrics>) -> Result<Self> {
-        let (settings, boot) = (&config.tiering, Nonce::new(rand::random()));
+    pub fn start(config: &Config, boot: Nonce, metrics: Arc<Metrics>) -> Result<Self> {
+        let settings = &config.tiering;
         let location = settings.location()?.filter(|_| config.has_role(Role::Broker));
         let Some(location) = location else { return Ok(Self(None)) };
         let limits = Limits { cache_bytes: settings.cache_bytes, ..Limits::default() };
         let (inputs, runtime) =
             (Mailbox::new(), threads::shared_event_loop("object-store", MOST_REQUEST_THREADS)?);
         let (bucket, thread) = (Arc::new(Bucket::new(location)), runtime.handle().clone());
-        let (signer, signing) = (roll::Signer::of(config), Once::new());
-        let running =
-            Running { inputs: inputs.clone(), bucket: bucket.clone(), thread, signer, signing };
+        let (signer, (roll, rolls)) =
+            (Signer::new(config, boot, bucket.clone()), watch::channel(None));
+        let (url, learned) = (signer.url(), AtomicU64::default());
+        thread.spawn(signer.run(rolls));
+        let running = Running {
+            inputs: inputs.clone(),
+            bucket: bucket.clone(),
+            thread,
+            boot,
+            url,
+            roll,
+            learned,
+        };
         std::thread::Builder::new().name("tiering".to_owned()).spawn(move || {
             runtime.block_on(serve(
                 hawser_tiering::Tiering::new(limits, boot),
@@ -72,33 +140,57 @@ impl Tiering {
         Ok(Self(Some(running.into())))
     }
 
-    /// Costs nothing once it has been given the cluster's id.
+    /// Costs nothing unless the metadata has changed.
     pub fn learn(&self, cluster: &Cluster) {
-        if let Some((it, id)) = self.0.as_ref().zip(cluster.metadata_log_id()) {
-            it.signing
-                .call_once(|| drop(it.thread.spawn(it.signer.clone().sign(it.bucket.clone(), id))));
+        let index = cluster.position.index;
+        if let Some(it) = &self.0
+            && it.learned.swap(index, Ordering::Relaxed) != index
+        {
+            let new = Roll::of(cluster, it.boot);
+            if it.roll.borrow().as_ref().map(|it| &it.members) != new.as_ref().map(|it| &it.members)
+            {
+                it.roll.send_replace(new);
+            }
         }
     }
 
-    /// Carries out a command of the broker's.
+    /// Carries out a command of the broker's. One that changes the store counts only between two roll calls,
+    /// since a share may be unmounted meanwhile.
     pub fn carry_out(&self, cluster: &Cluster, command: Command, then: Recipient) {
-        // A base that has expired may be gone, so it does not tell which store this is.
-        let (running, write) = match (&self.0, &command) {
-            (Some(running), Command::Write(it))
-                if it.base.is_none_or(|base| base.end <= it.start) =>
-            {
-                (running, it)
+        let Some(running) = self.0.clone() else { return self.submit(command, then) };
+        // Other commands find out by themselves whether the store has their history.
+        let (deletes, folders) = match &command {
+            Command::Write(it) if it.base.is_none_or(|base| base.end <= it.start) => {
+                (false, used_folders(cluster))
             }
+            Command::Write(_) => (false, Vec::new()),
+            Command::Purge { .. } => (true, used_folders(cluster)),
+            Command::Sweep { .. } => (true, Vec::new()),
             _ => return self.submit(command, then),
         };
-        let (signs, id) = (roll::Signs::of(cluster, write.base), write.folder.cluster);
-        let (bucket, tiering) = (running.bucket.clone(), self.clone());
+        let (thread, tiering) = (running.thread.clone(), self.clone());
         let checked = async move {
-            signs.check(&bucket, id).await?;
+            running.call_roll(deletes).await?;
+            running.ensure_has_any(&folders).await?;
             let reply = tiering.ask(command).await?;
-            signs.check(&bucket, id).await.map(|()| reply)
+            running.call_roll(false).await?;
+            // It may also have come back since the write.
+            if let Reply::Written(it) = &reply {
+                running
+                    .bucket
+                    .call(Request::Get { key: object_key(it.manifest), range: 0..1 })
+                    .await?;
+            }
+            Ok(reply)
         };
-        running.thread.spawn(async { then(checked.await) });
+        thread.spawn(async { then(checked.await) });
+    }
+
+    /// What this broker's store lacks is lost only if that is the store which the cluster shares.
+    pub async fn ensure_shared(&self) -> Result<(), Failure> {
+        let Some(running) = self.0.clone() else { return Ok(()) };
+        let call = running.thread.clone().spawn(async move { running.call_roll(false).await });
+        call.await.expect("the store's threads never end")
     }
 
     fn submit(&self, command: Command, then: Recipient) {
@@ -112,19 +204,6 @@ impl Tiering {
         let (sender, reply) = oneshot::channel();
         self.submit(command, Box::new(|result| _ = sender.send(result)));
         reply.await.expect("every command is answered")
-    }
-
-    /// With how far any object reaches by its name.
-    pub async fn histories(
-        &self,
-        folder: TopicFolder,
-        partition: u32,
-    ) -> Result<(Vec<History>, Offset), Failure> {
-        let reply = self.ask(Command::Histories { folder, partition }).await?;
-        let Reply::Histories { histories, named_end } = reply else {
-            unreachable!("each command has its own reply")
-        };
-        Ok((histories, named_end))
     }
 }
 

@@ -362,6 +362,8 @@ pub enum Completion {
     Expired {
         replica_id: ReplicaId,
         before: Offset,
+        /// Those before this offset have expired by size alone, and so has all that came before them.
+        surplus_end: Offset,
         retention: Retention,
         leader_gaps: LeaderGaps,
     },

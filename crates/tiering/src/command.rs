@@ -9,12 +9,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_format::FeatureLevel;
-use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction, Unended, Uploaded};
+use hawser_model::metadata::{Loss, ManifestName, TopicFolder, TornTransaction, Uploaded};
 use hawser_model::{LeaderEpoch, LogPosition, Offset, ProducerId, Timestamp};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::checksum::long_checksum;
 use hawser_storage::{TimeMatch, TimeQuery};
+
+/// What a manifest has for the times of a lost object, which may be any.
+pub const UNKNOWN_TIME: Timestamp = Timestamp::new(i64::MAX);
 
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -54,8 +57,19 @@ pub enum Command {
         folder: TopicFolder,
         partition: u32,
     },
+    /// Lists the transactions that a restore of this manifest must leave out.
     Withheld {
         manifest: ManifestName,
+    },
+    /// Finds how far beyond `start` a later manifest has had this one's objects deleted.
+    Swept {
+        manifest: ManifestName,
+        start: Offset,
+    },
+    /// Finds what a restore must give up to get past the offset `at`, if anything.
+    Loss {
+        manifest: ManifestName,
+        at: Offset,
     },
     /// Deletes all in the folder of a topic that was deleted, or whose tiering was turned off.
     Purge {
@@ -77,6 +91,9 @@ pub struct Write {
     pub folder: TopicFolder,
     pub partition: u32,
     pub base: Option<ManifestName>,
+    /// What the metadata says of the base, if an earlier attempt has missed that. If it is still lost, the new
+    /// manifest is made from the one before, and lists the lost offsets under the base's name.
+    pub lost_base: Option<Uploaded>,
     /// The committed log start offset. It may lie within a batch, or beyond the end of `base`.
     pub start: Offset,
     pub object: Option<NewObject>,
@@ -97,6 +114,8 @@ pub struct Withheld {
 pub struct History {
     pub uploaded: Uploaded,
     pub topic: TopicDescription,
+    /// Those of the partition's other manifests.
+    pub other_configs: Vec<BTreeMap<String, String>>,
     pub greatest_time: Option<Timestamp>,
 }
 
@@ -180,14 +199,16 @@ pub enum Reply {
         end: Offset,
     },
     Listed(Vec<ObjectSummary>),
-    /// `named_end` is how far any object reaches by its name, whether or not it is intact.
+    /// `unreadable` are the damaged manifests that may know more than any of the histories.
     Histories {
         histories: Vec<History>,
-        named_end: Offset,
+        unreadable: Vec<ManifestName>,
     },
-    Withheld(Withheld, Vec<Unended>),
+    Withheld(Withheld),
+    Swept(Offset),
+    Loss(Option<Loss>),
     Verified {
-        object: ObjectSummary,
+        end: Offset,
         damage: Option<String>,
     },
     Topics(Vec<FolderSummary>),

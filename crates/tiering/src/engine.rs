@@ -8,10 +8,10 @@ use futures::executor::LocalPool;
 use hawser_model::Nonce;
 
 use crate::command::{Command, Failure, Reply};
-use crate::objects::{Limits, Objects};
+use crate::objects::{Limits, Objects, histories, listing};
 use crate::read_ahead::{ReadAhead, spawn};
 use crate::store::{Call, Request, Response, StoreError};
-use crate::{histories, listing, read, search, verify, write};
+use crate::{losses, read, search, unended, write};
 
 /// Pairs a command with its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,16 +113,21 @@ async fn execute(
             search::oldest(objects, manifest, from, most as usize).await.map(Reply::Listed)
         }
         Command::Histories { folder, partition } => {
-            histories::find(objects, folder, partition).await
+            let (histories, unreadable) = histories::find(objects, folder, partition).await?;
+            Ok(Reply::Histories { histories, unreadable })
         }
         Command::Withheld { manifest } => {
             let head = objects.root(manifest).await;
-            head.map(|it| Reply::Withheld(it.withheld.clone(), it.unended.clone()))
+            head.map(|it| Reply::Withheld(unended::withheld(&it)))
         }
+        Command::Swept { manifest, start } => {
+            losses::swept_end(objects, manifest, start).await.map(Reply::Swept)
+        }
+        Command::Loss { manifest, at } => losses::at(objects, manifest, at).await.map(Reply::Loss),
         Command::Sweep { manifest } => {
             listing::sweep(objects, manifest).await.map(|()| Reply::Done)
         }
-        Command::Verify { manifest, at } => verify::verify_at(objects, manifest, at).await,
+        Command::Verify { manifest, at } => losses::verify_at(objects, manifest, at).await,
         Command::Topics => listing::topics(objects).await.map(Reply::Topics),
         Command::Purge { folder } => listing::purge(objects, folder).await.map(|()| Reply::Done),
     }

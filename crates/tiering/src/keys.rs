@@ -14,6 +14,23 @@ pub fn topic_folder(TopicFolder { cluster, topic, generation }: TopicFolder) -> 
     format!("{cluster}/{topic}-{generation}/")
 }
 
+/// Others may keep their own folders beside those of clusters.
+pub fn is_cluster_folder(folder: &str) -> bool {
+    let id = u64::from_str_radix(folder.trim_end_matches('/'), 16);
+    id.is_ok_and(|it| format!("{}/", MetadataLogId::new(it)) == folder)
+}
+
+/// Where a cluster's brokers show that they share the store.
+pub fn signs_folder(cluster: MetadataLogId) -> String {
+    format!("brokers/{cluster}/")
+}
+
+/// An empty object, which says that the cluster has been started from copies or backups of its disks. Its
+/// partitions' folders may then hold several histories.
+pub fn fork_mark(cluster: MetadataLogId) -> String {
+    signs_folder(cluster) + "forked"
+}
+
 pub fn partition_folder(folder: TopicFolder, partition: u32) -> String {
     format!("{}{partition}/", topic_folder(folder))
 }
@@ -26,6 +43,11 @@ pub fn object_key(name: ManifestName) -> String {
 
 pub fn spare_key(name: ManifestName) -> String {
     object_key(name) + SPARE_SUFFIX
+}
+
+/// The key under which a folder store stages a write is the object's, with `#` and a number. A crash leaves it.
+pub fn unstaged(key: &str) -> &str {
+    key.rsplit_once('#').filter(|(_, it)| it.parse::<u64>().is_ok()).map_or(key, |(key, _)| key)
 }
 
 /// Takes either key. `None` for one that Hawser did not make.

@@ -14,10 +14,10 @@
 
 mod cache;
 mod command;
+mod condition;
 mod engine;
-mod histories;
 mod keys;
-mod listing;
+mod losses;
 mod manifest;
 mod object;
 mod objects;
@@ -27,13 +27,12 @@ mod read_ahead;
 mod search;
 mod store;
 mod unended;
-mod verify;
 mod write;
 
 pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
-pub use command::{FolderSummary, History, TopicDescription, Withheld, Write};
+pub use command::{FolderSummary, History, TopicDescription, UNKNOWN_TIME, Withheld, Write};
 pub use engine::{Job, Output, Tiering};
-pub use keys::{object_key, topic_folder};
+pub use keys::{fork_mark, object_key, signs_folder, topic_folder};
 pub use object::{Head, reseal};
 pub use objects::Limits;
 pub use store::{Call, MemoryStore, Request, Response, StoreError};

@@ -17,6 +17,8 @@ use hawser_model::{LeaderEpoch, Offset, Timestamp};
 
 use crate::command::ObjectSummary;
 
+const LOST_HEIGHT: u8 = u8::MAX - 1;
+
 /// What is known of a run of objects without reading them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
@@ -58,6 +60,12 @@ impl Entry {
         Self { summary, height: 0, start, head_bytes, checksum }
     }
 
+    /// A run of lost objects, of which only the last one's name is known. It is higher than any entry in that
+    /// object's head, so they can all be read once they have been put back.
+    pub fn of_lost(name: ManifestName, summary: Summary) -> Self {
+        Self { height: LOST_HEIGHT, ..Self::of_object(name, summary) }
+    }
+
     /// The name of the run's last object, given any other name in its partition.
     pub fn name(&self, sibling: ManifestName) -> ManifestName {
         let Self { start, head_bytes, checksum, .. } = *self;
@@ -68,6 +76,7 @@ impl Entry {
 /// Replaces each full run at the end by one entry. All must be from the last object's manifest.
 pub fn carry(entries: &mut Vec<Entry>, fanout: usize) {
     while let Some(first) = entries.len().checked_sub(fanout)
+        && entries[first].height < LOST_HEIGHT
         && entries[first..].iter().all(|it| it.height == entries[first].height)
     {
         let joined = entries.drain(first..).reduce(|Entry { summary: earlier, .. }, mut entry| {

@@ -10,12 +10,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hawser_format::{FeatureLevel, Format, Reader};
-use hawser_model::metadata::{ManifestName, TopicFolder, Unended};
+use hawser_model::metadata::{ManifestName, TopicFolder, Unended, Uploaded};
 use hawser_model::{LeaderEpoch, Nonce, Offset, Timestamp};
 use hawser_protocol::batch::Batch;
 use hawser_storage::checksum::long_checksum;
 
-use crate::command::{Aborted, Failure, TopicDescription, Withheld};
+use crate::command::{Aborted, Failure, TopicDescription, UNKNOWN_TIME, Withheld};
 use crate::keys::object_key;
 use crate::manifest::{Entry, Summary};
 
@@ -115,7 +115,23 @@ impl Head {
     }
 
     pub(crate) fn greatest_time(&self) -> Option<Timestamp> {
-        self.runs().filter(|it| !it.bytes.is_empty()).map(|it| it.greatest_time).max()
+        let times = self.runs().filter(|it| !it.bytes.is_empty()).map(|it| it.greatest_time);
+        // That of a lost object is not known.
+        times.filter(|&it| it < UNKNOWN_TIME).max()
+    }
+
+    pub(crate) fn uploaded(&self, manifest: ManifestName) -> Uploaded {
+        let start = self.start;
+        Uploaded {
+            manifest,
+            start: start.offset,
+            end: manifest.end,
+            bytes: self.own.bytes.end.saturating_sub(start.expired_bytes),
+            first_epoch: start.epoch,
+            last_epoch: self.own.last_epoch,
+            unended: self.unended.clone(),
+            description: self.topic.checksum_with(&self.withheld),
+        }
     }
 
     fn is_in_order(&self) -> bool {

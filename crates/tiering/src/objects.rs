@@ -1,23 +1,26 @@
 //! What all operations share: fetching heads and blocks, and walking a manifest.
 
-use std::cell::Cell;
-use std::ops::Range;
+pub mod histories;
+pub mod listing;
+
+use std::cell::{Cell, RefCell};
+use std::num::NonZeroUsize;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use hawser_model::metadata::ManifestName;
 use hawser_model::{Nonce, Offset};
 use hawser_protocol::batch::Batch;
+use lru::LruCache;
 
 use crate::cache::{Cache, Key};
 use crate::command::Failure;
-use crate::keys::{object_key, spare_key};
+use crate::condition::{MISSING, damage_in, fetch_block, fetch_head, unless_lost};
 use crate::manifest::{Entry, Summary};
 use crate::object::{Block, Head, Start, corrupt};
 use crate::port::Port;
-use crate::store::{Request, Response, StoreError};
+use crate::store::StoreError;
 
-const MISSING: &str = "is missing";
+const MOST_STAND_INS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -40,6 +43,21 @@ pub struct Objects {
     pub port: Rc<Port>,
     pub cache: Cache,
     pub attempt: Cell<(Nonce, u64)>,
+    /// For each head that is lost, the newest manifest before it.
+    stand_ins: RefCell<LruCache<ManifestName, ManifestName>>,
+}
+
+/// Where a walk through a manifest ends.
+pub enum Found {
+    Object(Entry),
+    /// Both copies of this head are lost, and the walk needs what only it lists. `run` describes the objects that
+    /// end with it, unless it is the manifest's own.
+    LostHead {
+        name: ManifestName,
+        why: String,
+        run: Option<Summary>,
+    },
+    Nothing,
 }
 
 impl From<StoreError> for Failure {
@@ -51,36 +69,6 @@ impl From<StoreError> for Failure {
 /// Tells the loss of the head that a command names from that of any other.
 pub fn blame_root(failure: Failure, root: ManifestName) -> Failure {
     if failure == corrupt(root, MISSING) { Failure::NoManifest } else { failure }
-}
-
-pub async fn fetch(port: &Port, name: ManifestName, range: Range<u64>) -> Result<Bytes, Failure> {
-    fetch_key(port, object_key(name), range).await
-}
-
-pub async fn fetch_key(port: &Port, key: String, range: Range<u64>) -> Result<Bytes, Failure> {
-    let size = range.end - range.start;
-    match port.call(Request::Get { key: key.clone(), range }).await {
-        Ok(Response::Bytes(bytes)) if bytes.len() as u64 == size => Ok(bytes),
-        Ok(_) => Err(Failure::about(&key, "is cut short")),
-        Err(StoreError::NotFound) => Err(Failure::about(&key, MISSING)),
-        Err(error) => Err(error.into()),
-    }
-}
-
-/// A head leads to other objects, so the loss of its object must not take it too.
-pub async fn fetch_head(port: Rc<Port>, name: ManifestName) -> Result<Head, Failure> {
-    match fetch_head_at(&port, name, object_key(name)).await {
-        Err(damage @ Failure::Corrupt(_)) => {
-            let spare = fetch_head_at(&port, name, spare_key(name)).await;
-            spare.map_err(|it| if matches!(it, Failure::Corrupt(_)) { damage } else { it })
-        }
-        outcome => outcome,
-    }
-}
-
-pub async fn fetch_head_at(port: &Port, name: ManifestName, key: String) -> Result<Head, Failure> {
-    let bytes = fetch_key(port, key.clone(), 0..name.head_bytes.into()).await?;
-    Head::decode(name, &bytes).map_err(|what| Failure::about(&key, what))
 }
 
 /// About the memory that a decoded head takes.
@@ -96,6 +84,7 @@ impl Objects {
             port: Rc::new(Port::new(limits.cache_bytes as u64 / 2)),
             cache: Cache::new(limits.cache_bytes),
             attempt: Cell::new((boot, 0)),
+            stand_ins: LruCache::new(MOST_STAND_INS).into(),
         }
     }
 
@@ -112,38 +101,76 @@ impl Objects {
 
     pub async fn block(&self, name: ManifestName, it: &Block) -> Result<Rc<Vec<Batch>>, Failure> {
         let (port, block) = (self.port.clone(), it.clone());
-        let load =
-            async move { block.decode(name, &fetch(&port, name, block.extent(name)).await?) };
+        let load = async move { fetch_block(&port, name, &block).await };
         self.cache.get(Key::Block(name, it.end), it.memory_bytes(), load).await
     }
 
+    /// Asks the store, and not the cache.
+    pub async fn has_lost_head(&self, name: ManifestName) -> Result<bool, Failure> {
+        Ok(unless_lost(fetch_head(self.port.clone(), name).await)?.is_none())
+    }
+
+    /// See [`histories::before`].
+    pub async fn stand_in(&self, lost: ManifestName) -> Result<Option<ManifestName>, Failure> {
+        if let Some(&known) = self.stand_ins.borrow_mut().get(&lost) {
+            return Ok(Some(known));
+        }
+        let found = Box::pin(histories::before(self, lost)).await?;
+        found.map(|it| self.stand_ins.borrow_mut().put(lost, it));
+        Ok(found)
+    }
+
     /// The first wanted object that ends after `from`. A run must be wanted if any of its objects is.
-    pub async fn find(
+    pub async fn look_for(
         &self,
         manifest: ManifestName,
         mut from: Offset,
         is_wanted: impl Fn(&Summary) -> bool,
-    ) -> Result<Option<Entry>, Failure> {
-        let root = (manifest, self.root(manifest).await?, u8::MAX);
-        let (mut name, mut head, mut height) = root.clone();
+    ) -> Result<Found, Failure> {
+        let root = (manifest, u8::MAX, None);
+        let (mut name, mut height, mut run) = root.clone();
         loop {
+            let head = match damage_in(self.head(name).await)? {
+                Ok(head) => head,
+                Err(why) => {
+                    let Some(earlier) = self.stand_in(name).await?.filter(|it| it.end > from)
+                    else {
+                        return Ok(Found::LostHead { name, why, run });
+                    };
+                    (name, height) = (earlier, u8::MAX);
+                    self.head(name).await.inspect_err(|_| self.stand_ins.borrow_mut().clear())?
+                }
+            };
             let mut later = head.entries(name).filter(|it| it.summary.range.end > from);
             let found = later.find(|it| is_wanted(&it.summary));
             drop(later);
             match found {
-                Some(entry) if entry.height == 0 => return Ok(Some(entry)),
+                Some(entry) if entry.height == 0 => return Ok(Found::Object(entry)),
                 Some(entry) if entry.height < height => {
                     from = from.max(entry.summary.range.start);
-                    (name, height) = (entry.name(manifest), entry.height);
-                    head = self.head(name).await?;
+                    (name, height, run) = (entry.name(manifest), entry.height, Some(entry.summary));
                 }
                 Some(_) => return Err(corrupt(name, "has a manifest that leads nowhere")),
-                None if name.end >= manifest.end => return Ok(None),
+                None if name.end >= manifest.end => return Ok(Found::Nothing),
                 None => {
                     from = name.end;
-                    (name, head, height) = root.clone();
+                    (name, height, run) = root.clone();
                 }
             }
+        }
+    }
+
+    /// The same, for one who cannot go on without it.
+    pub async fn find(
+        &self,
+        manifest: ManifestName,
+        from: Offset,
+        is_wanted: impl Fn(&Summary) -> bool,
+    ) -> Result<Option<Entry>, Failure> {
+        match self.look_for(manifest, from, is_wanted).await? {
+            Found::Object(entry) => Ok(Some(entry)),
+            Found::LostHead { why, .. } => Err(blame_root(Failure::Corrupt(why), manifest)),
+            Found::Nothing => Ok(None),
         }
     }
 
@@ -164,8 +191,17 @@ impl Objects {
         if offset == manifest.start && offset < manifest.end {
             return Ok(Some(self.root(manifest).await?.start));
         }
-        let Some(oldest) = self.find(manifest, offset, |_| true).await? else { return Ok(None) };
-        let epoch = self.head(oldest.name(manifest)).await?.epoch_at(offset);
-        Ok(Some(Start { offset, epoch, expired_bytes: oldest.summary.bytes.start }))
+        let (oldest, head) = match self.look_for(manifest, offset, |_| true).await? {
+            Found::Object(it) => {
+                (it.summary.clone(), unless_lost(self.head(it.name(manifest)).await)?)
+            }
+            Found::LostHead { run: Some(run), .. } => (run, None),
+            Found::LostHead { why, .. } => return Err(blame_root(Failure::Corrupt(why), manifest)),
+            Found::Nothing => return Ok(None),
+        };
+        // Without the head, the epoch at the earlier start is the latest that is known not to be too late.
+        let earlier = self.root(manifest).await?.start;
+        let epoch = head.map_or(earlier.epoch, |it| it.epoch_at(offset));
+        Ok(Some(Start { offset, epoch, expired_bytes: oldest.bytes.start }))
     }
 }

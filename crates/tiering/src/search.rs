@@ -14,7 +14,7 @@ use hawser_model::{LeaderEpoch, Offset, Timestamp};
 use hawser_storage::{TimeMatch, TimeQuery};
 
 use crate::command::{Failure, ObjectSummary, Reply};
-use crate::objects::Objects;
+use crate::objects::{Found, Objects, blame_root};
 
 /// What a search has yet to look into, within an object.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -111,11 +111,18 @@ pub async fn oldest(
     most: usize,
 ) -> Result<Vec<ObjectSummary>, Failure> {
     let (mut listed, mut from) = (Vec::new(), manifest.start.max(from));
-    while listed.len() < most
-        && let Some(entry) = objects.find(manifest, from, |_| true).await?
-    {
-        from = entry.summary.range.end;
-        listed.push(entry.summary.into());
+    while listed.len() < most && from < manifest.end {
+        let summary = match objects.look_for(manifest, from, |_| true).await? {
+            Found::Object(entry) => entry.summary,
+            // What is left of the run is no larger than all of it, and no younger.
+            Found::LostHead { run: Some(run), .. } => run,
+            Found::LostHead { why, .. } if listed.is_empty() => {
+                return Err(blame_root(Failure::Corrupt(why), manifest));
+            }
+            _ => break,
+        };
+        from = summary.range.end;
+        listed.push(summary.into());
     }
     Ok(listed)
 }

@@ -3,10 +3,26 @@
 use std::collections::BTreeMap;
 
 use hawser_model::Offset;
-use hawser_model::metadata::Unended;
+use hawser_model::metadata::{TornTransaction, Unended};
 use hawser_protocol::batch::{Batch, Kind, Stamp};
 
-use crate::command::NewObject;
+use crate::command::{NewObject, Withheld};
+use crate::object::Head;
+
+/// See [`crate::Command::Withheld`].
+pub fn withheld(head: &Head) -> Withheld {
+    let mut all = head.withheld.clone();
+    // The ends of these had yet to be uploaded, unless a hole has followed in which they were lost.
+    for it in head.unended.iter().filter(|it| it.offsets.start < all.marked_from) {
+        let torn = TornTransaction { producer: it.producer, offsets: it.offsets.clone() };
+        if it.due.is_some() {
+            all.hidden.push(torn);
+        } else if it.ended_by.end > head.own.range.end {
+            all.in_doubt.push(torn);
+        }
+    }
+    all
+}
 
 /// Those that are unended after this object, given those before it.
 pub fn after(earlier: Vec<Unended>, object: &NewObject) -> Vec<Unended> {

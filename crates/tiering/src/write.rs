@@ -6,38 +6,64 @@
 //! existing object, so a failed or late write harms nothing.
 
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::try_join_all;
 use hawser_model::metadata::{ManifestName, Uploaded};
 use hawser_model::{LeaderEpoch, Offset, Timestamp};
 
 use crate::cache::Key;
-use crate::command::{Failure, NewObject, Write};
+use crate::command::{Failure, NewObject, UNKNOWN_TIME, Write};
+use crate::condition::{fetch_head, fetch_key};
 use crate::keys::{object_key, spare_key};
-use crate::manifest::{Summary, carry};
+use crate::manifest::{Entry, Summary, carry};
 use crate::object::{Block, Head, Start};
-use crate::objects::{Objects, blame_root, fetch_head, fetch_key, head_memory_bytes};
+use crate::objects::{Objects, blame_root, head_memory_bytes};
 use crate::store::Request;
 
 /// An object is read back in several requests at once, since a cloud gives each under 100 MB/s.
 const PARTS_PER_CHECK: usize = 8;
 
 pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure> {
-    let Write { folder, partition, base, start, object, topic, withheld } = write;
+    let Write { folder, partition, base, lost_base, start, object, topic, withheld } = write;
     let start = base.map_or(start, |base| base.start.max(start));
     let from = base.map_or(start, |base| base.end.max(start));
     let (mut earlier, mut epochs, mut bytes, mut kept_start) = (Vec::new(), Vec::new(), 0, None);
     let (mut depth, mut unended) = (0, Vec::new());
-    if let Some(base) = base
-        && let Some(head) = base_head(objects, base, start).await?
+    let made_from = match (base, &lost_base) {
+        (Some(base), Some(_)) if start < base.end && objects.has_lost_head(base).await? => {
+            objects.stand_in(base).await?.or(Some(base))
+        }
+        _ => base,
+    };
+    if let Some(name) = made_from
+        && let Some(head) = base_head(objects, name, base, start).await?
     {
-        assert_eq!((base.folder, base.partition), (folder, partition));
-        earlier.extend(head.entries(base).filter(|it| it.summary.range.end > start));
+        assert_eq!((name.folder, name.partition), (folder, partition));
+        earlier.extend(head.entries(name).filter(|it| it.summary.range.end > start));
         carry(&mut earlier, objects.limits.fanout);
         epochs.extend(head.epochs.last());
         (bytes, depth) = (head.own.bytes.end, head.depth.saturating_add(1));
         unended.clone_from(&head.unended);
-        objects.cache.get(Key::Head(base), head_memory_bytes(base), async { Ok(head) }).await?;
-        kept_start = objects.start_at(base, start).await?;
+        let at_end = Start { offset: start, epoch: head.own.last_epoch, expired_bytes: bytes };
+        objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
+        kept_start = objects.start_at(name, start).await?;
+
+        if let Some(lost) = lost_base.filter(|it| it.end > name.end) {
+            let expired = objects.start_at(name, lost.start).await?.unwrap_or(at_end).expired_bytes;
+            let end_bytes = bytes.max(expired.saturating_add(lost.bytes));
+            let next = object.iter().flat_map(|it| &it.chunks).flat_map(|it| &it.batches).next();
+            let summary = Summary {
+                range: name.end..lost.end,
+                bytes: std::mem::replace(&mut bytes, end_bytes)..end_bytes,
+                last_appended_at: next.map_or(UNKNOWN_TIME, |it| it.header.appended_at),
+                greatest_time: UNKNOWN_TIME,
+                last_epoch: lost.last_epoch,
+            };
+            earlier.push(Entry::of_lost(lost.manifest, summary));
+            if lost.last_epoch > at_end.epoch {
+                epochs = vec![(lost.last_epoch, Offset::new(lost.end.get() - 1))];
+            }
+            (unended, kept_start) = (lost.unended, kept_start.or(Some(at_end)));
+        }
     }
 
     if let Some(object) = &object {
@@ -72,44 +98,30 @@ pub async fn write(objects: &Objects, write: Write) -> Result<Uploaded, Failure>
     head.start = kept_start.unwrap_or(Start { epoch: head.epoch_at(start), ..head.start });
 
     let (name, encoded) = head.encode();
-    let spare = put(objects, spare_key(name), vec![encoded.clone()]);
-    let parts = [vec![encoded], blocks.unwrap_or_default()].concat();
-    // Both are awaited, so that a retry does not hold the memory of an attempt that is still going on.
-    let (whole, spare) = join(put(objects, object_key(name), parts), spare).await;
-    whole.and(spare)?;
+    put(objects, object_key(name), [vec![encoded.clone()], blocks.unwrap_or_default()].concat())
+        .await?;
+    // Only now, so that a spare without its object shows a loss, and not a crash.
+    put(objects, spare_key(name), vec![encoded]).await?;
     // A share may have been unmounted meanwhile.
-    if let Some(base) = base {
-        base_head(objects, base, start).await?;
+    if let Some(name) = made_from {
+        base_head(objects, name, base, start).await?;
     }
     let head =
         objects.cache.get(Key::Head(name), head_memory_bytes(name), async { Ok(head) }).await?;
-    Ok(uploaded(name, &head))
+    Ok(head.uploaded(name))
 }
 
 /// Asks the store and not the cache, so that nothing is uploaded to a store that lacks the history, such
 /// as the empty mount point of a shared folder. `None` if the base is lost, but has expired too.
 async fn base_head(
     objects: &Objects,
-    base: ManifestName,
+    name: ManifestName,
+    base: Option<ManifestName>,
     start: Offset,
 ) -> Result<Option<Head>, Failure> {
-    match fetch_head(objects.port.clone(), base).await {
-        Err(Failure::Corrupt(_)) if start >= base.end => Ok(None),
-        outcome => outcome.map(Some).map_err(|it| blame_root(it, base)),
-    }
-}
-
-pub fn uploaded(manifest: ManifestName, head: &Head) -> Uploaded {
-    let start = head.start;
-    Uploaded {
-        manifest,
-        start: start.offset,
-        end: manifest.end,
-        bytes: head.own.bytes.end.saturating_sub(start.expired_bytes),
-        first_epoch: start.epoch,
-        last_epoch: head.own.last_epoch,
-        unended: head.unended.clone(),
-        description: head.topic.checksum_with(&head.withheld),
+    match fetch_head(objects.port.clone(), name).await {
+        Err(Failure::Corrupt(_)) if base.is_some_and(|it| start >= it.end) => Ok(None),
+        outcome => outcome.map(Some).map_err(|it| blame_root(it, name)),
     }
 }
 

@@ -48,6 +48,8 @@ fn run(input: &[u8]) {
         Command::FindEpoch { manifest, epoch: LeaderEpoch::new(7) },
         Command::List { manifest, from: Offset::ZERO, most: 100 },
         Command::Verify { manifest, at: start },
+        Command::Loss { manifest, at: start },
+        Command::Swept { manifest, start },
         Command::Histories { folder, partition },
         Command::Topics,
         write(folder, Some(manifest), Offset::new(end.get() / 2), None),
@@ -65,8 +67,17 @@ fn write(
 ) -> Command {
     let (partition, topic) = (base.map_or(0, |it| it.partition), Default::default());
     Command::Write(
-        Write { folder, partition, base, start, object, topic, withheld: Default::default() }
-            .into(),
+        Write {
+            folder,
+            partition,
+            base,
+            lost_base: None,
+            start,
+            object,
+            topic,
+            withheld: Default::default(),
+        }
+        .into(),
     )
 }
 

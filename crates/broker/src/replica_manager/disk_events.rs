@@ -81,8 +81,8 @@ impl ReplicaManager {
                     .replicas
                     .get(replica_id)
                     .is_some_and(|it| it.leader_gaps != *leader_gaps) => {}
-            Completion::Expired { replica_id, before, retention, .. } => {
-                self.expire(env, replica_id, before, retention);
+            Completion::Expired { replica_id, before, surplus_end, retention, .. } => {
+                self.expire(env, replica_id, before, surplus_end, retention);
             }
             Completion::Compactable { replica_id, before, compaction } => {
                 self.suggest_compaction(env, replica_id, before, compaction);

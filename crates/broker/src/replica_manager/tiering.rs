@@ -46,12 +46,13 @@ impl ReplicaManager {
 
     /// Handles a disk's report that the records before an offset have expired under `retention`. It
     /// is about the log start offset only if those are the whole log's limits, and the disk has the
-    /// whole log. Otherwise it is about the disk's own copy.
+    /// whole log, or exceeds `retention.bytes` by itself. Otherwise it is about the disk's own copy.
     pub(super) fn expire(
         &mut self,
         env: &mut Env,
         replica_id: ReplicaId,
-        before: Offset,
+        mut before: Offset,
+        surplus_end: Offset,
         retention: Retention,
     ) {
         let view = env.view;
@@ -66,7 +67,10 @@ impl ReplicaManager {
             {
                 self.tier.expire_locally(view, hosted, before);
             }
-            return;
+            if retention != topic.retention() || surplus_end == Offset::ZERO {
+                return;
+            }
+            before = surplus_end;
         }
         let reason = DeletionReason::Retention(retention);
         self.propose_log_start(env, replica_id, before, reason, Waiter::Nobody);

@@ -25,12 +25,23 @@ pub struct Proposals {
 
 impl Proposals {
     /// Proposes to replace the partition's present pointer.
-    pub fn advance(&mut self, led: Led, uploaded: &Uploaded, local_start: Offset) {
+    pub fn advance(
+        &mut self,
+        led: Led,
+        uploaded: &Uploaded,
+        local_start: Offset,
+        expired_end: Offset,
+    ) {
+        let earlier = self.pointers.get(&uploaded.manifest).map(|it| &it.tiered);
+        let (earlier_start, earlier_end) =
+            earlier.map(|it| (it.local_start, it.expired_end)).unwrap_or_default();
+        let local_start = local_start.min(uploaded.end).max(earlier_start);
+        let expired_end = led.recorded(expired_end).min(uploaded.end).max(earlier_end);
         let proposal = TierProposal {
             partition: led.id,
             epoch: led.partition.epoch,
             base: led.uploaded().map(|it| it.manifest),
-            tiered: Tiered { uploaded: uploaded.clone(), local_start },
+            tiered: Tiered { uploaded: uploaded.clone(), local_start, expired_end },
         };
         self.pointers.insert(uploaded.manifest, proposal.into());
     }

@@ -21,7 +21,10 @@ use crate::waiter::{Outcome, TierTask};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-const WAIT_FOR_LATE_UPLOADS: Duration = Duration::from_secs(300);
+/// Each broker leaves the work to the one before it for this long.
+const STAGGER: Duration = Duration::from_secs(5);
+const MOST_PURGERS: usize = 3;
+pub const WAIT_FOR_LATE_UPLOADS: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub struct Purges {
@@ -38,21 +41,21 @@ struct Purge {
 }
 
 impl Purges {
-    /// The work falls to the running broker with the lowest id. Two that both do it do no harm.
+    /// The work falls to the running brokers with the lowest ids, since one may have the wrong store. Two that both
+    /// do it do no harm.
     pub fn tick(&mut self, env: &mut Env, store: &mut Store, stored: Option<Witness>) {
         let (cluster, now) = (&env.view.cluster, env.view.now());
         if self.under_way.is_some() || !self.looking.is_due(LOOK_EVERY, now) {
             return;
         }
-        let mut able = cluster.brokers().filter(|it| it.is_up() && it.has_object_store);
+        let able = cluster.brokers().filter(|it| it.is_up() && it.has_object_store);
         let mut known = std::mem::take(&mut self.folders);
         let dropped = cluster.dropped_folders();
-        if dropped.is_empty() || able.next().is_none_or(|it| it.id != env.view.config.id) {
-            return;
-        }
+        let rank = able.take(MOST_PURGERS).position(|it| it.id == env.view.config.id);
+        let Some(rank) = rank.filter(|_| !dropped.is_empty()) else { return };
         let dropped_by = cluster.witness().map(|it| it.last_structural);
         for folder in dropped {
-            let new = Purge { dropped_by, due: now, was_emptied: false };
+            let new = Purge { dropped_by, due: now + STAGGER * rank as u32, was_emptied: false };
             self.folders.insert(*folder, known.remove(folder).unwrap_or(new));
         }
         let stored = stored.map(|it| it.position);

@@ -33,15 +33,23 @@ pub struct Upload {
     draft: Option<Box<Draft>>,
     /// A manifest that is not committed yet, and the one that it was made from.
     written: Option<Box<(Uploaded, Option<ManifestName>)>>,
-    /// Whether the last write found the committed manifest missing.
+    /// Whether the last write may have failed for want of the committed manifest.
     lacks_base: bool,
+    /// How far the store shows that objects have been swept, once it has been asked.
+    swept_end: Option<Offset>,
+}
+
+/// What a manifest is made from, as of when it was begun. See [`Write`].
+#[derive(Clone)]
+struct Base {
+    manifest: Option<ManifestName>,
+    lost: Option<Uploaded>,
+    start: Offset,
 }
 
 /// An object that is being read from the disk, or written.
 struct Draft {
-    base: Option<ManifestName>,
-    /// The log start offset when it was begun.
-    start: Offset,
+    base: Base,
     /// What has been read.
     range: Range<Offset>,
     chunks: Vec<Chunk>,
@@ -62,12 +70,13 @@ impl Chore for Upload {
         self.written.take_if(|it| it.1 != uploaded.map(|it| it.manifest));
         if let Some((written, _)) = self.written.as_deref() {
             let log = &hosted.replica.log;
-            let unneeded = log.tier().map_or(log.start(), |it| it.expired_end.max(log.start()));
-            work.proposals.advance(led, written, unneeded.min(written.end));
+            let expired_end = log.tier().map_or(Offset::ZERO, |it| it.expired_end);
+            work.proposals.advance(led, written, expired_end.max(log.start()), expired_end);
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
         let (verdict, log) = (self.backlog.judge(view, led, hosted), &mut hosted.replica.log);
-        let (start, earliest) = (led.partition.start.offset, log.earliest());
+        let (start, earliest) =
+            (led.partition.start.offset, log.earliest().max(self.swept_end.unwrap_or_default()));
         if earliest > start {
             let (proposer, reason) =
                 (Some((&*hosted, led.partition.epoch)), DeletionReason::Forgotten);
@@ -79,21 +88,30 @@ impl Chore for Upload {
             work.store.call(work.env, command, task);
             return Next::Wait;
         }
+        match uploaded.filter(|it| it.end > start && self.swept_end.is_none()) {
+            Some(&Uploaded { manifest, .. }) => {
+                work.store.call(work.env, Command::Swept { manifest, start }, task);
+                return Next::Wait;
+            }
+            None => self.swept_end = Some(start),
+        }
         // A manifest that lists only deleted records may be gone. The next then begins a new chain.
         let base = uploaded.filter(|it| !self.lacks_base || it.end > start).map(|it| it.manifest);
+        let lost = uploaded.filter(|_| self.lacks_base).cloned();
+        let base = Base { manifest: base, lost, start };
         match verdict {
             // A new leader has yet to learn that the records before the start were committed.
             _ if log.start() < start => Next::Retry,
             Verdict::Upload { range: Range { start: from, end: limit }, most_bytes } => {
                 let range = uploaded.map_or(start, |it| it.end.max(start))..from;
                 let (chunks, bytes, began) = (Vec::new(), 0, view.now());
-                let draft = Draft { base, start, range, chunks, bytes, most_bytes, limit, began };
+                let draft = Draft { base, range, chunks, bytes, most_bytes, limit, began };
                 self.draft.insert(draft.into()).go_on(work, led, task)
             }
             _ if uploaded
                 .is_some_and(|it| it.start < start.min(it.end) || is_outdated(led, it)) =>
             {
-                write(work, led, task, (base, start), None)
+                write(work, led, task, base, None)
             }
             Verdict::Wait { time, bytes } => {
                 if let Some(tier) = log.tier_mut() {
@@ -138,8 +156,17 @@ impl Chore for Upload {
                 self.backlog.count_from(later.end, 0, hosted);
                 later
             }
+            Ok(Reply::Swept(end)) => {
+                self.swept_end = Some(end);
+                return Next::Again;
+            }
+            Err(Failure::Corrupt(_)) => {
+                self.lacks_base |=
+                    led.uploaded().is_some_and(|it| it.end > led.partition.start.offset);
+                return Next::Retry;
+            }
             Err(Failure::NoManifest) => {
-                self.lacks_base = true;
+                (self.lacks_base, self.swept_end) = (true, None);
                 if let Some(it) = led.uploaded().filter(|it| it.end > led.partition.start.offset) {
                     work.store.note_failure(work.env.view, describe_lack(led, it.end));
                 }
@@ -174,7 +201,7 @@ impl Draft {
             work,
             led,
             task,
-            (self.base, self.start),
+            self.base.clone(),
             Some(NewObject { range, chunks, aborted: aborted.collect(), committed }),
         )
     }
@@ -184,11 +211,12 @@ fn write(
     work: &mut Work,
     led: Led,
     task: TierTask,
-    (base, start): (Option<ManifestName>, Offset),
+    Base { manifest: base, lost: lost_base, start }: Base,
     object: Option<NewObject>,
 ) -> Next {
     let (partition, (topic, withheld)) = (led.id.index, describe(led));
-    let write = Write { folder: led.folder, partition, base, start, object, topic, withheld };
+    let write =
+        Write { folder: led.folder, partition, base, lost_base, start, object, topic, withheld };
     work.store.call(work.env, Command::Write(write.into()), task);
     Next::Wait
 }

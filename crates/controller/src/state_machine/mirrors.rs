@@ -56,11 +56,12 @@ pub fn change(
 fn create(pending: &mut PendingImage, name: &str, mirror: Mirror) -> Outcome {
     topics::check_name(name)?;
     let cluster = pending.cluster();
-    let why = if cluster.mirror(name).is_some() {
+    let is_continued = super::tiers::check_restore(cluster, name, &mirror.source)?;
+    let why = if cluster.mirror(name).is_some() && !is_continued {
         format!("there is a mirror '{name}' already; delete it first, or choose another name")
-    } else if cluster.mirrors().count() >= MOST_MIRRORS {
+    } else if cluster.mirrors().count() >= MOST_MIRRORS && !is_continued {
         format!("a cluster can have {MOST_MIRRORS} mirrors; delete one first")
-    } else if mirror.bytes() > MOST_MIRROR_BYTES {
+    } else if mirror.bytes() > MOST_MIRROR_BYTES && !mirror.source.is_restore() {
         "the mirror's patterns and certificates are too long".to_owned()
     } else {
         let mirror = Mirror { name: name.to_owned(), state: MirrorState::Running, ..mirror };

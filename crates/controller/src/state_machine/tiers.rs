@@ -4,10 +4,13 @@
 //!
 //! A pointer is replaced only by its partition's current leader, and only by one that was made from
 //! it. So the committed manifests form one chain, whatever deposed leaders go on uploading. Neither
-//! the uploaded end nor the local start ever falls.
+//! the uploaded end nor the local start ever falls. Turning tiering off deletes only records that are past
+//! the local retention.
 
-use hawser_model::metadata::{LogStart, Partition, Record, Tiered, Topic, TornTransaction};
-use hawser_model::{LogPosition, Offset, PartitionId, TopicId, TopicSettings};
+use hawser_model::metadata::{
+    Cluster, LogStart, MirrorState, Partition, Record, Source, Tiered, Topic, TornTransaction,
+};
+use hawser_model::{LeaderEpoch, LogPosition, Offset, PartitionId, TopicId, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{TierChange, TierProposal};
 use hawser_protocol::peer::control::Candidate;
@@ -31,7 +34,9 @@ fn advance(pending: &mut PendingImage, proposal: TierProposal) {
     let Some(partition) = cluster.partition(id) else { return };
     let old = partition.tiered.as_deref();
     let local_start = old.map_or(Offset::ZERO, |it| it.local_start).max(tiered.local_start);
-    let (start, new) = (uploaded.start, Tiered { uploaded, local_start });
+    let proposed = Some(tiered.expired_end).filter(|_| cluster.feature_level() >= Tiered::LEVEL);
+    let expired_end = old.map(|it| it.expired_end).max(proposed).unwrap_or_default();
+    let (start, new) = (uploaded.start, Tiered { uploaded, local_start, expired_end });
     let uploaded = &new.uploaded;
     if epoch == partition.epoch
         && cluster.folder_of(id.topic) == Some(uploaded.manifest.folder)
@@ -72,16 +77,67 @@ pub fn check(pending: &PendingImage, topic: Option<&Topic>, settings: &TopicSett
              has. Set remote.log.delete.on.disable=true to accept that, or \
              remote.log.copy.disable=true to stop uploads and keep those records",
         ),
+        (true, false) if let Some(why) = topic.and_then(|it| owed_to_disks(pending, it)) => {
+            invalid(&why)
+        }
         _ => Ok(()),
     }
+}
+
+/// Describes the records that local retention keeps, but that some replica may have only in the object store.
+fn owed_to_disks(pending: &PendingImage, topic: &Topic) -> Option<String> {
+    let mut owed = topic.partitions().filter_map(|(id, partition)| {
+        let offsets = partition.tiered.as_ref()?.owed(partition.start.offset);
+        (!offsets.is_empty()).then_some((id.index, offsets))
+    });
+    let ((index, offsets), others) = (owed.next()?, owed.count());
+    let remedy = match pending.cluster().feature_level() >= Tiered::LEVEL {
+        true => "Wait until the local retention has passed them",
+        false => "Run `hawser features upgrade`, so that the cluster tracks its local retention",
+    };
+    Some(format!(
+        "turning remote.storage.enable off would delete offsets {} to {} of partition {index}, and records \
+         of {others} more partitions, which are not known to be past the local retention: a replica that was \
+         moved or rebuilt has them only in the object store. {remedy}, or give them up with DeleteRecords, \
+         or set remote.log.copy.disable=true instead",
+        offsets.start, offsets.end
+    ))
 }
 
 /// Before tiering is turned off: each log then starts where every replica has it.
 pub fn delete_remote_records(pending: &mut PendingImage, topic: TopicId) {
     let partitions = pending.cluster().topic(topic).into_iter().flat_map(Topic::partitions);
-    let starts = partitions.filter_map(|(id, it)| Some((id, it.tiered.as_ref()?.spared_end())));
-    for (id, start) in Vec::from_iter(starts) {
-        raise_log_start(pending, id, start);
+    let starts = partitions.filter_map(|(id, partition)| {
+        let &Tiered { ref uploaded, local_start: offset, .. } = partition.tiered.as_deref()?;
+        // A start in the epoch of a skip would count that skip as committed, which it may not be yet.
+        let skip = partition.skips.iter().find(|it| it.to == offset && offset > uploaded.end);
+        let epoch = skip.map_or(partition.epoch, |it| LeaderEpoch::new(it.epoch.get() - 1));
+        let start = LogStart { epoch: epoch.max(partition.start.epoch), offset };
+        (offset > partition.start.offset).then_some(Record::LogStart(id, start))
+    });
+    Vec::from_iter(starts).into_iter().for_each(|it| pending.record(it));
+}
+
+/// Checks the source of a new mirror, if that is a restore. A topic is restored by one plan, which may only gain
+/// losses. Returns whether this is the plan of the running mirror of that name.
+pub fn check_restore(cluster: &Cluster, mirror: &str, plan: &Source) -> Outcome<bool> {
+    if !plan.losses.is_empty() && cluster.feature_level() < Tiered::LEVEL {
+        let why =
+            "a restore records its losses from feature level 5 on; see `hawser features upgrade`";
+        return reject(ErrorCode::InvalidRequest, why);
+    }
+    if let Some(old) = cluster.mirror(mirror) {
+        return Ok(old.state != MirrorState::Promoted && plan.continues(&old.source));
+    }
+    let is_begun = |it: &&Topic| it.mirrored().is_some_and(|it| it.mirror == mirror);
+    match cluster.topics().find(is_begun).filter(|_| plan.is_restore()) {
+        Some(Topic { name, .. }) => reject(
+            ErrorCode::InvalidRequest,
+            format!(
+                "the plan of '{name}' went with its mirror; delete the topic, and restore it anew"
+            ),
+        ),
+        None => Ok(false),
     }
 }
 
@@ -93,13 +149,16 @@ pub fn keep_uploaded(
     leader: Option<&Candidate>,
     resumed_at: Offset,
 ) -> Option<Offset> {
-    let Tiered { uploaded, local_start } = partition.tiered.as_deref_mut()?;
+    let Tiered { uploaded, local_start, expired_end } = partition.tiered.as_deref_mut()?;
     let has_all = leader.is_some_and(|leader| {
         reaches(leader, LogPosition { epoch: uploaded.last_epoch, end: uploaded.end })
             && *local_start <= uploaded.end.max(leader.committed.end)
     });
     (!has_all).then(|| {
         *local_start = resumed_at;
+        if *expired_end >= uploaded.end.max(Offset::new(1)) {
+            *expired_end = resumed_at;
+        }
         uploaded.end
     })
 }

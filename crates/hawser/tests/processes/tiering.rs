@@ -1,17 +1,68 @@
 //! Tiered storage in a folder, with nothing installed.
 
 mod lost_markers;
+mod owners;
+mod plans;
+mod seeded;
 mod torn;
+mod upgraded;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
-use hawser_harness::{Cluster, run, wait_until};
+use crate::client::Connection;
+use anyhow::{Context, Result, ensure};
+use hawser_harness::{Cluster, PATIENCE, retry_for, run, wait_until};
+use hawser_protocol::kafka::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
+use hawser_protocol::kafka::messages::list_offsets_request::{
+    ListOffsetsPartition, ListOffsetsTopic,
+};
+use hawser_protocol::kafka::messages::{DeleteRecordsRequest, ListOffsetsRequest, TopicName};
 
 use crate::one_broker;
 use crate::shell::{ask, command, feed, numbers, say};
+
+const TIERED: &str = "--set remote.storage.enable=true --set segment.ms=100";
+const OFF: &str = "--set remote.storage.enable=false --set remote.log.delete.on.disable=true";
+const EARLIEST: i64 = -2;
+const EARLIEST_LOCAL: i64 = -4;
+const LATEST_UPLOADED: i64 = -5;
+
+/// Asks each broker in turn, since only the leader succeeds.
+fn at_leader<T>(cluster: &Cluster, ask: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+    let mut addresses = cluster.bootstrap().split(',').cycle();
+    retry_for(PATIENCE, || ask(&mut Connection::to(addresses.next().expect("it has a broker"))?))
+}
+
+fn list_offset(cluster: &Cluster, topic: &str, which: i64) -> Result<i64> {
+    let rows = vec![ListOffsetsPartition::default().with_timestamp(which)];
+    let topic = ListOffsetsTopic::default()
+        .with_name(TopicName(topic.to_owned().into()))
+        .with_partitions(rows);
+    let request =
+        ListOffsetsRequest::default().with_replica_id((-1).into()).with_topics(vec![topic]);
+    at_leader(cluster, |broker| {
+        let row = broker.call(&request, 9)?.topics.remove(0).partitions.remove(0);
+        ensure!(row.error_code == 0, "error {}", row.error_code);
+        Ok(row.offset)
+    })
+}
+
+fn delete_records(cluster: &Cluster, topic: &str, before: i64) -> Result<()> {
+    let rows = vec![DeleteRecordsPartition::default().with_offset(before)];
+    let topic = DeleteRecordsTopic::default()
+        .with_name(TopicName(topic.to_owned().into()))
+        .with_partitions(rows);
+    let request = DeleteRecordsRequest::default().with_topics(vec![topic]).with_timeout_ms(10_000);
+    at_leader(cluster, |broker| {
+        let error = broker.call(&request, 1)?.topics[0].partitions[0].error_code;
+        ensure!(error == 0, "error {error}");
+        Ok(())
+    })
+}
 
 fn objects(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
@@ -23,20 +74,48 @@ fn start(store: &Path) -> Result<Cluster> {
     one_broker().set("tiering.url", format!("file://{}", store.display())).start()
 }
 
-/// Each has one record: its number, from 1.
+/// In the order of their offsets, without the spare heads.
+fn main_keys(store: &Path) -> Vec<PathBuf> {
+    let mut keys = Vec::from_iter(objects(store).into_iter().filter(|it| it.extension().is_none()));
+    keys.sort();
+    keys
+}
+
+fn wait_for_objects(cluster: &Cluster, topic: &str, count: u32) -> Result<()> {
+    wait_until("an upload", || {
+        ask(cluster, &format!("verify {topic}")).is_ok_and(|it| it["objects"] == count)
+    })
+}
+
+/// Creates a topic with so many objects. Each has one record: its number, from 1.
+fn upload_numbers(cluster: &Cluster, topic: &str, count: u32) -> Result<()> {
+    say(cluster, &format!("topic create {topic} --partitions 1 {TIERED}"))?;
+    (1..=count).try_for_each(|round| {
+        feed(&mut command(cluster, &format!("produce {topic}")), numbers(round..round + 1))?;
+        wait_for_objects(cluster, topic, round)
+    })
+}
+
 fn with_two_objects(store: &Path) -> Result<Cluster> {
     let cluster = start(store)?;
-    say(
-        &cluster,
-        "topic create scans --partitions 1 --set remote.storage.enable=true --set segment.ms=100",
-    )?;
-    for round in 1..=2 {
-        feed(&mut command(&cluster, "produce scans"), numbers(round..round + 1))?;
-        wait_until("an upload", || {
-            ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == round)
-        })?;
-    }
-    Ok(cluster)
+    upload_numbers(&cluster, "scans", 2).map(|()| cluster)
+}
+
+/// The folder of a topic of this cluster, or of another.
+fn folder_of(cluster: &Cluster, topic: &str, is_own: bool) -> Result<String> {
+    let all = ask(cluster, "restore")?;
+    let found = all
+        .as_array()
+        .into_iter()
+        .flatten()
+        .find(|it| it["name"] == topic && it["is_own"] == is_own);
+    Ok(found.and_then(|it| it["folder"].as_str()).context("it is not listed")?.to_owned())
+}
+
+/// The operator's word that no other cluster runs on these disks' originals.
+fn declare_alone(cluster: &Cluster) -> Result<()> {
+    let mut receipts = objects(cluster.dir()).into_iter().filter(|it| it.ends_with("object-store"));
+    Ok(receipts.try_for_each(fs::remove_file)?)
 }
 
 #[test]
@@ -116,7 +195,7 @@ fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result
     let refusals = |cluster: &Cluster| -> usize {
         cluster.brokers().map(|it| it.log_text().matches("no sign of these brokers").count()).sum()
     };
-    wait_until("each broker's sign", || objects(&shared.join("brokers")).len() == 3)?;
+    wait_until("each broker's sign", || main_keys(&shared.join("brokers")).len() == 3)?;
     fs::rename(&shared, &away).and_then(|()| fs::create_dir(&shared))?;
     fs::create_dir(&private)?;
     cluster.terminate(1)?;
@@ -184,7 +263,8 @@ fn a_restored_topic_has_the_last_configs_but_expires_nothing_by_them() -> Result
 
     let new = start(store.path())?;
     say(&new, "restore scans")?;
-    say(&new, "restore scans --as brief --set retention.ms=7200000")?;
+    let folder = folder_of(&new, "scans", false)?;
+    say(&new, &format!("restore {folder} --as brief --set retention.ms=7200000"))?;
     let has = |topic: &str, config: [&str; 2]| {
         let settings = say(&new, &format!("topic settings {topic}")).expect("it exists");
         assert!(settings.lines().any(|it| it.split_whitespace().take(2).eq(config)), "{settings}");

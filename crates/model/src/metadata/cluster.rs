@@ -172,7 +172,7 @@ impl Cluster {
         if !settings.tiering.is_enabled {
             self.drop_folder_of(id);
         }
-        let tier_generation = self.topic(id).map_or(0, |it| it.tier_generation);
+        let tier_generation = self.next_tier_generation(id, settings.tiering.is_enabled);
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
         let (recreation, was_compacted, partitions, origin) =

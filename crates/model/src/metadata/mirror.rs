@@ -12,7 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{ManifestName, Permits, TopicFolder};
+use super::{Loss, ManifestName, Permits, TopicFolder};
 use crate::{MetadataLogId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,12 +42,33 @@ pub struct Source {
     pub bootstrap: Vec<String>,
     pub login: Option<SourceLogin>,
     pub tls: Option<SourceTls>,
-    /// Whether a restore goes on without the records of damaged objects.
+    /// Only restores that a release of feature level 4 began have this set. It has no effect.
     #[serde(default)]
     pub skips_damage: bool,
-    /// What an operator has chosen to restore, if anything, of each partition that has several histories.
+    /// A restore's plan: the manifest of each partition, if it has any.
     #[serde(default)]
     pub histories: BTreeMap<u32, Option<ManifestName>>,
+    /// What those are restored without.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
+}
+
+impl Source {
+    pub fn is_restore(&self) -> bool {
+        self.bootstrap.is_empty()
+    }
+
+    pub fn losses_of(&self, partition: u32) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(move |it| it.partition == partition)
+    }
+
+    /// Whether this is the same restore as `earlier`, with at least its losses.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.is_restore()
+            && earlier.is_restore()
+            && self.histories == earlier.histories
+            && self.losses.starts_with(&earlier.losses)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +179,7 @@ impl Mirror {
         lengths.map(|bytes| bytes + size_of::<u64>()).sum::<usize>()
             + self.permits.bytes()
             + 2 * size_of::<ManifestName>() * self.source.histories.len()
+            + self.source.losses.iter().map(Loss::bytes).sum::<usize>()
     }
 }
 
@@ -224,6 +246,7 @@ hawser_format::schema! {
     struct Source {
         0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls>,
         3 skips_damage: bool [optional], 4 histories: BTreeMap<u32, Option<ManifestName>> [optional],
+        20 losses: Vec<Loss> [since 5],
     }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }

@@ -11,7 +11,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    LeaderEpoch, LogPosition, MetadataLogId, Offset, ProducerEpoch, ProducerId, Sequence, TopicId,
+    FeatureLevel, LeaderEpoch, LogPosition, MetadataLogId, Offset, ProducerEpoch, ProducerId,
+    Sequence, TopicId,
 };
 
 /// The folder in the object store that has a topic's objects.
@@ -19,7 +20,8 @@ use crate::{
 pub struct TopicFolder {
     pub cluster: MetadataLogId,
     pub topic: TopicId,
-    /// How often the topic's tiering had been turned off before.
+    /// Changes whenever the topic's tiering is turned on. It is random from feature level 5 on, since a cluster
+    /// that has gone back to a backup gives the same topic ids out again.
     pub generation: u32,
 }
 
@@ -76,12 +78,43 @@ pub struct Tiered {
     /// The local log start offset: no replica needs to have the records before it. It is beyond the
     /// uploaded end only if an unclean election has given up the offsets in between.
     pub local_start: Offset,
+    /// The records before this offset are past the local retention. A move or a loss raises the local start
+    /// beyond it, and the records in between are still owed to the disks if tiering is turned off.
+    #[serde(default)]
+    pub expired_end: Offset,
+}
+
+/// What a restore gives up of a partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub partition: u32,
+    pub offsets: Range<Offset>,
+    /// Each torn one's producer, and the offsets that cover its batches, which are left out too.
+    pub transactions: Vec<(ProducerId, Range<Offset>)>,
+    pub why: String,
+    /// Whether their own cluster has deleted the records since the restore began, so that waiting is of no use.
+    pub is_expired: bool,
+}
+
+impl Loss {
+    /// At least its size in bytes when it is encoded.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.why.len() + 2 * size_of_val(&self.transactions[..])
+    }
 }
 
 impl Tiered {
+    /// The feature level from which folders are unique, and `expired_end` and a restore's losses are kept.
+    pub const LEVEL: FeatureLevel = FeatureLevel::new(5);
+
     /// The end of the records that are uploaded, and that no replica needs to have.
     pub fn spared_end(&self) -> Offset {
         self.local_start.min(self.uploaded.end)
+    }
+
+    /// The offsets from the log start offset on that replicas may lack, although local retention may keep them.
+    pub fn owed(&self, start: Offset) -> Range<Offset> {
+        self.expired_end.max(start)..self.spared_end()
     }
 
     /// Lets the replicas do without all that is uploaded.
@@ -105,5 +138,9 @@ hawser_format::schema! {
         0 producer: ProducerId, 1 offsets: Range<Offset>, 2 due: Option<(ProducerEpoch, Sequence)>,
         3 ended_by: LogPosition,
     }
-    struct Tiered { 0 uploaded: Uploaded, 1 local_start: Offset }
+    struct Tiered { 0 uploaded: Uploaded, 1 local_start: Offset, 2 expired_end: Offset [since 5] }
+    struct Loss {
+        0 partition: u32, 1 offsets: Range<Offset>, 2 transactions: Vec<(ProducerId, Range<Offset>)>, 3 why: String,
+        4 is_expired: bool,
+    }
 }

@@ -7,12 +7,14 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use futures::future::try_join_all;
 use hawser_access::Rights;
-use hawser_model::metadata::SourceTopicId;
+use hawser_model::metadata::{Cluster, Loss, ManifestName, MirrorState, SourceTopicId};
 use hawser_model::{Offset, PartitionId, TopicId};
-use hawser_tiering::{Command, FolderSummary, History, Reply, TopicDescription};
+use hawser_tiering::{
+    Command, Failure, FolderSummary, History, Reply, TopicDescription, object_key,
+};
 
 use super::{Http, Node, Refusal, forbid, refuse};
-use crate::api::{self, CheckedObjects, StoredHistory, StoredTopic};
+use crate::api::{self, CheckedObjects, Restore, StoredHistory, StoredTopic};
 
 /// One request checks objects at once up to either limit, which leaves the store room for consumers.
 const MOST_CHECKED: u32 = 64;
@@ -23,6 +25,8 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::STORED_TOPICS, "{boot}"), get(topics))
         .route(&api::meant_for(api::STORED_HISTORIES, "{boot}"), get(histories))
         .route(&api::meant_for(api::CHECKED_OBJECTS, "{boot}"), get(check))
+        .route(&api::meant_for(api::RESTORES, "{boot}"), get(restores))
+        .route(&api::meant_for(api::RESTORE_LOSS, "{boot}"), get(loss))
 }
 
 /// The store may hold other clusters' topics, which no ACL covers.
@@ -34,16 +38,25 @@ fn admit(node: &Http, boot: String, rights: &Rights) -> Result<(), Refusal> {
         .ok_or_else(|| forbid("only a super user may restore topics"))
 }
 
+async fn metadata(node: &Http) -> Result<Cluster, Refusal> {
+    node.status_collector
+        .own_metadata()
+        .await
+        .ok_or_else(|| refuse("this broker is not responding"))
+}
+
 async fn topics(
     State(node): Node,
     Path(boot): Path<String>,
     Extension(rights): Extension<Rights>,
 ) -> Result<Json<Vec<StoredTopic>>, Refusal> {
     admit(&node, boot, &rights)?;
-    let Reply::Topics(topics) = node.tiering.ask(Command::Topics).await.map_err(refuse)? else {
+    let Reply::Topics(mut topics) = node.tiering.ask(Command::Topics).await.map_err(refuse)? else {
         unreachable!("each command has its own reply")
     };
-    let own = node.status_collector.own_metadata().await.and_then(|it| it.metadata_log_id());
+    let cluster = metadata(&node).await?;
+    let own = cluster.metadata_log_id();
+    topics.retain(|it| !cluster.dropped_folders().contains(&it.folder));
     let topics =
         topics.into_iter().map(|FolderSummary { folder: id, topic, bytes, greatest_time }| {
             let (TopicDescription { name, partitions, configs }, is_own) =
@@ -63,23 +76,90 @@ async fn topics(
     Ok(Json(topics.collect()))
 }
 
-/// The histories that can be restored, and how far damaged objects may reach beyond them.
 async fn histories(
     State(node): Node,
     Path((cluster, topic, partition, boot)): Path<(u64, u64, u32, String)>,
     Extension(rights): Extension<Rights>,
-) -> Result<Json<(Vec<StoredHistory>, Offset)>, Refusal> {
+) -> Result<Json<(Vec<StoredHistory>, Vec<(ManifestName, String)>)>, Refusal> {
     admit(&node, boot, &rights)?;
     let folder = SourceTopicId((cluster, topic)).into();
-    let (histories, named_end) = node.tiering.histories(folder, partition).await.map_err(refuse)?;
-    let told = |History { uploaded, topic, greatest_time }| StoredHistory {
-        manifest: uploaded.manifest,
-        topic: topic.name,
-        partitions: topic.partitions,
-        configs: topic.configs,
-        greatest_time,
+    let found = node.tiering.ask(Command::Histories { folder, partition }).await;
+    let Reply::Histories { histories, unreadable } = found.map_err(refuse)? else {
+        unreachable!("each command has its own reply")
     };
-    Ok(Json((histories.into_iter().map(told).collect(), named_end)))
+    let mut told = Vec::new();
+    for History { uploaded, topic, other_configs, greatest_time } in histories {
+        let (manifest, TopicDescription { name: topic, partitions, configs }) =
+            (uploaded.manifest, topic);
+        let found = node.tiering.ask(Command::Withheld { manifest }).await;
+        let Reply::Withheld(withheld) = found.map_err(refuse)? else {
+            unreachable!("each command has its own reply")
+        };
+        let in_doubt = (!withheld.in_doubt.is_empty()).then(|| Loss {
+            partition,
+            offsets: Default::default(),
+            transactions: withheld
+                .in_doubt
+                .into_iter()
+                .map(|it| (it.producer, it.offsets))
+                .collect(),
+            why: "a transaction is in doubt, and may have lost records".into(),
+            is_expired: false,
+        });
+        let unended = uploaded.unended.iter().filter(|it| it.ended_by.end > manifest.end);
+        let unended = unended.map(|it| (it.producer, it.offsets.start)).collect();
+        told.push(StoredHistory {
+            manifest,
+            topic,
+            partitions,
+            configs,
+            other_configs,
+            greatest_time,
+            in_doubt,
+            unended,
+        });
+    }
+    Ok(Json((told, unreadable.into_iter().map(|it| (it, object_key(it))).collect())))
+}
+
+async fn restores(
+    State(node): Node,
+    Path(boot): Path<String>,
+    Extension(rights): Extension<Rights>,
+) -> Result<Json<Vec<Restore>>, Refusal> {
+    admit(&node, boot, &rights)?;
+    let cluster = metadata(&node).await?;
+    let restores = cluster.topics().filter_map(|topic| {
+        let origin = topic.origin.as_ref()?;
+        let mirror = cluster.mirror(&origin.mirror).filter(|it| {
+            it.source.is_restore() && origin.is_promoted == (it.state == MirrorState::Promoted)
+        })?;
+        Some(Restore {
+            mirror: mirror.clone(),
+            source_id: origin.source_id,
+            topic: topic.name.clone(),
+            configs: topic.settings.overrides.clone(),
+        })
+    });
+    Ok(Json(restores.collect()))
+}
+
+async fn loss(
+    State(node): Node,
+    Path((mirror, partition, at, boot)): Path<(String, u32, u64, String)>,
+    Extension(rights): Extension<Rights>,
+) -> Result<Json<Option<Loss>>, Refusal> {
+    admit(&node, boot, &rights)?;
+    let cluster = metadata(&node).await?;
+    let manifest = cluster.mirror(&mirror).and_then(|it| *it.source.histories.get(&partition)?);
+    let manifest = manifest.ok_or_else(|| refuse("no restore has that partition in its plan"))?;
+    drop(cluster);
+    node.tiering.ensure_shared().await.map_err(refuse)?;
+    let found = node.tiering.ask(Command::Loss { manifest, at: Offset::new(at) }).await;
+    let Reply::Loss(loss) = found.map_err(refuse)? else {
+        unreachable!("each command has its own reply")
+    };
+    Ok(Json(loss))
 }
 
 async fn check(
@@ -87,8 +167,7 @@ async fn check(
     Path((topic, index, offset, boot)): Path<(u32, u32, u64, String)>,
 ) -> Result<Json<Option<CheckedObjects>>, Refusal> {
     node.ensure_is(Some(Path(boot)))?;
-    let cluster = node.status_collector.own_metadata().await;
-    let cluster = cluster.ok_or_else(|| refuse("this broker is not responding"))?;
+    let cluster = metadata(&node).await?;
     let partition = cluster.partition(PartitionId { topic: TopicId::new(topic), index });
     let Some(tiered) = partition.and_then(|it| it.tiered.clone()) else {
         return Ok(Json(None));
@@ -99,22 +178,28 @@ async fn check(
         return Ok(Json(None));
     }
     let list = Command::List { manifest, from: at, most: MOST_CHECKED };
-    let Reply::Listed(listed) = node.tiering.ask(list).await.map_err(refuse)? else {
-        unreachable!("each command has its own reply")
+    let listed = match node.tiering.ask(list).await {
+        Ok(Reply::Listed(listed)) => Vec::from_iter(listed.iter().map(|it| (it.end, it.bytes))),
+        // Only the newest manifest could have listed it.
+        Err(Failure::NoManifest | Failure::Corrupt(_)) => vec![(manifest.end, 0)],
+        outcome => return Err(refuse(outcome.expect_err("each command has its own reply"))),
     };
     let (mut checks, mut end, mut bytes) = (Vec::new(), at, 0);
-    for object in listed {
+    for (object_end, object_bytes) in listed {
         checks.push(node.tiering.ask(Command::Verify { manifest, at: end }));
-        (end, bytes) = (object.end, object.bytes.saturating_add(bytes));
+        (end, bytes) = (object_end, object_bytes.saturating_add(bytes));
         if bytes >= MOST_CHECKED_BYTES {
             break;
         }
     }
     let (count, mut damage) = (checks.len() as u64, Vec::new());
     for reply in try_join_all(checks).await.map_err(refuse)? {
-        if let Reply::Verified { object, damage: Some(what) } = reply {
-            damage.push(format!("before offset {}, {what}", object.end));
+        if let Reply::Verified { end, damage: Some(what) } = reply {
+            damage.push(format!("before offset {end}, {what}"));
         }
+    }
+    if !damage.is_empty() {
+        node.tiering.ensure_shared().await.map_err(refuse)?;
     }
     let (uploaded_end, local_start) = (manifest.end, tiered.local_start);
     let checked = CheckedObjects { end, count, bytes, damage, uploaded_end, local_start };

@@ -3,14 +3,15 @@
 //! # Invariant
 //!
 //! The objects are only read. The copy uploads its own, so no two clusters or topics ever share one, and
-//! a backup outlives whatever is restored from it.
+//! a backup outlives whatever is restored from it. What is copied follows from the plan in the mirror alone, whichever
+//! broker leads, and whatever the store has gained or lost since.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use futures::executor::block_on;
 use futures::future::join_all;
 use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
@@ -23,6 +24,7 @@ use hawser_protocol::peer::backfill::Chunk;
 use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld};
 
 use super::worker::Worker;
+use crate::api::Obstacle;
 use crate::threads;
 
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -33,11 +35,13 @@ const IDLE_PAUSE: Duration = Duration::from_millis(200);
 struct Part {
     led: Led,
     folder: TopicFolder,
-    /// What the store has, once that is known.
+    /// What the plan has for it. Only that of an earlier release may leave a partition out.
     stored: Option<Option<ManifestName>>,
     /// The offsets of the copy, while they are known.
     copied: Option<Range<Offset>>,
     transactions: OpenTransactions,
+    /// Those that have failed least go first, so that none holds up the others.
+    failures: u64,
 }
 
 pub fn start(worker: &Arc<Worker>) {
@@ -52,10 +56,12 @@ fn restore(worker: &Worker) {
         let mut known =
             Map::from_iter(parts.drain(..).map(|it| ((it.led.partition, it.led.epoch), it)));
         for (_, (source, _), led) in topics::led(&cluster, &worker.mirror.name, worker.home.id) {
-            let (stored, copied, transactions) = Default::default();
-            let new = Part { led, folder: source.into(), stored, copied, transactions };
+            let stored = worker.mirror.source.histories.get(&led.partition.index).copied();
+            let (copied, transactions, failures) = Default::default();
+            let new = Part { led, folder: source.into(), stored, copied, transactions, failures };
             parts.push(known.remove(&(led.partition, led.epoch)).unwrap_or(new));
         }
+        parts.sort_by_key(|it| it.failures);
         let due = parts.iter_mut().filter(|it| !it.is_done() && worker.is_running(&cluster));
         if !copy_some(worker, due.take(PARTITIONS_AT_ONCE).collect()) {
             sleep(IDLE_PAUSE);
@@ -76,18 +82,18 @@ fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
     }
 
     let outcomes = block_on(join_all(parts.iter_mut().map(|it| it.read(worker))));
-    let (mut runs, mut advancing, mut trouble) = (Vec::new(), Vec::new(), Ok(()));
+    let (mut runs, mut advancing) = (Vec::new(), Vec::new());
     for (part, outcome) in parts.into_iter().zip(outcomes) {
-        match outcome {
-            Ok((run, has_read)) => {
-                advancing.push((part, has_read));
-                runs.push(run);
-            }
-            // Retention may have moved on, if the objects' own cluster still runs.
-            Err(why) => (part.stored, part.copied, trouble) = (None, None, Err(why)),
+        let activity = format!("restoring partition {}", part.led.partition.index);
+        if outcome.is_err() {
+            (part.copied, part.failures) = (None, part.failures + 1);
         }
+        let advance = |(run, has_read)| {
+            advancing.push((part, has_read));
+            runs.push(run);
+        };
+        worker.note(&activity, outcome.map(advance));
     }
-    worker.note("restoring", trouble);
     let mut has_advanced = false;
     for ((part, has_read), log) in advancing.into_iter().zip(ask(worker, Call::Append(runs))) {
         part.copied = log.map(|it| it.start..it.end);
@@ -103,40 +109,23 @@ fn ask(worker: &Worker, call: Call) -> Vec<Option<CopiedLog>> {
     logs.into_iter().map(|log| log.filter(|it| !it.has_loss)).collect()
 }
 
-/// If the operator has accepted a loss, the rest of a damaged object is read as having no batch, and no list of aborts.
+/// Offsets that the plan gives up are read as having no batch, and no list of aborts.
 async fn read_chunk(
     worker: &Worker,
     manifest: ManifestName,
     at: Offset,
-) -> Result<(Chunk, Option<Vec<Aborted>>)> {
-    let tiering = &worker.home.tiering;
-    match tiering
-        .ask(Command::Read { manifest, range: at..manifest.end, max_bytes: READ_BYTES })
-        .await
-    {
-        Ok(Reply::Read { chunk, aborted }) => return Ok((chunk, Some(aborted))),
-        Err(Failure::Corrupt(_)) => {}
-        outcome => bail!(outcome.expect_err("each command has its own reply")),
+) -> Result<(Chunk, Option<Vec<Aborted>>), Failure> {
+    let lost = worker.mirror.source.losses_of(manifest.partition).map(|it| &it.offsets);
+    let next = lost.filter(|it| !it.is_empty() && it.end > at).min_by_key(|it| it.start);
+    if let Some(lost) = next.filter(|it| it.start <= at) {
+        return Ok((Chunk { range: at..lost.end.min(manifest.end), batches: Vec::new() }, None));
     }
-    let verdict = tiering.ask(Command::Verify { manifest, at }).await?;
-    let Reply::Verified { object, damage: Some(damage) } = verdict else {
-        bail!("the object store gave a wrong answer");
+    let range = at..next.map_or(manifest.end, |it| it.start.min(manifest.end));
+    let read = Command::Read { manifest, range, max_bytes: READ_BYTES };
+    let Reply::Read { chunk, aborted } = worker.home.tiering.ask(read).await? else {
+        unreachable!("each command has its own reply")
     };
-    let may_lose = worker.mirror.source.skips_damage;
-    ensure!(may_lose, "{damage}; to go on without it, restore again with --accept-loss");
-    let loss =
-        format!("giving up offsets {at} to {} of partition {}", object.end, manifest.partition);
-    worker.note(&loss, Err(anyhow!(damage)));
-    Ok((Chunk { range: at..object.end, batches: Vec::new() }, None))
-}
-
-async fn find(worker: &Worker, folder: TopicFolder, index: u32) -> Result<Option<ManifestName>> {
-    if let Some(&chosen) = worker.mirror.source.histories.get(&index) {
-        return Ok(chosen);
-    }
-    let (histories, _) = worker.home.tiering.histories(folder, index).await?;
-    ensure!(histories.len() < 2, "partition {index} now has several histories; restore it anew");
-    Ok(histories.first().map(|it| it.uploaded.manifest))
+    Ok((chunk, Some(aborted)))
 }
 
 /// A copy has no list of the transactions that a loss has torn, so it must not have their records. Nor
@@ -148,36 +137,18 @@ async fn allow_for_losses(
     aborted: &[Aborted],
 ) -> Result<Offset> {
     let reply = worker.home.tiering.ask(Command::Withheld { manifest }).await?;
-    let Reply::Withheld(Withheld { mut hidden, mut in_doubt, marked_from }, unended) = reply else {
+    let Reply::Withheld(Withheld { hidden, in_doubt, marked_from }) = reply else {
         unreachable!("each command has its own reply")
     };
-    // The ends of these had yet to be uploaded, unless a hole has followed in which they were lost.
-    for it in unended.into_iter().filter(|it| it.offsets.start < marked_from) {
-        let torn = TornTransaction { producer: it.producer, offsets: it.offsets };
-        if it.due.is_some() {
-            hidden.push(torn);
-        } else if it.ended_by.end > manifest.end {
-            in_doubt.push(torn);
-        }
-    }
-    hidden.retain(|it| it.overlaps(&chunk.range));
-    in_doubt.retain(|it| it.overlaps(&chunk.range));
-    for TornTransaction { producer, offsets } in &in_doubt {
-        let (first, index) = (offsets.start, manifest.partition);
-        let name = format!(
-            "the transaction of producer id {producer} from offset {first} of partition {index}"
-        );
-        ensure!(
-            worker.mirror.source.skips_damage,
-            "{name} may have lost records; to go on without it, restore again with --accept-loss"
-        );
-        worker.note(&format!("giving up {name}"), Err(anyhow!("it may have lost records")));
-    }
+    let given_up = worker.mirror.source.losses_of(manifest.partition);
+    let given_up = given_up.flat_map(|it| it.transactions.clone());
+    let given_up = given_up.map(|(producer, offsets)| TornTransaction { producer, offsets });
+    let all = given_up.chain(hidden).chain(in_doubt);
+    let torn = Vec::from_iter(all.filter(|it| it.overlaps(&chunk.range)));
     chunk.batches.retain(|Batch { header, .. }| {
         let by = header.contents.producer.filter(|_| header.contents.kind == Kind::Transactional);
-        let mut torn = hidden.iter().chain(&in_doubt);
         !by.is_some_and(|by| {
-            torn.any(|it| it.producer == by.id && it.offsets.contains(&header.base))
+            torn.iter().any(|it| it.producer == by.id && it.offsets.contains(&header.base))
         })
     });
     Aborted::settle(aborted, &mut chunk.batches, marked_from);
@@ -196,10 +167,9 @@ impl Part {
         let Some(Range { end: from, .. }) = self.copied else {
             bail!("a partition is under min.insync.replicas, on a full disk, or has lost records");
         };
-        if self.stored.is_none() {
-            self.stored = Some(find(worker, folder, led.partition.index).await?);
-        }
-        let stored = self.stored.flatten();
+        let stored = self
+            .stored
+            .context("an earlier release began this; delete the topic, and restore it anew")?;
         let start = stored.map_or(Offset::ZERO, |it| it.start);
         if start > from {
             self.transactions = OpenTransactions::default();
@@ -209,10 +179,19 @@ impl Part {
         let (mut records, mut end, mut is_damaged) = (Vec::new(), start.max(at), false);
         let mut source = SourceLog { end, marked_from: Offset::ZERO };
         if let Some(manifest) = stored.filter(|it| end < it.end) {
-            let (mut chunk, aborted) = read_chunk(worker, manifest, end).await?;
+            let obstacle = Obstacle { partition: manifest.partition, offset: end };
+            let (mut chunk, aborted) = match read_chunk(worker, manifest, end).await {
+                Err(why @ Failure::Unavailable(_)) => bail!(why),
+                outcome => outcome.context(obstacle)?,
+            };
             is_damaged = aborted.is_none();
-            let aborted = aborted.unwrap_or_default();
-            let marked_from = allow_for_losses(worker, manifest, &mut chunk, &aborted).await?;
+            let marked_from = match aborted {
+                // The manifest itself may be among what is lost.
+                None if chunk.range.end == manifest.end || search_from.is_none() => Offset::ZERO,
+                all => {
+                    allow_for_losses(worker, manifest, &mut chunk, &all.unwrap_or_default()).await?
+                }
+            };
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
             (end, source) = (chunk.range.end, SourceLog { end: manifest.end, marked_from });

@@ -3,9 +3,10 @@
 //! # Invariant
 //!
 //! A write to a folder is fsynced, with its directories, before it succeeds. No error's text has a
-//! credential, although stores quote them in their refusals.
+//! credential, although stores quote them in their refusals. "Not found" is said only of a store that was there
+//! before and after: a missing bucket, or a share that is not mounted, is a failure.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,6 +20,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::sync::OnceCell;
 
+use super::folder;
 use crate::config::{Cloud, StoreLocation};
 
 /// A request may take this long, and as long again as its bytes take at the next.
@@ -29,14 +31,51 @@ pub struct Bucket {
     location: StoreLocation,
     /// Opened by the first request that can, since a folder or a key file may come late.
     store: OnceCell<Arc<dyn ObjectStore>>,
+    /// A key that the store is known to have, and that nothing puts again.
+    pub anchor: OnceLock<String>,
 }
 
 impl Bucket {
     pub fn new(location: StoreLocation) -> Self {
-        Self { location, store: OnceCell::new() }
+        Self { location, store: OnceCell::new(), anchor: OnceLock::new() }
     }
 
     pub async fn call(&self, request: Request) -> Result<Response, StoreError> {
+        match (&request, &self.location) {
+            (Request::Get { .. }, _) => match self.send(request.clone()).await {
+                Err(StoreError::NotFound) => {}
+                outcome => return outcome,
+            },
+            // A cloud fails a listing of a bucket that is missing.
+            (Request::List { .. } | Request::Folders { .. }, StoreLocation::Folder(_)) => {}
+            _ => return self.send(request).await,
+        }
+        self.ensure_there().await?;
+        let outcome = self.send(request).await;
+        self.ensure_there().await.and(outcome)
+    }
+
+    /// All keys in a folder, ascending.
+    pub async fn list(&self, folder: String) -> Result<Vec<String>, StoreError> {
+        self.send(Request::List { folder, after: String::new(), most: usize::MAX }).await.map(keys)
+    }
+
+    pub async fn folders(&self, folder: String) -> Result<Vec<String>, StoreError> {
+        self.send(Request::Folders { folder }).await.map(keys)
+    }
+
+    /// A bare mount point is not always empty, since a write may have been under way when the share went.
+    async fn ensure_there(&self) -> Result<(), StoreError> {
+        let is_there = match self.anchor.get().and_then(|key| Some((key, key.rsplit_once('/')?.0)))
+        {
+            Some((key, folder)) => self.list(format!("{folder}/")).await?.contains(key),
+            None => !self.folders(String::new()).await?.is_empty(),
+        };
+        let why = "it shows no sign of this broker. See that it is mounted";
+        is_there.then_some(()).ok_or_else(|| StoreError::Failed(why.into()))
+    }
+
+    async fn send(&self, request: Request) -> Result<Response, StoreError> {
         let seconds = LEAST_PATIENCE.as_secs() + request.bytes() / SLOWEST_BYTES_PER_SECOND;
         let is_read = matches!(request, Request::Get { .. });
         match tokio::time::timeout(Duration::from_secs(seconds), self.carry(request)).await {
@@ -49,6 +88,12 @@ impl Bucket {
 
     async fn carry(&self, request: Request) -> object_store::Result<Response> {
         let location = self.location.clone();
+        if let StoreLocation::Folder(root) = location.clone()
+            && !matches!(request, Request::Put { .. } | Request::Get { .. })
+        {
+            let outcome = tokio::task::spawn_blocking(move || in_folder(&root, request)).await?;
+            return outcome.map_err(|it| Error::Generic { store: "folder", source: it.into() });
+        }
         let open = async || tokio::task::spawn_blocking(|| open(location)).await?;
         let store = self.store.get_or_try_init(open).await?;
         match request {
@@ -71,12 +116,13 @@ impl Bucket {
                     true => store.list(Some(&folder.into())),
                     false => store.list_with_offset(Some(&folder.into()), &Path::parse(after)?),
                 };
-                // The clouds list in order, and a folder does not.
-                let is_sorted = matches!(self.location, StoreLocation::Cloud(..));
-                let objects = objects.take(if is_sorted { most } else { usize::MAX });
-                let mut keys: Vec<String> =
-                    objects.map_ok(|it| it.location.into()).try_collect().await?;
-                keys.sort_unstable();
+                let mut rest = objects.map_ok(|it| String::from(it.location)).fuse();
+                let mut keys: Vec<String> = rest.by_ref().take(most).try_collect().await?;
+                // Nearly all stores list in order, but the library does not promise it.
+                if !keys.is_sorted() {
+                    keys.extend(rest.try_collect::<Vec<_>>().await?);
+                    keys.sort_unstable();
+                }
                 keys.truncate(most);
                 Ok(Response::Keys(keys))
             }
@@ -86,11 +132,20 @@ impl Bucket {
                 Ok(Response::Keys(folders.iter().map(|it| format!("{it}/")).collect()))
             }
             Request::Delete { keys } => {
-                let mut outcomes =
-                    store.delete_stream(stream::iter(keys).map(|it| Ok(it.into())).boxed());
+                let paths = stream::iter(keys.clone()).map(|it| Ok(Path::parse(it)?));
+                let (mut outcomes, mut not_found) = (store.delete_stream(paths.boxed()), None);
                 while let Some(outcome) = outcomes.next().await {
-                    if !matches!(outcome, Err(Error::NotFound { .. })) {
-                        outcome?;
+                    match outcome {
+                        Err(error @ Error::NotFound { .. }) => not_found = Some(error),
+                        outcome => drop(outcome?),
+                    }
+                }
+                // That may be about one key, or about the bucket or the whole request.
+                if let Some((error, key)) = not_found.zip(keys.first()) {
+                    let folder = key.rsplit_once('/').map(|(folder, _)| Path::from(folder));
+                    let left = store.list(folder.as_ref()).map_ok(|it| String::from(it.location));
+                    if left.try_any(|it| std::future::ready(keys.contains(&it))).await? {
+                        return Err(error);
                     }
                 }
                 Ok(Response::Done)
@@ -99,23 +154,45 @@ impl Bucket {
     }
 }
 
+fn keys(response: Response) -> Vec<String> {
+    let Response::Keys(keys) = response else { unreachable!("it was a listing") };
+    keys
+}
+
+fn in_folder(root: &std::path::Path, request: Request) -> std::io::Result<Response> {
+    match request {
+        Request::List { folder, after, most } => {
+            folder::list(root, folder, &after, most).map(Response::Keys)
+        }
+        Request::Folders { folder } => {
+            let entries = folder::entries(root, &folder)?.into_iter();
+            Ok(Response::Keys(entries.filter(|it| it.ends_with('/')).collect()))
+        }
+        Request::Delete { keys } => folder::delete(root, &keys).map(|()| Response::Done),
+        Request::Put { .. } | Request::Get { .. } => unreachable!("the library carries those"),
+    }
+}
+
 fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
     let (cloud, url) = match location {
         StoreLocation::Cloud(cloud, url) => (cloud, url),
         StoreLocation::Folder(path) => {
             let folder = LocalFileSystem::new_with_prefix(path)?;
-            return Ok(Arc::new(folder.with_fsync(true).with_automatic_cleanup(true)));
+            return Ok(Arc::new(folder.with_fsync(true)));
         }
     };
     let prefix = Path::from_url_path(url.path())?;
     // The three builders share these methods, but no trait. Plain HTTP is used only for an endpoint
     // that the environment names, and the library's timeout would ignore a request's size.
     macro_rules! build {
-        ($builder:expr, $key:ident) => {
+        ($builder:expr, $key:ident, $allows_http:literal) => {
             Arc::new(PrefixStore::new(
                 $builder
                     .with_url(url)
-                    .with_config($key::Client(ClientConfigKey::AllowHttp), "true")
+                    .with_config(
+                        $key::Client(ClientConfigKey::AllowHttp),
+                        std::env::var($allows_http).unwrap_or("true".into()),
+                    )
                     .with_config($key::Client(ClientConfigKey::Timeout), "1h")
                     .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
                     .build()?,
@@ -126,11 +203,34 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
     Ok(match cloud {
         // Each upload is read back, so signing its body would only cost CPU: 0.7 s for each GB.
         Cloud::Amazon => {
-            build!(AmazonS3Builder::from_env().with_unsigned_payload(true), AmazonS3ConfigKey)
+            let builder = AmazonS3Builder::from_env().with_unsigned_payload(true);
+            refuse_unused_credentials(&builder)?;
+            build!(builder, AmazonS3ConfigKey, "AWS_ALLOW_HTTP")
         }
-        Cloud::Google => build!(GoogleCloudStorageBuilder::from_env(), GoogleConfigKey),
-        Cloud::Azure => build!(MicrosoftAzureBuilder::from_env(), AzureConfigKey),
+        Cloud::Google => {
+            build!(GoogleCloudStorageBuilder::from_env(), GoogleConfigKey, "GOOGLE_ALLOW_HTTP")
+        }
+        Cloud::Azure => {
+            build!(MicrosoftAzureBuilder::from_env(), AzureConfigKey, "AZURE_ALLOW_HTTP")
+        }
     })
+}
+
+/// The library would pass over these, and silently take the machine's identity.
+fn refuse_unused_credentials(builder: &AmazonS3Builder) -> object_store::Result<()> {
+    use AmazonS3ConfigKey as Key;
+    let has = |key| builder.get_config_value(&key).is_some();
+    let usable = [
+        Key::ContainerAuthorizationTokenFile,
+        Key::ContainerCredentialsRelativeUri,
+        Key::WebIdentityTokenFile,
+        Key::AccessKeyId,
+    ];
+    if has(Key::ContainerCredentialsFullUri) && !usable.into_iter().any(has) {
+        let why = "AWS_CONTAINER_CREDENTIALS_FULL_URI needs AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE";
+        return Err(Error::Generic { store: "S3", source: why.into() });
+    }
+    Ok(())
 }
 
 /// The library's own text may leave out the first cause, such as a refused connection or certificate.
@@ -161,6 +261,32 @@ mod tests {
                      <Token-0>SECRET</Token-0></Error>";
         assert_eq!(without_secrets(error), "PUT https://a/b in 1s: 403: ExpiredToken");
         assert_eq!(without_secrets("GET http://user:SECRET@a/b"), "GET a/b");
+    }
+
+    #[test]
+    fn a_credentials_url_without_its_token_file_is_refused() {
+        let builder = AmazonS3Builder::new()
+            .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, "http://127.0.0.1:1/");
+        assert!(refuse_unused_credentials(&builder).is_err());
+        assert!(refuse_unused_credentials(&builder.with_access_key_id("key")).is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_share_that_is_away_has_no_missing_objects_and_no_empty_folders() {
+        let scratch = tempfile::tempdir().unwrap();
+        let bucket = Bucket::new(StoreLocation::Folder(scratch.path().into()));
+        bucket.anchor.get_or_init(|| "brokers/1".into());
+        std::fs::create_dir(scratch.path().join("a")).unwrap();
+        for _ in ["a mount point with a stray write", "no folder at all"] {
+            for request in [
+                Request::Get { key: "a/1/x".into(), range: 0..1 },
+                Request::List { folder: "a/".into(), after: String::new(), most: 3 },
+                Request::Folders { folder: "a/".into() },
+            ] {
+                assert!(matches!(bucket.call(request).await, Err(StoreError::Failed(_))));
+            }
+            _ = std::fs::remove_dir_all(&scratch);
+        }
     }
 
     #[tokio::test]

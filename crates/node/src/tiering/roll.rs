@@ -1,123 +1,167 @@
-//! Ties a broker's object store to its cluster's. Each broker leaves an empty object there when it first starts.
+//! Decides whether a broker's object store is its cluster's, and whether that cluster may delete there.
+//!
+//! Each broker keeps a *sign* in its store: an empty object, whose key names its process and all the processes that
+//! its metadata lists. One listing of the signs is a roll call.
 //!
 //! # Invariant
 //!
-//! A partition's first object goes only to a store that most of the brokers have reached, and that has some of
-//! the cluster's earlier uploads. Each later one goes only to a store that has the one before. So no records leave
-//! the disks for a mistyped prefix, a folder that is not shared, or a bare mount point.
+//! An upload counts only in a store to which most of the brokers' present processes write. So no records leave the
+//! disks for a mistyped prefix, a bare mount point or a copy of the store. A deletion also needs those brokers to be
+//! the ones that wrote there last, so a copy of a cluster deletes nothing of the original's.
 
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
-use futures::future::join_all;
-use hawser_model::metadata::{Cluster, ManifestName};
-use hawser_model::{MetadataLogId, NodeId};
-use hawser_tiering::{Failure, Request, Response, StoreError, object_key};
-use tokio::fs;
-use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
+use hawser_model::metadata::Cluster;
+use hawser_model::{FeatureLevel, MetadataLogId, NodeId, Nonce};
+use hawser_storage::checksum::long_checksum;
+use hawser_tiering::{Failure, signs_folder};
 
 use super::bucket::Bucket;
-use crate::config::Config;
+use super::receipts::{RECEIPT, Standing};
 
-/// The file on each disk that says in which store its broker has left its sign.
-const RECEIPT: &str = "object-store";
-const DISK_PATIENCE: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// Earlier uploads are looked for in this many partitions of each of this many topics, on the broker's thread.
-const SAMPLED: usize = 32;
+/// A build without this level leaves only its first sign.
+const RENEWS_SIGNS: FeatureLevel = FeatureLevel::new(5);
 
-/// What the cluster's own store is known by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sign {
+    pub broker: NodeId,
+    /// Rises with each renewal, once the broker's disks have noted that.
+    pub serial: u64,
+    pub boot: Nonce,
+    /// See [`Roll::checksum`].
+    pub roll: u64,
+    /// The checksum of the broker's `tiering.url`.
+    pub url: u64,
+    pub standing: Standing,
+}
+
+impl Sign {
+    pub fn key(self, cluster: MetadataLogId) -> String {
+        let Self { broker, serial, boot, roll, url, standing } = self;
+        format!("{}.{serial}.{boot}.{roll:016x}.{url:016x}.{standing}", first_sign(cluster, broker))
+    }
+
+    fn parse(key: &str) -> Option<Self> {
+        let (numbers, standing) = key.rsplit_once('/')?.1.rsplit_once('.')?;
+        let mut parts = numbers.split('.');
+        let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
+        Some(Self {
+            broker: NodeId::new(next(10)?.try_into().ok()?),
+            serial: next(10)?,
+            boot: Nonce::new(next(16)?),
+            roll: next(16)?,
+            url: next(16)?,
+            standing: Standing::parse(standing)?,
+        })
+    }
+}
+
+/// A broker leaves this once for each `tiering.url`, so that nothing which takes the store's place later has it.
+pub fn first_sign(cluster: MetadataLogId, broker: NodeId) -> String {
+    format!("{}{broker}", signs_folder(cluster))
+}
+
+/// The brokers that have an object store, by this broker's metadata.
+#[derive(Clone)]
+pub struct Roll {
+    pub cluster: MetadataLogId,
+    pub members: Vec<Member>,
+    pub since: Instant,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Member {
+    id: NodeId,
+    boot: Nonce,
+    is_up: bool,
+    renews: bool,
+}
+
+/// What one listing has found.
 pub struct Signs {
-    brokers: Vec<NodeId>,
-    keys: Vec<String>,
+    pub keys: Vec<String>,
+    pub renewed: Vec<Sign>,
+}
+
+impl Roll {
+    /// `None` until the metadata lists this process.
+    pub fn of(cluster: &Cluster, own: Nonce) -> Option<Self> {
+        let members = cluster.brokers().filter(|it| it.has_object_store).map(|it| Member {
+            id: it.id,
+            boot: it.boot,
+            is_up: it.is_up(),
+            renews: it.feature_levels.newest >= RENEWS_SIGNS,
+        });
+        let (cluster, members) = (cluster.metadata_log_id()?, Vec::from_iter(members));
+        let is_listed = members.iter().any(|it| it.boot == own);
+        is_listed.then(|| Self { cluster, members, since: Instant::now() })
+    }
+
+    /// It covers this broker's own process, so a sign that has it was made in this cluster, and since that started.
+    pub fn checksum(&self) -> u64 {
+        let boots = self.members.iter().flat_map(|it| it.boot.get().to_le_bytes());
+        long_checksum(&Vec::from_iter(boots))
+    }
+
+    pub async fn call(&self, bucket: &Bucket) -> Result<Signs, Failure> {
+        let keys = bucket.list(signs_folder(self.cluster)).await?;
+        Ok(Signs { renewed: keys.iter().filter_map(|it| Sign::parse(it)).collect(), keys })
+    }
+
+    /// A broker that is down cannot answer, so its last sign counts if it had this `url`.
+    pub fn ensure_shared(&self, signs: &Signs, url: u64) -> Result<(), Failure> {
+        let roll = self.checksum();
+        self.majority(signs, |member, it| it.roll == roll || !member.is_up && it.url == url)
+            .map(drop)
+    }
+
+    /// Whether this cluster may delete objects. An error if too few brokers have answered to tell.
+    pub fn is_owner(&self, signs: &Signs) -> Result<bool, Failure> {
+        let roll = self.checksum();
+        let present = self.majority(signs, |_, it| it.roll == roll)?;
+        let count = |standing| present.iter().filter(|&&it| it == standing).count();
+        Ok(count(Standing::Copy) < count(Standing::Heir).max(1))
+    }
+
+    pub fn ensure_owner(&self, signs: &Signs) -> Result<(), Failure> {
+        self.is_owner(signs)?.then_some(()).ok_or_else(|| {
+            Failure::Unavailable(format!(
+                "no object is deleted, since this cluster runs on copies or backups of its disks, and \
+                 the original may still need them. If no other cluster with its id uses this store, \
+                 delete the file `{RECEIPT}` from each broker's disks and restart it"
+            ))
+        })
+    }
+
+    fn majority(
+        &self,
+        signs: &Signs,
+        counts: impl Fn(&Member, &Sign) -> bool,
+    ) -> Result<Vec<Standing>, Failure> {
+        let (mut present, mut absent) = (Vec::new(), Vec::new());
+        for member in &self.members {
+            let own =
+                signs.renewed.iter().filter(|it| it.boot == member.boot && counts(member, it));
+            let standing = own.max_by_key(|it| it.serial).map(|it| it.standing);
+            let standing = standing.or((!member.renews).then_some(Standing::New));
+            match standing.filter(|_| signs.has(&first_sign(self.cluster, member.id))) {
+                Some(standing) => present.push(standing),
+                None => absent.push(member.id.to_string()),
+            }
+        }
+        (present.len() > absent.len()).then_some(present).ok_or_else(|| {
+            Failure::Unavailable(format!(
+                "it shows no sign of these brokers: {}. See that they run, that `tiering.url` leads all \
+                 brokers to one store, and that it is mounted. If it is right, but new or emptied, delete \
+                 the file `{RECEIPT}` from their disks and restart them",
+                absent.join(", ")
+            ))
+        })
+    }
 }
 
 impl Signs {
-    pub fn of(cluster: &Cluster, expired: Option<ManifestName>) -> Self {
-        let topics = cluster.topics().filter(|it| it.is_tiered()).take(SAMPLED);
-        let pointers = topics
-            .filter_map(|it| it.partitions.iter().take(SAMPLED).find_map(|it| it.tiered.as_ref()));
-        let names = pointers.map(|it| it.uploaded.manifest);
-        Self {
-            brokers: cluster.brokers().filter(|it| it.has_object_store).map(|it| it.id).collect(),
-            keys: names.filter(|&it| Some(it) != expired).map(object_key).collect(),
-        }
+    pub fn has(&self, key: &String) -> bool {
+        self.keys.binary_search(key).is_ok()
     }
-
-    pub async fn check(&self, bucket: &Bucket, cluster: MetadataLogId) -> Result<(), Failure> {
-        check_brokers(bucket, cluster, &self.brokers).await?;
-        for key in &self.keys {
-            match bucket.call(Request::Get { key: key.clone(), range: 0..1 }).await {
-                Err(StoreError::NotFound) => {}
-                outcome => return Ok(outcome.map(drop)?),
-            }
-        }
-        let Some(key) = self.keys.first() else { return Ok(()) };
-        Err(Failure::Unavailable(format!(
-            "it lacks this cluster's earlier uploads, such as {key}. See that `tiering.url` is right, \
-             and that it is mounted. If they are lost, delete their topics"
-        )))
-    }
-}
-
-fn folder(cluster: MetadataLogId) -> String {
-    format!("brokers/{cluster}/")
-}
-
-#[derive(Clone)]
-pub struct Signer {
-    own: NodeId,
-    url: String,
-    receipts: Vec<PathBuf>,
-}
-
-impl Signer {
-    pub fn of(config: &Config) -> Self {
-        let receipts = config.disks.iter().map(|it| it.join(RECEIPT)).collect();
-        Self { own: config.id, url: config.tiering.url.clone().unwrap_or_default(), receipts }
-    }
-
-    /// Once for each `tiering.url`, and never again: whatever has taken the store's place since must not pass.
-    pub async fn sign(self, bucket: Arc<Bucket>, cluster: MetadataLogId) {
-        let Self { own, url, receipts } = self;
-        let receipt = format!("{cluster} {url}\n");
-        let found = join_all(receipts.iter().map(|it| timeout(DISK_PATIENCE, fs::read(it)))).await;
-        let has_signed = found.iter().flatten().flatten().any(|it| it == receipt.as_bytes());
-        let put = Request::Put { key: format!("{}{own}", folder(cluster)), parts: Vec::new() };
-        while !has_signed && bucket.call(put.clone()).await.is_err() {
-            tokio::time::sleep(RETRY_AFTER).await;
-        }
-        // Any one disk's will do.
-        let keep = async |path| {
-            let mut file =
-                fs::OpenOptions::new().write(true).create(true).truncate(false).open(path).await?;
-            file.write_all(receipt.as_bytes()).await?;
-            file.set_len(receipt.len() as u64).await?;
-            file.sync_all().await
-        };
-        join_all(receipts.into_iter().map(keep)).await;
-    }
-}
-
-async fn check_brokers(
-    bucket: &Bucket,
-    cluster: MetadataLogId,
-    brokers: &[NodeId],
-) -> Result<(), Failure> {
-    let folder = folder(cluster);
-    let list = Request::List { folder: folder.clone(), after: String::new(), most: usize::MAX };
-    let Response::Keys(keys) = bucket.call(list).await? else { unreachable!("it was a listing") };
-    let absent = brokers.iter().filter(|it| keys.binary_search(&format!("{folder}{it}")).is_err());
-    let absent = Vec::from_iter(absent.map(NodeId::to_string));
-    if 2 * absent.len() < brokers.len() {
-        return Ok(());
-    }
-    Err(Failure::Unavailable(format!(
-        "it shows no sign of these brokers: {}. See that `tiering.url` leads all brokers to one store, \
-         and that it is mounted. If it is right, but new or emptied, delete the file `{RECEIPT}` \
-         from their disks and restart them",
-        absent.join(", ")
-    )))
 }

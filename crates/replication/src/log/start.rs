@@ -40,9 +40,23 @@ impl Log {
         self.gaps.remove(Offset::ZERO..start);
         self.producer_state.trim(start);
         self.epochs.trim(start);
+        self.forget_uploaded_transactions();
         // Recovery replays from the last save, so the disk frees nothing beyond it.
         self.save_beyond(start);
         self.note_commit();
         self.changes.push(Change::Trim { replica_id: self.replica_id, start });
+    }
+
+    /// A replica that wins an unclean election may have transactions open whose ends it has missed. Only what had
+    /// ended is uploaded, so once the disk has no record from before that loss, the objects give their outcomes. The
+    /// metadata lists those that the loss has cut short.
+    pub(super) fn forget_uploaded_transactions(&mut self) {
+        if let Some((resumed_at, uploaded_end)) =
+            self.tier.as_ref().map(|it| (it.resumed_at, it.uploaded_end))
+            && resumed_at <= self.start
+            && self.producer_state.transactions.forget_open_before(uploaded_end.min(resumed_at))
+        {
+            self.save();
+        }
     }
 }

@@ -17,6 +17,8 @@ pub struct Tier {
     /// The disk needs no record before this offset.
     spared_end: Offset,
     pub(super) uploaded_end: Offset,
+    /// Where the log resumed after its latest skip.
+    pub(super) resumed_at: Offset,
     pub(super) unended: Vec<Unended>,
     /// The disk has reported the records before this offset as past the local retention.
     pub expired_end: Offset,
@@ -66,7 +68,9 @@ impl Log {
         let uploaded = partition.tiered.as_ref().map(|it| &it.uploaded);
         (tier.uploaded_end, tier.unended) =
             uploaded.map(|it| (it.end, it.unended.clone())).unwrap_or_default();
+        tier.resumed_at = partition.skips.last().map_or(Offset::ZERO, |it| it.to);
         self.drop_spared();
+        self.forget_uploaded_transactions();
     }
 
     pub fn expire_locally(&mut self, before: Offset) {

@@ -74,6 +74,16 @@ impl Transactions {
         self.first_offsets.extend(goes_on_from);
     }
 
+    /// Forgets the open transactions that begin before `offset`. False if there were none.
+    pub fn forget_open_before(&mut self, offset: Offset) -> bool {
+        let has_any = self.first_open().is_some_and(|first| first < offset);
+        if has_any {
+            self.open.retain(|_, first| *first >= offset);
+            self.first_offsets = self.first_offsets.split_off(&offset);
+        }
+        has_any
+    }
+
     fn add_aborted(&mut self, aborted: Aborted) {
         self.aborted_by_producer.insert((aborted.producer, aborted.marker), aborted.first);
         self.aborted.push(aborted);

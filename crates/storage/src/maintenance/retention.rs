@@ -225,7 +225,14 @@ fn judge_expiry(
     if before == start {
         return Verdict::Wait(kept_for);
     }
-    Verdict::Now(Completion::Expired { replica_id, before, retention: *retention, leader_gaps })
+    let surplus_end = if surplus_end > start { surplus_end } else { Offset::ZERO };
+    Verdict::Now(Completion::Expired {
+        replica_id,
+        before,
+        surplus_end,
+        retention: *retention,
+        leader_gaps,
+    })
 }
 
 /// The end of the segments that exceed `retention.bytes`. As in Kafka, at least `limit` bytes must

@@ -3,5 +3,6 @@
 mod costs;
 mod faults;
 mod formats;
+mod losses;
 mod rig;
 mod twin;

@@ -93,6 +93,7 @@ impl Rig {
             folder: self.folder,
             partition: 1,
             base: self.uploaded.as_ref().map(|it| it.manifest),
+            lost_base: None,
             start: self.start,
             object: (count > 0).then_some(NewObject {
                 range: from..end,

@@ -229,7 +229,9 @@ fn a_new_cluster_restores_a_topic_at_its_offsets_and_never_harms_the_backup() ->
         old.finish()?;
 
         let new = start(store)?;
-        assert!(hawser(&new, "restore")?.contains("scans"));
+        let listing = hawser(&new, "restore")?;
+        let row = listing.lines().find(|it| it.starts_with("scans"));
+        let folder = row.and_then(|it| it.split_whitespace().last()).expect("it is listed");
         assert!(hawser(&new, "restore bills").is_err());
         hawser(&new, "restore scans")?;
         assert_eq!(
@@ -240,11 +242,12 @@ fn a_new_cluster_restores_a_topic_at_its_offsets_and_never_harms_the_backup() ->
         transact(&new, 24..25)?;
         wait_until_only_the_store_has_it(&new)?;
         assert_eq!(records(&new, "scans")?.len(), expected.len() + 10);
-        hawser(&new, "restore scans --as again")?;
-        assert_eq!(records(&new, "again")?, expected, "its own folder of that name is passed over");
+        assert!(hawser(&new, "restore scans --as again").is_err(), "two topics have that name");
+        hawser(&new, &format!("restore {folder} --as again"))?;
+        assert_eq!(records(&new, "again")?, expected);
 
         hawser(&new, "topic delete scans")?;
-        hawser(&new, "restore scans --as twin")?;
+        hawser(&new, &format!("restore {folder} --as twin"))?;
         assert_eq!(records(&new, "twin")?, expected);
         new.finish()
     })

@@ -38,6 +38,11 @@ impl Checks {
         self.expect_loss_from(id, offset);
     }
 
+    /// For a story whose store comes from another run, in which a client has deleted the records before `offset`.
+    pub fn expect_deletion_before(&mut self, id: PartitionId, offset: Offset) {
+        self.histories.entry(id).or_default().deleted_end = offset;
+    }
+
     pub(super) fn uploads_proposed(&mut self, request: &admin::Request) {
         let admin::Request::Tier(changes) = request else { return };
         for change in changes {
@@ -68,7 +73,8 @@ impl Checks {
                 let history = self.histories.entry(id).or_default();
                 history.deleted_end = history.deleted_end.max(local_start);
             }
-            let Some(&Tiered { ref uploaded, local_start }) = partition.tiered.as_deref() else {
+            let Some(&Tiered { ref uploaded, local_start, .. }) = partition.tiered.as_deref()
+            else {
                 continue;
             };
             if self
@@ -156,6 +162,8 @@ impl Checks {
 }
 
 fn was_turned_off(id: PartitionId, before: &Cluster, next: &Cluster) -> bool {
-    let generation = |it: &Cluster| it.topic(id.topic).map_or(0, |it| it.tier_generation);
-    generation(next) > generation(before)
+    let is_new = |it: &TopicFolder| it.topic == id.topic && !before.dropped_folders().contains(it);
+    let has_changed =
+        before.folder_of(id.topic).is_some_and(|it| next.folder_of(id.topic) != Some(it));
+    next.topic(id.topic).is_some() && (has_changed || next.dropped_folders().iter().any(is_new))
 }

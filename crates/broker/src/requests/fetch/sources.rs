@@ -57,6 +57,9 @@ pub struct Chosen {
     max_bytes: usize,
     /// The part of the size limit that has been given out.
     given_bytes: usize,
+    /// How much of that is for reads from the object store. They may bring nothing for as long as it is away, so
+    /// the other partitions share the whole limit too, and the response is cut to size.
+    remote_bytes: usize,
     first_served: Option<Place>,
     /// How many partitions with records are to be read from disk, or have had no room.
     waiting: usize,
@@ -139,6 +142,7 @@ impl Chosen {
             grant,
             max_bytes,
             given_bytes: 0,
+            remote_bytes: 0,
             first_served: None,
             waiting: 0,
             is_out_of_memory: false,
@@ -154,14 +158,17 @@ impl Chosen {
         records: Records,
     ) -> Source {
         let (bounds, is_first) = (records.bounds, self.first_served.is_none());
-        let rest = self.max_bytes.saturating_sub(self.given_bytes);
+        let unsure_bytes = if records.is_remote { 0 } else { self.remote_bytes };
+        let rest = self.max_bytes.saturating_sub(self.given_bytes - unsure_bytes);
         let share = Share { bytes: rest.min(wanted.max_bytes), is_first };
         let hosted = cx.replicas().get(records.replica_id).expect("it has just been examined");
         let source = match hosted.replica.log.in_memory(records.range.clone()) {
             _ if self.is_out_of_memory => None,
             _ if records.is_remote && self.waiting >= MOST_WAITING => None,
             _ if records.is_remote => {
-                self.take_share(memory, share).map(|share| Source::Remote(records, share))
+                let share = self.take_share(memory, share);
+                self.remote_bytes += share.map_or(0, |it| it.bytes);
+                share.map(|share| Source::Remote(records, share))
             }
             Some(_) if share.bytes == 0 && !is_first => None,
             Some(found) => {

@@ -2,10 +2,12 @@
 //!
 //! # Invariant
 //!
-//! The topic takes no writes until every partition has all that the store had. The command may be killed
-//! and run again, and the copy goes on meanwhile.
+//! The first run fixes the *plan*: the folder, and each partition's manifest. The mirror keeps it, with every loss
+//! that is accepted. So the command may be killed and run again, the copy goes on meanwhile, and the last run reports
+//! all. The topic takes no writes until it equals the plan.
 
 mod histories;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,23 +15,22 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hawser_model::Offset;
-use hawser_model::metadata::{Mirror, MirrorState, Origin, Source};
+use hawser_model::metadata::{Mirror, MirrorState, Origin};
 use hawser_model::text::escape_line;
-use hawser_node::api::{self, StoredTopic};
+use hawser_node::api::{self, Restore, StoredTopic};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
     ConfigChange, Edit, Layout, MirrorChange, NewTopic, Reply, Request, SourceTopic,
 };
-use indicatif::ProgressBar;
 use serde_json::json;
 
-use self::histories::Chosen;
 use super::{change, status};
 use crate::commands::pair::parse_pair;
 use crate::commands::topic;
 use crate::remote::{self, Brokers, Target};
 use crate::show;
 
+const TIERED: &str = "remote.storage.enable";
 /// A broker lists every object for its answer.
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -45,7 +46,7 @@ pub struct Arguments {
     /// Change one of its configs. Unless retention.ms or retention.bytes is given, no record expires
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_pair, requires = "topic")]
     set: Vec<(String, String)>,
-    /// Go on without transactions in doubt and damaged objects, and abort the transactions that are open there
+    /// Go on without transactions in doubt and damaged objects, and without the transactions that are open there
     #[arg(long, requires = "topic")]
     accept_loss: bool,
     /// Where a partition has several histories: one's id, or `newest` for the one with the newest record
@@ -53,71 +54,112 @@ pub struct Arguments {
     history: Vec<String>,
 }
 
-pub fn run(Arguments { target, topic, name, set, accept_loss, history }: Arguments) -> Result<()> {
-    let mut all: Vec<StoredTopic> =
-        target.get(&target.any_http_port()?, api::STORED_TOPICS, PATIENCE)?;
-    let Some(wanted) = topic else {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let target = &arguments.target;
+    let port = target.any_http_port()?;
+    let mut all: Vec<StoredTopic> = target.get(&port, api::STORED_TOPICS, PATIENCE)?;
+    let Some(wanted) = &arguments.topic else {
         target.print(&all, |it| list(it));
         return Ok(());
     };
-    all.retain(|it| it.name == wanted || it.folder == wanted);
-    // An interrupted restore has uploaded a part of the topic under the same name.
-    if all.iter().any(|it| !it.is_own) {
-        all.retain(|it| !it.is_own);
+    all.retain(|it| it.name == *wanted || it.folder == *wanted);
+    let name = arguments.name.as_ref().or(all.first().map(|it| &it.name)).unwrap_or(wanted).clone();
+    let begun: Vec<Restore> = target.get(&port, api::RESTORES, PATIENCE)?;
+    let Restore { mut mirror, configs, .. } = match begun.into_iter().find(|it| it.topic == name) {
+        Some(restore) => go_on(&arguments, &all, restore)?,
+        None => begin(&arguments, wanted, all, name.clone())?,
+    };
+
+    let partitions = progress::wait(target, &mut mirror, &name, arguments.accept_loss)?;
+    change(target, &mirror.name, MirrorChange::Promote(Default::default()))?;
+    // Each broker hears of the promotion before it reports, and only then takes writes.
+    _ = status::reports(target, &mirror.name);
+    report(target, &name, &partitions, &mirror);
+    if configs.get("retention.ms").is_some_and(|it| it == "-1") {
+        eprintln!(
+            "No record expires by age until you set retention.ms with `hawser topic settings`."
+        );
     }
+    change(target, &mirror.name, MirrorChange::Delete)
+}
+
+/// Fixes the plan, and creates the topic. `all` are the stored topics that the operator may mean.
+fn begin(
+    arguments: &Arguments,
+    wanted: &str,
+    mut all: Vec<StoredTopic>,
+    name: String,
+) -> Result<Restore> {
+    let Arguments { target, set, accept_loss, history, .. } = arguments;
     ensure!(
         all.len() < 2,
         "several topics have that name; give one's folder instead:\n{}",
         list(&all)
     );
-    let Some(mut topic) = all.pop() else {
+    let Some(mut stored) = all.pop() else {
         bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
     };
-    let Chosen { offsets: stored, histories } =
-        histories::choose(&target, &mut topic, &history, accept_loss)?;
-    topic.name = name.unwrap_or(topic.name);
-    let lifted = lift_retention(&mut topic.configs, set);
+    let source = histories::choose(target, &mut stored, history)?;
+    source.losses.iter().try_for_each(|it| progress::ensure_accepted(it, *accept_loss))?;
+    let mirror = Mirror {
+        name: format!("restore-{name:.200}"),
+        source,
+        source_cluster: stored.folder,
+        selection: Default::default(),
+        state: MirrorState::Running,
+        permits: Default::default(),
+    };
+    let configs = lift_retention(stored.configs, set);
+    let restore = Restore { mirror, source_id: stored.id, topic: name, configs };
+    check_topic(target, &restore, false)?;
+    delete_if_left(target, &restore.mirror.name)?;
+    create(target, &restore).map(|()| restore)
+}
 
-    check_configs(&target, &topic)?;
-    // A topic is continued only by a mirror of the same name, so not after another choice.
-    let choice = histories.values().map(|it| it.map_or(0, |it| it.checksum)).reduce(|a, b| a ^ b);
-    let choice = choice.map(|it| format!("-{it:x}")).unwrap_or_default();
-    let mirror = format!("restore-{:.200}{choice}", topic.name);
-    delete_if_left(&target, &mirror)?;
-    begin(
-        &target,
-        &mirror,
-        &topic,
-        Source { skips_damage: accept_loss, histories, ..Source::default() },
-    )?;
-    let configs = show::list(topic.configs.iter().map(|(key, value)| format!("{key}={value}")));
-    eprintln!("Restoring with {}, and otherwise this cluster's defaults.", escape_line(&configs));
-    wait(&target, &mirror, &topic.name, &stored)?;
-    change(&target, &mirror, MirrorChange::Promote(Default::default()))?;
-    // Each broker hears of the promotion before it reports, and only then takes writes.
-    _ = status::reports(&target, &mirror);
-    change(&target, &mirror, MirrorChange::Delete)?;
+/// Takes up the plan of an earlier run, if this one asks for the same.
+fn go_on(arguments: &Arguments, all: &[StoredTopic], mut restore: Restore) -> Result<Restore> {
+    let Arguments { target, set, history, .. } = arguments;
+    let Restore { mirror, topic, .. } = &restore;
+    let stored = all.iter().find(|it| it.id == restore.source_id);
+    // Its folder may have been emptied since.
+    let is_meant = stored.is_some()
+        || arguments.topic.iter().any(|it| it == topic || *it == mirror.source_cluster);
+    ensure!(
+        is_meant && histories::allows(&mirror.source, history),
+        "the topic '{topic}' is being restored from {} by another plan; to change that, delete the topic",
+        mirror.source_cluster
+    );
+    if mirror.state == MirrorState::Promoted {
+        return Ok(restore);
+    }
+    match stored.filter(|_| !restore.configs.contains_key(TIERED)) {
+        // That run ended before it had set the configs.
+        Some(stored) => {
+            let mut stored = stored.clone();
+            histories::choose(target, &mut stored, history)?;
+            restore.configs = lift_retention(stored.configs, set);
+        }
+        None => restore.configs.extend(set.iter().cloned()),
+    }
+    check_topic(target, &restore, true)?;
+    create(target, &restore).map(|()| restore)
+}
 
-    target.print(&json!({ "topic": topic.name, "partitions": stored }), |_| {
-        let rows = (0..).zip(&stored).map(|(index, it)| [index, it.start.get(), it.end.get()].map(|it| it.to_string()));
+fn report(target: &Target, topic: &str, partitions: &[Range<Offset>], mirror: &Mirror) {
+    let (folder, losses) = (&mirror.source_cluster, &mirror.source.losses);
+    for loss in losses {
+        eprintln!("Given up: {}: {}.", progress::describe(loss), escape_line(&loss.why));
+    }
+    let result =
+        json!({ "topic": topic, "folder": folder, "partitions": partitions, "losses": losses });
+    target.print(&result, |_| {
+        let rows = (0..).zip(partitions).map(|(index, it)| [index, it.start.get(), it.end.get()].map(|it| it.to_string()));
         format!(
-            "{}\nThe topic '{}' is restored, and takes writes. It lacks what had not been uploaded, and its groups' offsets.",
+            "{}\nThe topic '{topic}' is restored from {folder}, and takes writes. It lacks {}what had not been uploaded, and its groups' offsets.",
             show::table(["PARTITION", "START", "END"], rows),
-            topic.name
+            if losses.is_empty() { "" } else { "what was given up, " }
         )
     });
-    if topic.configs["retention.ms"] == "-1" {
-        eprintln!(
-            "No record expires by age until you set retention.ms with `hawser topic settings`."
-        );
-    }
-    if !lifted.is_empty() {
-        eprintln!(
-            "The store last knew of {}, which may be stale and was not restored.",
-            escape_line(&show::list(lifted))
-        );
-    }
-    Ok(())
 }
 
 fn list(topics: &[StoredTopic]) -> String {
@@ -138,14 +180,13 @@ fn list(topics: &[StoredTopic]) -> String {
 
 /// No config in the store is known to be the last, and those that were defaults are not there. So each
 /// limit that the operator has not given applies only to the disks, from where it deletes nothing.
-/// Returns those limits, as far as the store has them.
 fn lift_retention(
-    configs: &mut BTreeMap<String, String>,
-    set: Vec<(String, String)>,
-) -> Vec<String> {
-    let (given, mut lifted) = (BTreeMap::from_iter(set), Vec::new());
+    mut configs: BTreeMap<String, String>,
+    set: &[(String, String)],
+) -> BTreeMap<String, String> {
+    let (given, mut lifted) = (BTreeMap::from_iter(set.iter().cloned()), Vec::new());
     configs.retain(|key, _| !key.starts_with("remote.log."));
-    configs.insert("remote.storage.enable".into(), "true".into());
+    configs.insert(TIERED.into(), "true".into());
     for key in ["retention.ms", "retention.bytes"].into_iter().filter(|it| !given.contains_key(*it))
     {
         if let Some(old) = configs.insert(key.into(), "-1".into()).filter(|it| it != "-1") {
@@ -157,39 +198,38 @@ fn lift_retention(
         }
     }
     configs.extend(given);
-    lifted
+    if !lifted.is_empty() {
+        eprintln!(
+            "The store last knew of {}, which may be stale and is not restored.",
+            escape_line(&show::list(lifted))
+        );
+    }
+    configs
 }
 
-fn check_configs(target: &Target, topic: &StoredTopic) -> Result<()> {
+fn check_topic(target: &Target, restore: &Restore, may_exist: bool) -> Result<()> {
     let layout = Layout::Counts { partitions: Some(1), replicas: None };
     let topics =
-        vec![NewTopic { name: topic.name.clone(), layout, settings: topic.configs.clone() }];
+        vec![NewTopic { name: restore.topic.clone(), layout, settings: restore.configs.clone() }];
     let reply = target.ask(&Request::CreateTopics { topics, validate_only: true })?;
     let Reply::Created(outcomes) = reply else { bail!("unexpected answer: {reply:?}") };
-    // The topic may be that of an earlier run.
     let mut refusals = outcomes.into_iter().filter_map(Result::err);
     refusals
-        .find(|it| it.code != ErrorCode::TopicAlreadyExists.code())
+        .find(|it| !may_exist || it.code != ErrorCode::TopicAlreadyExists.code())
         .map_or(Ok(()), |it| bail!(it.message))
 }
 
-/// An earlier run may have left its mirror.
+/// The mirror of an earlier run may have outlived its topic.
 fn delete_if_left(target: &Target, mirror: &str) -> Result<()> {
     let reports = status::reports(target, mirror).unwrap_or_default();
     let is_left = reports.iter().filter_map(|it| it.about.as_ref()).any(|it| it.from.is_empty());
     if is_left { change(target, mirror, MirrorChange::Delete) } else { Ok(()) }
 }
 
-fn begin(target: &Target, mirror: &str, stored: &StoredTopic, source: Source) -> Result<()> {
-    let StoredTopic { folder, id, name, partitions, configs, .. } = stored.clone();
-    let new = Mirror {
-        name: mirror.to_owned(),
-        source,
-        source_cluster: folder,
-        selection: Default::default(),
-        state: MirrorState::Running,
-        permits: Default::default(),
-    };
+/// It may be repeated.
+fn create(target: &Target, restore: &Restore) -> Result<()> {
+    let Restore { mirror: new, source_id: id, topic: name, configs } = restore.clone();
+    let (mirror, partitions) = (&restore.mirror.name, new.source.histories.len() as u32);
     change(target, mirror, MirrorChange::Create(new.into()))?;
 
     let copy = SourceTopic {
@@ -201,41 +241,21 @@ fn begin(target: &Target, mirror: &str, stored: &StoredTopic, source: Source) ->
     };
     // Each request creates only so many partitions.
     let topic = loop {
-        let followed = change(target, mirror, MirrorChange::Follow(vec![copy.clone()]));
-        followed.inspect_err(|_| _ = change(target, mirror, MirrorChange::Delete))?;
+        change(target, mirror, MirrorChange::Follow(vec![copy.clone()]))?;
         let topic = Brokers::of(target)?.retry(|_| target.topic(&name))?;
-        if topic.partitions.len() >= partitions as usize {
+        ensure!(
+            topic.partitions.len() <= partitions as usize,
+            "an earlier release began to restore '{name}'; delete the topic, and restore it anew"
+        );
+        if topic.partitions.len() == partitions as usize {
             break remote::id_of(&topic);
         }
     };
     let own = configs.into_iter().filter(|(key, _)| !Origin::dictates(key));
     let edits = own.map(|(key, value)| (key, Edit::Set(value))).collect();
     let topics = vec![ConfigChange { topic, replace_all: false, edits }];
-    topic::change(target, &Request::AlterTopics { topics, validate_only: false })
-}
-
-fn wait(target: &Target, mirror: &str, topic: &str, stored: &[Range<Offset>]) -> Result<()> {
-    let (bar, mut told) = (ProgressBar::new(stored.len() as u64), BTreeSet::new());
-    let mut left = (0..).zip(stored).peekable();
-    while left.peek().is_some() {
-        std::thread::sleep(Duration::from_secs(1));
-        let mut brokers = Brokers::of(target)?;
-        let mut is_whole = |&(index, stored): &(i32, &Range<Offset>)| {
-            brokers
-                .bounds(topic, index)
-                .is_ok_and(|it| it.start >= stored.start && it.end >= stored.end)
-        };
-        while left.next_if(&mut is_whole).is_some() {
-            bar.inc(1);
-        }
-        let reports = status::reports(target, mirror)?;
-        status::ensure_running(mirror, &reports)?;
-        for trouble in reports.iter().flat_map(|it| &it.troubles) {
-            if told.insert(trouble.clone()) {
-                bar.suspend(|| eprintln!("{}", escape_line(trouble)));
-            }
-        }
-    }
-    bar.finish_and_clear();
+    topic::change(target, &Request::AlterTopics { topics, validate_only: false })?;
+    let configs = show::list(restore.configs.iter().map(|(key, value)| format!("{key}={value}")));
+    eprintln!("Restoring with {}, and otherwise this cluster's defaults.", escape_line(&configs));
     Ok(())
 }

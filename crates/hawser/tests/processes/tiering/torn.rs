@@ -10,21 +10,26 @@ use hawser_tiering::{MemoryStore, NewObject, Reply, Tiering, TopicDescription, W
 
 use super::*;
 
-const TIME: Timestamp = Timestamp::new(1);
+pub const TIME: Timestamp = Timestamp::new(1);
 
-fn record(producer: u64) -> Option<Submitted> {
+pub fn record(producer: u64) -> Option<Submitted> {
     let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(0));
     let batch = Builder::new().transactional(Stamp { id, epoch, sequence: Some(Sequence::ZERO) });
     Some(batch.record(TIME, None, Some(b"scan")).finish())
 }
 
-fn commit(producer: u64) -> Option<Submitted> {
+pub fn commit(producer: u64) -> Option<Submitted> {
     let (id, epoch) = (ProducerId::new(producer), ProducerEpoch::new(0));
     Some(Submitted::marker(id, epoch, Outcome::Commit, Default::default(), TIME))
 }
 
 /// An object for each of these offsets, of a log that has `more` after them.
-fn upload(folder: &Path, log: &[Option<Submitted>], more: u64, withheld: &Withheld) -> Result<()> {
+pub fn upload(
+    folder: &Path,
+    log: &[Option<Submitted>],
+    more: u64,
+    withheld: &Withheld,
+) -> Result<()> {
     let committed =
         LogPosition { epoch: LeaderEpoch::new(0), end: Offset::new(log.len() as u64 + more) };
     let mut tiering = Tiering::new(Default::default(), Default::default());
@@ -37,6 +42,7 @@ fn upload(folder: &Path, log: &[Option<Submitted>], more: u64, withheld: &Withhe
             folder: TopicFolder { cluster, topic, generation: 0 },
             partition: 0,
             base,
+            lost_base: None,
             start: Offset::ZERO,
             object: Some(NewObject { range: at..at + 1, chunks, aborted, committed }),
             topic: TopicDescription { name: "scans".into(), partitions: 1, configs },

@@ -23,11 +23,21 @@ impl Cluster {
         &self.dropped_folders
     }
 
+    /// The generation of a topic that is about to be tiered, or not. The brokers' `boot`s are random, and new after
+    /// any return to a backup.
+    pub(super) fn next_tier_generation(&self, id: TopicId, is_tiered: bool) -> u32 {
+        let old = self.topic(id).map_or(0, |it| it.tier_generation);
+        let draws =
+            is_tiered && self.folder_of(id).is_none() && self.feature_level >= Tiered::LEVEL;
+        let boots = self.brokers().filter(|_| draws).map(|it| it.boot.get() as u32);
+        boots.fold(old, u32::wrapping_add)
+    }
+
     pub(super) fn drop_folder_of(&mut self, id: TopicId) {
         if let Some(folder) = self.folder_of(id) {
             self.dropped_folders.push(folder);
             let topic = Arc::make_mut(self.topics.get_mut(&id).expect("it has a folder"));
-            topic.tier_generation += 1;
+            topic.tier_generation = topic.tier_generation.wrapping_add(1);
             topic.partitions.iter_mut().for_each(|it| it.tiered = None);
         }
     }

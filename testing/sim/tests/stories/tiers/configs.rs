@@ -96,3 +96,37 @@ fn a_copy_lag_delays_uploads_until_either_limit_is_reached() {
     sim.run_for(seconds(2));
     assert!((16..40).contains(&uploaded_end(&sim, scans)));
 }
+
+#[test]
+fn turning_tiering_off_after_a_move_waits_for_the_local_retention() {
+    let off = ("remote.storage.enable", "false");
+    let configs = [("remote.log.delete.on.disable", "true"), ("local.retention.ms", "60000")];
+    let (mut sim, scans, mut truck) = tiered(&configs);
+    let written = write_history(&mut sim, &mut truck, 10);
+    sim.run_until(|sim| uploaded_end(sim, scans) == 10);
+    reassign(&mut sim, scans, [D, B, C]);
+    sim.run_until_settled();
+    sim.run_for(seconds(10));
+
+    assert_refused(&mut sim, scans, off, "would delete offsets 0 to 10 of partition 0");
+    assert_eq!(sim.consume(scans), written);
+
+    sim.run_for(seconds(60));
+    configure(&mut sim, A, scans, off.0, off.1);
+    assert_eq!(sim.start_offset(scans), 10);
+}
+
+#[test]
+fn with_copying_disabled_a_new_leader_still_applies_the_limit_on_size() {
+    let (mut sim, scans, mut truck) = tiered(&[]);
+    write_history(&mut sim, &mut truck, 5);
+    offload(&mut sim, scans, 5);
+    configure(&mut sim, A, scans, "local.retention.ms", "-2");
+    configure(&mut sim, A, scans, "remote.log.copy.disable", "true");
+    write_history(&mut sim, &mut truck, 95);
+    fail_over(&mut sim, scans);
+
+    configure(&mut sim, A, scans, "retention.bytes", "11500");
+    sim.run_for(seconds(70));
+    assert!((55..70).contains(&sim.start_offset(scans)));
+}

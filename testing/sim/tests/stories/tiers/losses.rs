@@ -210,6 +210,7 @@ fn go_on_from_an_older_image() -> (Sim, PartitionId) {
     later.run_until(|sim| objects(sim) == 1);
     sim.kill(A, Blackout);
     sim.checks.tiers.bucket = later.checks.tiers.bucket.clone();
+    sim.checks.expect_deletion_before(scans, Offset::new(10));
     start_all(&mut sim);
 
     let written = Vec::from_iter((0..30).map(|it| format!("new {it}")));
@@ -217,11 +218,8 @@ fn go_on_from_an_older_image() -> (Sim, PartitionId) {
         sim.write(&Parcel::plain(scans, value));
         sim.run_for(seconds(1));
     }
-    assert_eq!((sim.start_offset(scans), local_start(&sim, scans)), (0, 10));
-    assert!(lag(&mut sim, scans).failure.is_some());
-
-    delete_before(&mut sim, scans, 10);
     offload(&mut sim, scans, 40);
+    assert_eq!(sim.start_offset(scans), 10, "only what was swept is given up, and unaided");
     assert_eq!(sim.consume(scans), written);
     (sim, scans)
 }
@@ -259,7 +257,7 @@ fn withheld(sim: &mut Sim, scans: PartitionId) -> [usize; 2] {
     sim.object_store.set_down(false);
     sim.run_for(seconds(15));
     let manifest = sim.partition(scans).tiered.as_ref().unwrap().uploaded.manifest;
-    let Reply::Withheld(it, _) = ask_store(sim, Command::Withheld { manifest }) else { panic!() };
+    let Reply::Withheld(it) = ask_store(sim, Command::Withheld { manifest }) else { panic!() };
     [it.hidden.len(), it.in_doubt.len()]
 }
 
@@ -302,4 +300,51 @@ fn a_transaction_whose_end_is_lost_with_every_replica_is_left_to_the_operator() 
     assert_eq!(withheld(&mut sim, scans), [0, 1]);
     let doubted = sim.partition(scans).transactions_in_doubt().map(|it| it.offsets.start.get());
     assert_eq!(Vec::from_iter(doubted), [0]);
+}
+
+#[test]
+fn the_earliest_offset_stays_if_tiering_is_turned_off_and_on_after_the_loss_of_every_replica() {
+    let (mut sim, scans, mut truck) = tiered(&[("remote.log.delete.on.disable", "true")]);
+    write_history(&mut sim, &mut truck, 20);
+    offload(&mut sim, scans, 20);
+    [A, B, C].map(|it| sim.disk_holding(scans, it)).into_iter().for_each(|it| sim.destroy_disk(it));
+    sim.run_for(seconds(20));
+    sim.object_store.set_down(true);
+    sim.checks.expect_uploads_to_outlive_the_log(scans, Offset::ZERO);
+    elect_unclean(&mut sim, scans);
+
+    configure(&mut sim, D, scans, "remote.storage.enable", "false");
+    sim.object_store.set_down(false);
+    let resumed = sim.write(&Parcel::plain(scans, "new"));
+    configure(&mut sim, D, scans, "remote.storage.enable", "true");
+
+    offload(&mut sim, scans, resumed + 1);
+    assert_eq!((sim.start_offset(scans), sim.consume(scans)), (resumed, vec!["new".to_owned()]));
+}
+
+#[test]
+fn a_transaction_that_is_uploaded_with_its_end_is_not_in_doubt_on_a_stale_leader() {
+    let mut setup = with_store(never_sorting(crate::groups::setup()));
+    setup.controller.repair_grace = seconds(3600);
+    let (mut sim, mut whole) = truck_in(setup, Protocol::V2, &TIERED);
+    let scans = whole.scans;
+    whole.write(&mut sim, "debit").unwrap();
+    sim.run_for(seconds(2));
+    sim.kill(C, Crash);
+    sim.run_for(seconds(10));
+    whole.write(&mut sim, "credit").unwrap();
+    whole.end(&mut sim, Commit).unwrap();
+    offload(&mut sim, scans, 3);
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.start(C);
+    sim.run_for(seconds(10));
+
+    sim.checks.expect_uploads_to_outlive_the_log(scans, Offset::new(1));
+    elect_unclean(&mut sim, scans);
+    start_all(&mut sim);
+    let resumed = sim.write(&Parcel::plain(scans, "new"));
+
+    // An open transaction would hold the uploads back.
+    offload(&mut sim, scans, resumed + 1);
+    assert_eq!(sim.partition(scans).transactions_in_doubt().count(), 0);
 }

@@ -152,6 +152,7 @@ fn a_slow_store_serves_every_partition_within_the_limits_and_holds_up_nothing_el
     assert_eq!(fetch_all(&mut sim, &all, 1 << 20), [0, 0, 2]);
     sim.write(&Parcel::plain(scans, "live"));
     assert!(sim.now() - began < millis(700));
+    assert_eq!(fetch_all(&mut sim, &all, 1200), [0, 0, 2], "waiting reads use up no limit");
 
     assert_eq!(sim.consume(scans).len(), 21);
     assert_eq!(fetch_all(&mut sim, &all, 1 << 20), [2, 2, 2]);

@@ -1,83 +1,120 @@
 //! Settles what is restored of each partition. Where the store has several histories, only the operator chooses.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-
 use anyhow::{Result, ensure};
-use hawser_model::Offset;
-use hawser_model::metadata::{ManifestName, SourceTopicId};
+use hawser_model::metadata::{Loss, ManifestName, Source, SourceTopicId};
 use hawser_node::api::{self, StoredHistory, StoredTopic};
 
+use super::super::some_of;
 use super::PATIENCE;
 use crate::remote::Target;
 use crate::show;
 
 const NEWEST: &str = "newest";
 
-#[derive(Default)]
-pub struct Chosen {
-    pub offsets: Vec<Range<Offset>>,
-    /// Only for the partitions that needed a choice.
-    pub histories: BTreeMap<u32, Option<ManifestName>>,
+fn id_of(manifest: ManifestName) -> String {
+    format!("{:016x}", manifest.checksum)
 }
 
-fn id_of(history: &StoredHistory) -> String {
-    format!("{:016x}", history.manifest.checksum)
+/// Whether a plan has every history that the operator has named.
+pub fn allows(plan: &Source, given: &[String]) -> bool {
+    let has = |id: &String| plan.histories.values().flatten().any(|&it| id_of(it) == *id);
+    given.iter().all(|id| id == NEWEST || has(id))
 }
 
-/// The listing may describe the topic by another history, so it gets the configs and partitions of the chosen.
-pub fn choose(
-    target: &Target,
-    topic: &mut StoredTopic,
-    given: &[String],
-    accept_loss: bool,
-) -> Result<Chosen> {
+/// Returns the plan, with the losses that are known already. The listing may describe the topic by another history, so
+/// it gets the configs and partitions of the chosen.
+pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Result<Source> {
     let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
     let mut unknown = Vec::from_iter(given.iter().filter(|it| *it != NEWEST));
     let takes_newest = unknown.len() < given.len();
-    let (mut chosen, mut undecided) = (Chosen::default(), Vec::new());
-    let mut configured_at = None;
-    while chosen.offsets.len() < topic.partitions as usize {
-        let index = chosen.offsets.len() as u32;
+    let (mut plan, mut chosen, mut undecided) = (Source::default(), Vec::new(), Vec::new());
+    while plan.histories.len() < topic.partitions as usize {
+        let index = plan.histories.len() as u32;
         let path = api::filled(api::STORED_HISTORIES, &[&cluster, &id, &index]);
-        let (all, named_end): (Vec<StoredHistory>, Offset) = target.get(&port, &path, PATIENCE)?;
-        let intact_end = all.iter().map(|it| it.manifest.end).max().unwrap_or_default();
-        if intact_end < named_end {
-            let lost = format!("offsets {intact_end} to {named_end} of partition {index}");
-            ensure!(
-                accept_loss,
-                "the object with {lost} is damaged or missing; to go on without it, give --accept-loss"
-            );
-            eprintln!("Giving up {lost}.");
-        }
-        let named = Vec::from_iter(all.iter().filter(|it| given.contains(&id_of(it))));
+        let (all, unreadable): (Vec<StoredHistory>, Vec<_>) = target.get(&port, &path, PATIENCE)?;
+        let named = Vec::from_iter(all.iter().filter(|it| given.contains(&id_of(it.manifest))));
         ensure!(named.len() < 2, "give only one history of partition {index}");
-        unknown.retain(|id| named.iter().all(|it| id_of(it) != **id));
-        let own = all.iter().filter(|it| it.topic == topic.name);
-        let newest = own.max_by_key(|it| (it.greatest_time, it.manifest));
+        unknown.retain(|id| named.iter().all(|it| id_of(it.manifest) != **id));
+        let own = Vec::from_iter(all.iter().filter(|it| it.topic == topic.name));
+        let newest = own.iter().copied().max_by_key(|it| (it.greatest_time, it.manifest));
+        // One whose records have all been deleted has no date.
+        let has_newest = own.len() < 2 || own.iter().all(|it| it.greatest_time.is_some());
         let taken = named.first().copied().or(newest);
         let manifest = taken.map(|it| it.manifest);
         topic.partitions = topic.partitions.max(taken.map_or(0, |it| it.partitions));
-        chosen.offsets.push(manifest.map(|it| it.start..it.end).unwrap_or_default());
-        if all.len() > usize::from(newest.is_some()) {
-            chosen.histories.insert(index, manifest);
-            if let Some(taken) = taken.filter(|it| it.greatest_time >= configured_at) {
-                (topic.configs, configured_at) = (taken.configs.clone(), taken.greatest_time);
-            }
-            if named.is_empty() && !takes_newest {
-                undecided.extend(all);
-            }
+        plan.histories.insert(index, manifest);
+        plan.losses.extend(taken.and_then(|it| it.in_doubt.clone()));
+        plan.losses.extend(unreadable.into_iter().flat_map(|it| beyond(manifest, it)));
+        chosen.extend(taken.cloned());
+        if all.len() > usize::from(newest.is_some())
+            && named.is_empty()
+            && !(takes_newest && has_newest)
+        {
+            undecided.extend(all);
         }
     }
     ensure!(unknown.is_empty(), "the topic has no history {}", show::list(unknown));
     ensure!(
         undecided.is_empty(),
         "the store has histories that contradict each other, as it does once a whole cluster has gone back \
-         to a backup. Give --history ID for each partition, or --history {NEWEST}. With --as, each can be \
+         to a backup. Give --history ID for each partition, or --history {NEWEST} if all have records. With --as, each can be \
          restored under a name of its own:\n{}",
         table(&undecided)
     );
-    Ok(chosen)
+    // A partition that has had another's configs, and has replaced them, knows of a later change.
+    let is_replaced =
+        |it: &StoredHistory| chosen.iter().any(|to| to.other_configs.contains(&it.configs));
+    let mut candidates = Vec::from_iter(&chosen);
+    candidates.sort_by_key(|it| (&it.configs, std::cmp::Reverse(it.greatest_time)));
+    candidates.dedup_by_key(|it| &it.configs);
+    if let Some(last) = candidates.iter().max_by_key(|it| (!is_replaced(it), it.greatest_time)) {
+        topic.configs.clone_from(&last.configs);
+    }
+    if candidates.len() > 1 {
+        eprintln!(
+            "The last change of the topic's configs had not reached every partition, so check them."
+        );
+    }
+    warn_of_gaps(&plan, &chosen);
+    Ok(plan)
+}
+
+/// All that a damaged manifest still tells is in its name: what had been deleted, and how far it reached.
+fn beyond(chosen: Option<ManifestName>, (damaged, key): (ManifestName, String)) -> Vec<Loss> {
+    let (start, end) = chosen.map_or((damaged.start, damaged.start), |it| (it.start, it.end));
+    let deleted = Some(start..damaged.start.min(end)).filter(|it| !it.is_empty());
+    let loss = |offsets| Loss {
+        partition: damaged.partition,
+        offsets,
+        transactions: Vec::new(),
+        why: format!("the object {key} is damaged"),
+        is_expired: false,
+    };
+    deleted.into_iter().chain(Some(end..damaged.end.max(end))).map(loss).collect()
+}
+
+/// Names what the old cluster had not uploaded, as far as the store shows that.
+fn warn_of_gaps(plan: &Source, chosen: &[StoredHistory]) {
+    let empty = plan.histories.iter().filter(|(_, it)| it.is_none());
+    let empty = Vec::from_iter(empty.map(|(index, _)| index.to_string()));
+    if !empty.is_empty() {
+        eprintln!("The store has no object of these partitions: {}.", some_of(&empty));
+    }
+    let unended = Vec::from_iter(chosen.iter().flat_map(|it| {
+        it.unended.iter().map(|(producer, first)| {
+            format!(
+                "producer id {producer} from offset {first} of partition {}",
+                it.manifest.partition
+            )
+        })
+    }));
+    if !unended.is_empty() {
+        eprintln!(
+            "These transactions were committed, and may show elsewhere, but are aborted here, since their ends \
+             were not uploaded: {}.",
+            some_of(&unended)
+        );
+    }
 }
 
 fn table(histories: &[StoredHistory]) -> String {
@@ -85,7 +122,7 @@ fn table(histories: &[StoredHistory]) -> String {
         let ManifestName { partition, start, end, .. } = it.manifest;
         let newest = it.greatest_time.map(show::date).unwrap_or_default();
         [
-            id_of(it),
+            id_of(it.manifest),
             it.topic.clone(),
             partition.to_string(),
             start.to_string(),

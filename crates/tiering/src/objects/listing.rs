@@ -10,16 +10,22 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
+use hawser_model::MetadataLogId;
 use hawser_model::metadata::{ManifestName, TopicFolder};
 
 use crate::command::{Failure, FolderSummary};
-use crate::keys::{object_key, parse, partition_folder, spare_key, topic_folder};
+use crate::condition::unless_lost;
+use crate::keys::{
+    fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder, unstaged,
+};
 use crate::object::Head;
 use crate::objects::Objects;
 use crate::store::{Request, Response};
 
 /// The most that S3 lists in one request.
 const PAGE_KEYS: usize = 1000;
+
+type Found = (ManifestName, String);
 
 /// The names in a folder, a page at a time, in the order of their keys.
 struct Pages {
@@ -40,21 +46,28 @@ impl Pages {
         Self { folder, after: Some(String::new()) }
     }
 
-    async fn next(&mut self, objects: &Objects) -> Result<Option<Vec<ManifestName>>, Failure> {
+    /// Each key with its name, whether or not its write was finished.
+    async fn next_keys(&mut self, objects: &Objects) -> Result<Option<Vec<Found>>, Failure> {
         let Some(after) = self.after.take() else { return Ok(None) };
         let request = Request::List { folder: self.folder.clone(), after, most: PAGE_KEYS };
         let keys = keys(objects, request).await?;
         self.after = keys.get(PAGE_KEYS - 1).cloned();
-        let within = keys.iter().filter(|key| key.starts_with(&self.folder));
-        let mut names = Vec::from_iter(within.filter_map(|key| parse(key)));
+        let within = keys.into_iter().filter(|key| key.starts_with(&self.folder));
+        Ok(Some(within.filter_map(|key| Some((parse(unstaged(&key))?, key))).collect()))
+    }
+
+    async fn next(&mut self, objects: &Objects) -> Result<Option<Vec<ManifestName>>, Failure> {
+        let Some(found) = self.next_keys(objects).await? else { return Ok(None) };
+        let finished = found.iter().filter(|(_, key)| unstaged(key) == key);
+        let mut names = Vec::from_iter(finished.map(|&(name, _)| name));
         names.dedup();
         Ok(Some(names))
     }
 }
 
-async fn delete(objects: &Objects, names: Vec<ManifestName>) -> Result<(), Failure> {
-    if !names.is_empty() {
-        let keys = names.into_iter().flat_map(|it| [object_key(it), spare_key(it)]).collect();
+async fn delete(objects: &Objects, found: Vec<Found>) -> Result<(), Failure> {
+    if !found.is_empty() {
+        let keys = found.into_iter().map(|(_, key)| key).collect();
         objects.port.call(Request::Delete { keys }).await?;
     }
     Ok(())
@@ -62,21 +75,21 @@ async fn delete(objects: &Objects, names: Vec<ManifestName>) -> Result<(), Failu
 
 pub async fn sweep(objects: &Objects, manifest: ManifestName) -> Result<(), Failure> {
     let mut pages = Pages::of(partition_folder(manifest.folder, manifest.partition));
-    while let Some(mut names) = pages.next(objects).await? {
-        if names.iter().any(|it| it.end > manifest.start) {
+    while let Some(mut found) = pages.next_keys(objects).await? {
+        if found.iter().any(|(it, _)| it.end > manifest.start) {
             pages.after = None;
         }
         // Once all has expired, the manifest itself ends at its start, and must stay.
-        names.retain(|it| it.end <= manifest.start && it.start < manifest.start);
-        delete(objects, names).await?;
+        found.retain(|(it, _)| it.end <= manifest.start && it.start < manifest.start);
+        delete(objects, found).await?;
     }
     Ok(())
 }
 
 pub async fn purge(objects: &Objects, folder: TopicFolder) -> Result<(), Failure> {
     let mut pages = Pages::of(topic_folder(folder));
-    while let Some(names) = pages.next(objects).await? {
-        delete(objects, names).await?;
+    while let Some(found) = pages.next_keys(objects).await? {
+        delete(objects, found).await?;
     }
     Ok(())
 }
@@ -92,11 +105,18 @@ pub async fn all_names(
     Ok(all)
 }
 
-/// A cluster that has gone back to an older image may give a folder to a second topic.
+/// See [`fork_mark`].
+pub async fn is_forked(objects: &Objects, cluster: MetadataLogId) -> Result<bool, Failure> {
+    let list =
+        Request::List { folder: signs_folder(cluster), after: String::new(), most: usize::MAX };
+    Ok(keys(objects, list).await?.contains(&fork_mark(cluster)))
+}
+
+/// At feature level 4, a cluster that has gone back to an older image may give a folder to a second topic.
 pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });
     let mut topics = Vec::new();
-    for cluster in within(String::new()).await? {
+    for cluster in within(String::new()).await?.into_iter().filter(|it| is_cluster_folder(it)) {
         for topic in within(cluster).await? {
             let partitions = within(topic).await?.into_iter();
             let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
@@ -118,13 +138,16 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
 }
 
 async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head>>, Failure> {
+    let mut newest: Option<(ManifestName, Rc<Head>)> = None;
     for name in newest_names(objects, folder).await? {
-        match objects.head(name).await {
-            Err(Failure::Corrupt(_)) => {}
-            outcome => return outcome.map(Some),
+        // Manifests that differ only in their configs have the same offsets, and are in no order.
+        if newest.as_ref().is_some_and(|(it, _)| (it.end, it.start) != (name.end, name.start)) {
+            break;
         }
+        let head = unless_lost(objects.head(name).await)?.map(|it| (name, it));
+        newest = newest.into_iter().chain(head).max_by_key(|(_, it)| (it.depth, it.attempt));
     }
-    Ok(None)
+    Ok(newest.map(|(_, head)| head))
 }
 
 /// A page of a partition's names, newest first.

@@ -1,0 +1,173 @@
+//! Objects go only to the store that the cluster shares, and only their owner deletes them.
+
+use super::*;
+
+fn point_at(cluster: &mut Cluster, broker: u32, store: &Path) -> Result<()> {
+    cluster.terminate(broker)?;
+    let setting = format!("--set=tiering.url=file://{}", store.display());
+    cluster.spawn_with(broker, |it| _ = it.arg(setting))?;
+    cluster.wait_until_ready(broker)
+}
+
+fn three_brokers(store: &Path) -> Result<Cluster> {
+    Cluster::builder()
+        .controllers(1)
+        .disks(1)
+        .set("tiering.url", format!("file://{}", store.display()))
+        .start()
+}
+
+fn has_said(cluster: &Cluster, words: &str) -> bool {
+    cluster.brokers().any(|it| it.log_text().contains(words))
+}
+
+#[test]
+fn nothing_is_uploaded_to_a_copy_of_the_store_that_only_one_broker_has() -> Result<()> {
+    let (shared, private) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = three_brokers(shared.path())?;
+    say(&cluster, &format!("topic create scans -p 3 --replication-factor 1 {TIERED}"))?;
+    let write = |cluster: &Cluster| {
+        (0..3).try_for_each(|it| {
+            feed(&mut command(cluster, &format!("produce scans --partition {it}")), "1\n").map(drop)
+        })
+    };
+    write(&cluster)?;
+    wait_for_objects(&cluster, "scans", 3)?;
+    copy(shared.path(), private.path())?;
+
+    point_at(&mut cluster, 1, private.path())?;
+    write(&cluster)?;
+    wait_until("an upload or a refusal", || {
+        whole_objects(private.path()) > 3 || has_said(&cluster, "no sign of these brokers: 2, 3")
+    })?;
+    assert_eq!(whole_objects(private.path()), 3);
+
+    point_at(&mut cluster, 1, shared.path())?;
+    wait_for_objects(&cluster, "scans", 6)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_deleted_topic_is_purged_though_the_first_broker_has_another_store() -> Result<()> {
+    let (shared, private) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = three_brokers(shared.path())?;
+    upload_numbers(&cluster, "scans", 1)?;
+    point_at(&mut cluster, 1, private.path())?;
+
+    say(&cluster, "topic delete scans")?;
+
+    wait_until("the objects to go", || objects(shared.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_purge_takes_what_a_killed_upload_has_staged() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = with_two_objects(store.path())?;
+    fs::write(format!("{}#1", objects(store.path())[0].display()), "records")?;
+
+    say(&cluster, "topic delete scans")?;
+
+    wait_until("the objects to go", || objects(store.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn a_missing_object_stops_no_other_topics_uploads() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = with_two_objects(store.path())?;
+    fs::remove_file(&main_keys(store.path())[1])?;
+    upload_numbers(&cluster, "bills", 1)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_copy_of_a_cluster_deletes_no_object_until_it_is_told_that_it_is_alone() -> Result<()> {
+    for is_image in [false, true] {
+        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let mut cluster = with_two_objects(store.path())?;
+        cluster.down()?;
+        copy(cluster.dir(), backup.path())?;
+        let signs =
+            objects(cluster.dir()).into_iter().filter(|it| it.ends_with("object-store-sign"));
+        // In an image of a device the file stays the same one, so the original must have run since.
+        let (sign, aside) = (signs.filter(|_| is_image).min(), cluster.dir().join("aside"));
+        if let Some(sign) = &sign {
+            cluster.up()?;
+            upload_numbers(&cluster, "later", 1)?;
+            cluster.down()?;
+            fs::hard_link(sign, &aside)?;
+        }
+        cluster.wipe(1)?;
+        sign.iter().try_for_each(|it| fs::rename(&aside, it))?;
+        copy(backup.path(), cluster.dir())?;
+        let count = whole_objects(store.path());
+
+        cluster.up()?;
+        say(&cluster, "topic delete scans")?;
+        wait_until("a purge or a refusal", || {
+            whole_objects(store.path()) < count || has_said(&cluster, "no object is deleted")
+        })?;
+        assert_eq!(whole_objects(store.path()), count);
+
+        cluster.down()?;
+        declare_alone(&cluster)?;
+        cluster.up()?;
+        wait_until("the purge", || whole_objects(store.path()) == count - 2)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cluster_whose_disks_are_replaced_by_copies_one_by_one_still_deletes() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let mut cluster = three_brokers(store.path())?;
+    upload_numbers(&cluster, "scans", 1)?;
+    let are_heirs = |cluster: &Cluster| {
+        let signs =
+            objects(cluster.dir()).into_iter().filter(|it| it.ends_with("object-store-sign"));
+        signs.flat_map(fs::read_to_string).filter(|it| it.contains("heir")).collect::<Vec<_>>()
+    };
+    wait_until("the signs", || are_heirs(&cluster).len() == 3)?;
+    for broker in 1..=3 {
+        cluster.terminate(broker)?;
+        let (backup, disk) = (tempfile::tempdir()?, cluster.node(broker).disks[0].clone());
+        let before = fs::read_to_string(disk.join("object-store-sign"))?;
+        copy(&disk, backup.path())?;
+        cluster.wipe(broker)?;
+        copy(backup.path(), &disk)?;
+        cluster.restart(broker)?;
+        wait_until("the others to vouch for it", || {
+            are_heirs(&cluster).iter().filter(|&it| *it != before).count() == 3
+        })?;
+    }
+
+    say(&cluster, "topic delete scans")?;
+
+    wait_until("the objects to go", || objects(store.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn no_two_topics_share_a_folder_after_the_cluster_has_gone_back_to_a_backup() -> Result<()> {
+    let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = start(store.path())?;
+    cluster.down()?;
+    copy(cluster.dir(), backup.path())?;
+    cluster.up()?;
+    upload_numbers(&cluster, "bills", 2)?;
+    cluster.down()?;
+    cluster.wipe(1)?;
+    copy(backup.path(), cluster.dir())?;
+    declare_alone(&cluster)?;
+    cluster.up()?;
+
+    upload_numbers(&cluster, "scans", 1)?;
+    say(&cluster, "topic delete scans")?;
+    wait_until("the purge", || whole_objects(store.path()) < 3)?;
+
+    say(&cluster, "restore bills")?;
+    assert_eq!(say(&cluster, "consume bills --until end")?, "1\n2\n");
+    cluster.finish()
+}

@@ -1,0 +1,13 @@
+# A tiered partition uploaded and expired nothing if every node had forgotten its log start offset
+
+**Found by.** The simulator, and then a tester.
+
+**How it showed.** Consumers at the earliest offset got nothing until somebody sent DeleteRecords.
+
+**Cause.** The metadata pointed to objects that had been swept.
+
+**Fix.** A new leader looks for its oldest object. If that is gone and a later manifest starts beyond it, it proposes the start again, but only up to the first object that is left.
+
+**Cost.** One read for each new leader.
+
+**Tests.** `a_store_that_is_ahead_of_every_node_deletes_no_new_record`, `a_missing_object_counts_as_swept_only_as_far_as_a_later_manifest_starts`.
