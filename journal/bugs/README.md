@@ -115,6 +115,14 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
+- [Three wrong assumptions about tokens and their keys](token-library-mismatches.md)
+- [A renewed certificate without its intermediate was taken, and shut every client out](renewal-without-its-intermediate.md)
+- [Guesses at the node secret were answered without limit](node-secret-is-guessed-without-limit.md)
+- [A mirror's revocations, and repeated ones, did not wait for the lease](some-revocations-do-not-wait-for-the-lease.md)
+- [A controller served users who had been deleted, or who belonged to a dropped history](cut-off-controller-serves-a-deleted-user.md)
+- [Beside listeners with logins, the clients of an open one were super users](open-listener-makes-super-users.md)
+- [A password that `kafka-configs.sh` had replaced or removed still worked over HTTP](replaced-password-works-over-http.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
@@ -140,6 +148,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
 - [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
+- [The console took what it could not see, or had no room for, as absent](console-takes-the-unseen-for-absent.md)
+- [One of Kafka's settings got a hint that means something else](kafka-setting-gets-a-wrong-hint.md)
+- [`hawser consume --group` skipped the start of a re-created topic, and committed that](consume-skips-the-start-of-a-namesake.md)
+- [A broker without its lease called the right password wrong](stale-broker-calls-a-right-password-wrong.md)
 - [sarama was told for good that its offsets were unstable](sarama-is-told-that-offsets-are-unstable.md)
 - [A retry got another append time after its topic's timestamp type had changed](retry-goes-by-the-present-timestamp-type.md)
 - [A batch that was too large to decompress counted as empty](unreadable-batch-counts-as-empty.md)
@@ -271,6 +283,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
+- [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
+- [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)
 - [A commit of every offset read was refused whole during a revocation](commit-is-refused-whole-at-a-revocation.md)
 - [While the store was away, 16 waiting partitions starved a fetch's others](waiting-objects-starve-a-fetch.md)
 - [A killed upload left records in a folder store for good](staged-file-outlives-its-topic.md)

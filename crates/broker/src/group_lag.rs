@@ -77,17 +77,19 @@ impl GroupOffsets {
         offsets: &[(PartitionId, i64)],
         extents: &Map<PartitionId, Extent>,
     ) -> Option<TopicLag> {
-        let behind = offsets.iter().filter_map(|(partition, offset)| {
-            // Records that retention has deleted will never be read, so they do not count as lag.
+        let measured = offsets.iter().filter_map(|(partition, offset)| {
             let Extent { start, end, .. } = *extents.get(partition)?;
-            Some(end - Offset::from_wire(*offset).unwrap_or(start).max(start).min(end))
+            let committed = Offset::from_wire(*offset).unwrap_or(start).min(end);
+            Some((end - committed, start - committed.min(start)))
         });
+        let behind = measured.clone().map(|(lag, _)| lag);
         Some(TopicLag {
             topic: self.topics.get(&offsets[0].0.topic)?.name.clone(),
             partitions: offsets.len() as u32,
             unmeasured: (offsets.len() - behind.clone().count()) as u32,
             records: behind.clone().sum(),
             worst_records: behind.max().unwrap_or(0),
+            expired: measured.map(|(_, expired)| expired).sum(),
         })
     }
 }
@@ -101,7 +103,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lag_counts_only_records_that_exist_and_reports_unmeasured_partitions() {
+    fn lag_counts_records_that_expired_unread_and_reports_unmeasured_partitions() {
         let topic = TopicId::new(1);
         let partition = |index| PartitionId { topic, index };
         // The four offsets are: lagging, below the log start, past the end, and without a leader.
@@ -112,8 +114,8 @@ mod tests {
         let (start, end) = (Offset::new(100), Offset::new(150));
         let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
 
-        let TopicLag { records, worst_records, unmeasured, .. } =
+        let TopicLag { records, worst_records, unmeasured, expired, .. } =
             group_offsets.lags(extents)[0].topics[0];
-        assert_eq!((records, worst_records, unmeasured), (20 + 50, 50, 1));
+        assert_eq!((records, worst_records, unmeasured, expired), (20 + 145, 145, 1, 95));
     }
 }

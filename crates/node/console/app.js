@@ -37,6 +37,8 @@ const state = {
   },
 };
 const pending = new Set();
+/** The paths whose last answers are still shown, until the node turns out to be alive. */
+const outdated = new Set();
 
 function place() {
   const [asked, ...words] = location.hash.slice(2).split("/");
@@ -67,16 +69,21 @@ function waiting() {
 async function ask(path) {
   if (pending.has(path)) return;
   pending.add(path);
+  const failedBefore = [...outdated];
+  let response;
   try {
     // Not relative to the page, whose address may hold a password.
     const address = `${location.origin}${location.pathname}api/${path}`;
-    const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
     state.answers[path] = await response.json();
-    if (path === "cluster")
+    outdated.delete(path);
+    if (path === "cluster") {
       Object.assign(state, { cluster: digest(state.answers[path]), silence: null });
+      for (const other of failedBefore) if (outdated.delete(other)) delete state.answers[other];
+    }
   } catch (error) {
-    delete state.answers[path];
+    response?.ok === false ? delete state.answers[path] : outdated.add(path);
     state.refusals[path] = error.message || "no answer";
     if (path === "cluster") state.silence = state.refusals[path];
   }

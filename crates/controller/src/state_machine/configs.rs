@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use hawser_model::dynamic::{self, Dynamic, Kind, Values};
 use hawser_model::metadata::{Cluster, Origin, Record, Topic};
 use hawser_model::{NodeId, TopicId, TopicSetting, TopicSettings};
-use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{Plan, Rejection, SettingsChange};
 
 use super::limits::record_configs;
@@ -61,6 +61,12 @@ fn alter(
     let group = change.group.clone();
     let old = pending.cluster().configs().of(group.as_deref());
     let values = change.applied_to(old)?;
+    // Kafka's requests cannot carry a longer name, but JSON can. Java's admin client dies of a listing with one.
+    let is_misnamed = group.as_ref().is_some_and(|it| !(1..=MAX_STRING_BYTES).contains(&it.len()));
+    if is_misnamed && !values.is_empty() {
+        let why = format!("a group's name has from 1 to {MAX_STRING_BYTES} bytes");
+        return reject(ErrorCode::InvalidRequest, why);
+    }
     let mut effects = Effects::default();
     if group.is_none() {
         check_together(pending, old, &values)?;

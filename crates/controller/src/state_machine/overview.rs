@@ -8,6 +8,7 @@ use hawser_protocol::peer::status_query::{PartitionView, ReplicaView, TopicSumma
 
 use super::index::place;
 use super::pending::PendingImage;
+use crate::rules::brokers_in_sync;
 
 const MOST_TOPICS: usize = 500;
 const PARTITIONS_PER_PAGE: usize = 100;
@@ -21,12 +22,19 @@ pub fn topic_summaries(pending: &PendingImage) -> Vec<TopicSummary> {
 fn summary(pending: &PendingImage, topic: &Topic) -> TopicSummary {
     let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
     let size = pending.index().topic_size(topic.id);
+    let troubled =
+        pending.index().under_replicated.range(first..=last).map(|&id| pending.partition(id));
+    let count = |is: fn(&Partition) -> bool| troubled.clone().filter(|it| is(it)).count() as u32;
     TopicSummary {
         id: topic.id,
         name: topic.name.clone(),
         partitions: topic.partitions.len() as u32,
         replicas: topic.partitions.first().map_or(0, Partition::replication_factor) as u32,
-        under_replicated: pending.index().under_replicated.range(first..=last).count() as u32,
+        under_replicated: count(|_| true),
+        offline: count(|it| it.leader.is_none()),
+        under_min_isr: count(|it| {
+            it.leader.is_some() && brokers_in_sync(it.replicas.iter()) < it.min_isr.into()
+        }),
         compacted: topic.settings.cleanup.compact,
         bytes: size.bytes,
         bytes_per_second: size.bytes_per_second,

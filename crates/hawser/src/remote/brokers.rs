@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! After any failure the cached metadata and connections are dropped, so no retry uses a stale
-//! leader or reads a late response from an old connection.
+//! leader or reads a late response from an old connection. A topic's name stands for the topic that had it
+//! when the command first looked: offsets mean nothing in another of that name.
 
 mod fetch;
 mod partitions;
@@ -16,6 +17,7 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::Call;
 use hawser_protocol::kafka::messages::BrokerId;
+use uuid::Uuid;
 
 pub use self::partitions::{Isolation, Offsets, Position};
 use super::target::HttpPort;
@@ -31,18 +33,24 @@ pub struct Brokers<'a> {
     target: &'a Target,
     addresses: BTreeMap<BrokerId, String>,
     leaders: BTreeMap<String, Vec<BrokerId>>,
+    topic_ids: BTreeMap<String, Uuid>,
     /// When it last looked for new partitions.
     refreshed_at: Instant,
     open: BTreeMap<BrokerId, Connection>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the topic '{0}' has been deleted and created again since this command began")]
+struct Recreated(String);
+
 impl<'a> Brokers<'a> {
     pub fn of(target: &'a Target) -> Result<Self> {
-        let (leaders, open) = Default::default();
+        let (leaders, topic_ids, open) = Default::default();
         Ok(Self {
             target,
             addresses: target.addresses()?,
             leaders,
+            topic_ids,
             refreshed_at: Instant::now(),
             open,
         })
@@ -56,12 +64,20 @@ impl<'a> Brokers<'a> {
     /// The leader of each of the topic's partitions, in order.
     pub fn leaders(&mut self, topic: &str) -> Result<&[BrokerId]> {
         if !self.leaders.contains_key(topic) {
-            let mut partitions = self.target.topic(topic)?.partitions;
+            let found = self.target.topic(topic)?;
+            let id = self.topic_ids.entry(topic.to_owned()).or_insert(found.topic_id);
+            ensure!(*id == found.topic_id, Recreated(topic.to_owned()));
+            let mut partitions = found.partitions;
             partitions.sort_by_key(|partition| partition.partition_index);
             let leaders = partitions.iter().map(|partition| partition.leader_id).collect();
             self.leaders.insert(topic.to_owned(), leaders);
         }
         Ok(&self.leaders[topic])
+    }
+
+    pub fn topic_id(&mut self, topic: &str) -> Result<Uuid> {
+        self.leaders(topic)?;
+        Ok(self.topic_ids[topic])
     }
 
     /// The present leader of each partition of `__consumer_offsets`, or -1 if it is offline. There are
@@ -138,5 +154,6 @@ impl<'a> Brokers<'a> {
 }
 
 fn is_final(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<ErrorCode>().is_some_and(|code| !code.is_retriable())
+    error.is::<Recreated>()
+        || error.downcast_ref::<ErrorCode>().is_some_and(|code| !code.is_retriable())
 }

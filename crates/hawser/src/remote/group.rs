@@ -10,14 +10,14 @@ use hawser_protocol::kafka::messages::offset_commit_request::{
 };
 use hawser_protocol::kafka::messages::{
     ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
-    FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest, TopicName,
+    FindCoordinatorRequest, GroupId, OffsetCommitRequest, OffsetFetchRequest,
 };
 
 use super::{Brokers, Offsets, check};
 
 const FIND_COORDINATOR_VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;
-const OFFSET_COMMIT_VERSION: i16 = 8;
+const OFFSET_COMMIT_VERSION: i16 = 10;
 const DELETE_GROUPS_VERSION: i16 = 2;
 
 pub struct Group<'a>(pub &'a str);
@@ -55,7 +55,7 @@ impl Group<'_> {
             partition.with_committed_offset(offset)
         });
         let topic = OffsetCommitRequestTopic::default()
-            .with_name(TopicName(topic.to_owned().into()))
+            .with_topic_id(brokers.topic_id(topic)?)
             .with_partitions(partitions.collect());
         let request = OffsetCommitRequest::default().with_group_id(self.id());
         self.ask(brokers, &request.with_topics(vec![topic]), OFFSET_COMMIT_VERSION, |answer| {

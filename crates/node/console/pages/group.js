@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { number, sum } from "../format.js";
 import { answered, card, empty, stat, table } from "../parts/common.js";
-import { groupTable, standing } from "./groups.js";
+import { groupTable, standing, whatIsMissing } from "./groups.js";
 
 const find = (state, name) => state.answers.groups?.groups.find((it) => it.group === name);
 const membersPath = ({ coordinator, group }) =>
@@ -18,7 +18,8 @@ export function needs(state, name) {
 
 export function view(state, name) {
   const group = find(state, name);
-  if (!group) return answered(state, "groups", () => empty("There is no such group."));
+  const absence = () => empty(whatIsMissing(state) ?? "There is no such group.");
+  if (!group) return answered(state, "groups", absence);
   const [tone, words] = standing(group);
   const isMeasured = group.topics.every((it) => it.unmeasured === 0);
   return [

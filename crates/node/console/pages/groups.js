@@ -9,20 +9,29 @@ const MAX_ROWS = 500;
 export const needs = () => ["groups"];
 
 export function view(state) {
-  const { groups, silent = [], left_out: leftOut = 0 } = state.answers.groups ?? {};
+  const groups = state.answers.groups?.groups;
   const chosen = groups?.filter(({ group }) => group.includes(state.filter));
   return card(
     { title: "Consumer groups", aside: filterBox(state, "Find a group"), name: "groups" },
     groupTable(chosen),
-    silent.length > 0 &&
-      h("p.more", `Some may be missing: no answer from broker ${silent.join(", ")}.`),
-    leftOut > 0 && h("p.more", `${leftOut} more groups do not fit here. "hawser group list" shows them all.`),
+    groups && h("p.more", whatIsMissing(state)),
   );
+}
+
+/** Why the list of groups may not have them all, if it may not. */
+export function whatIsMissing({ answers, cluster }) {
+  const { silent, left_out: leftOut } = answers.groups;
+  const unlisted = cluster.totals.topics > cluster.topics.length ? cluster.totals : {};
+  const log = cluster.topics.find((it) => it.name === "__consumer_offsets") ?? unlisted;
+  if (silent.length > 0) return `Groups may be missing: no answer from broker ${silent.join(", ")}.`;
+  if (log.offline + log.under_min_isr > 0)
+    return "Groups may be missing: some have no coordinator while partitions are unavailable.";
+  if (leftOut > 0) return `${leftOut} more groups do not fit here. "hawser group list" shows them all.`;
 }
 
 /** With `brief`, only so many rows, and the main columns. */
 export function groupTable(groups, brief) {
-  if (!groups?.length) return empty(groups ? "No groups." : "");
+  if (!groups?.length) return empty(groups ? "No groups to show." : "");
   const rowsOf = (it) => (it.topics.length ? it.topics : [{}]).map((lag) => ({ ...it, ...lag }));
   const all = groups.flatMap(rowsOf).sort((a, b) => (b.records ?? 0) - (a.records ?? 0));
   const rows = all.slice(0, brief ?? MAX_ROWS);
@@ -30,6 +39,7 @@ export function groupTable(groups, brief) {
   const figure = (key) => (row) => (row[key] == null ? "–" : number(row[key]));
   const lag = (row) => [
     row.unmeasured > 0 && badge("warn", `${row.unmeasured} not measured`),
+    row.expired > 0 && badge("bad", `${number(row.expired)} expired unread`),
     figure("records")(row),
   ];
   const [before, after] = [

@@ -1,4 +1,5 @@
-// A page of one partition's committed records. Without an offset it follows the newest.
+// A page of one partition's committed records: from an offset, or before one that has a minus sign.
+// Without an offset it follows the newest.
 
 import { h } from "../dom.js";
 import { number } from "../format.js";
@@ -12,9 +13,10 @@ function locate(state, id, index, from) {
   const partition = state.answers[`partitions/${id}/${index}`]?.[0];
   if (!topic || !partition?.offsets) return { topic };
   const [start, end] = partition.offsets;
-  const first = Math.max(start, Math.min(end, from ?? end - PAGE));
+  const offset = Math.max(start, Math.min(end, Math.abs(from ?? end)));
+  const page = from >= 0 ? offset : `${Math.max(start, offset - PAGE)}?before=${offset}`;
   const { broker } = partition.replicas.find((it) => it.leads).place;
-  return { topic, start, end, first, path: `records/${broker}/${topic.name}/${index}/${first}` };
+  return { topic, start, end, path: `records/${broker}/${topic.name}/${index}/${page}` };
 }
 
 export function needs(state, id, index, from) {
@@ -22,17 +24,17 @@ export function needs(state, id, index, from) {
 }
 
 export function view(state, id, index, from) {
-  const { topic, start, end, first, path } = locate(state, id, index, from);
+  const { topic, start, end, path } = locate(state, id, index, from);
   if (!topic) return empty("There is no such topic.");
   if (!path)
     return answered(state, `partitions/${id}/${index}`, () => empty("No leader answers for it."));
   const here = `#/records/${id}/${index}`;
-  const next = state.answers[path]?.next;
+  const { first, next } = state.answers[path] ?? {};
   const onchange = (event) => (location.hash = `${here}/${Math.floor(event.target.value)}`);
   const aside = [
     h("input", { type: "number", placeholder: "Go to offset", "aria-label": "Offset", onchange }),
     first > start && h("a", { href: `${here}/${start}` }, "Oldest"),
-    first > start && h("a", { href: `${here}/${Math.max(start, first - PAGE)}` }, "Previous"),
+    first > start && h("a", { href: `${here}/-${first}` }, "Previous"),
     next > first && next < end && h("a", { href: `${here}/${next}` }, "Next"),
     from != null && h("a", { href: here }, "Newest"),
   ];
@@ -48,17 +50,21 @@ export function view(state, id, index, from) {
   ];
 }
 
-function recordTable({ records }) {
-  if (records.length === 0) return empty("No committed message is here.");
+function recordTable({ records, open_at: openAt }) {
+  const held =
+    openAt != null && `The open transaction at offset ${openAt} holds back all that follows it.`;
+  if (records.length === 0) return empty(held || "No committed message is here.");
+  const more = (count) => count > 0 && h("div.label", `and ${number(count)} more`);
   const field = (text) => text ?? h("span.label", "null");
   const header = ([name, value]) => h("div", name, "=", field(value));
   const time = ({ timestamp }) => new Date(timestamp).toJSON() ?? timestamp;
-  return table(
+  const rows = table(
     records,
     ["Offset", (it) => h("b", it.offset)],
     ["Timestamp", time],
     ["Key", (it) => field(it.key), "text data"],
     ["Value", (it) => field(it.value), "text data"],
-    ["Headers", (it) => it.headers.map(header), "text data"],
+    ["Headers", (it) => [it.headers.map(header), more(it.more_headers)], "text data"],
   );
+  return [rows, held && h("p.more", held)];
 }

@@ -5,7 +5,8 @@ import { h } from "../dom.js";
 import { bytes, number, rate } from "../format.js";
 import { answered, card, empty, stat, table } from "../parts/common.js";
 import { usageTable } from "../parts/usage.js";
-import { groupTable } from "./groups.js";
+import { groupTable, whatIsMissing } from "./groups.js";
+import { trouble } from "./topics.js";
 
 /** The partitions on one page, which is as many as the controller returns at once. */
 const PAGE = 100;
@@ -48,7 +49,10 @@ export function view(state, id, first = 0) {
   );
   const aside = [turn(first - PAGE, "Previous"), turn(first + PAGE, "Next")];
   const clients = answered(state, usage, (it) => usageTable(it, "clients", { isOfTopic: true }));
-  const groups = answered(state, "groups", (report) => readers(report.groups, topic.name));
+  const groups = answered(state, "groups", (report) => [
+    readers(report.groups, topic.name),
+    h("p.more", whatIsMissing(state)),
+  ]);
   return [
     summary(topic, state.answers[usage]),
     h(
@@ -75,14 +79,13 @@ function configList(configs) {
   return h("div.columns", configs.toSorted((a, b) => b.is_set - a.is_set).map(item));
 }
 
-function summary({ name, under_replicated, partitions, replicas, bytes: size }, usage) {
+function summary(topic, usage) {
+  const { name, partitions, replicas, bytes: size } = topic;
   const traffic = (way) => (usage ? rate((usage.topics[0]?.[way] ?? 0) / usage.seconds) : "–");
-  const words = under_replicated
-    ? `${number(under_replicated)} under-replicated`
-    : "Every replica is in sync";
+  const [tone, words] = trouble(topic) ?? ["good", "Every replica is in sync"];
   return h(
     "section.summary",
-    h("div.verdict", { class: under_replicated ? "warn" : "good" }, h("h1", name), h("p", words)),
+    h("div.verdict", { class: tone }, h("h1", name), h("p", words)),
     stat("Partitions", number(partitions)),
     stat("Replication factor", replicas),
     stat("Size", bytes(size)),

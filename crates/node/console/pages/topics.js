@@ -15,16 +15,23 @@ export function view(state) {
   );
 }
 
+/** A tone and words for what is wrong with a topic's partitions, the worst first, if anything is. */
+export function trouble({ offline, under_min_isr, under_replicated }) {
+  const found = [
+    [offline, "offline"],
+    [under_min_isr, "under min ISR"],
+    [under_replicated - offline - under_min_isr, "under-replicated"],
+  ].filter(([count]) => count > 0);
+  const words = found.map(([count, what]) => `${number(count)} ${what}`).join(", ");
+  return words ? [offline + under_min_isr > 0 ? "bad" : "warn", words] : null;
+}
+
 export function topicTable(topics, isBrief) {
   if (topics.length === 0)
     return empty(isBrief ? "None yet. Try: hawser topic create scans" : "No topics.");
   const name = (topic) => h("a.name", { href: `#/topic/${topic.id}/0` }, topic.name);
-  const health = ({ under_replicated }) =>
-    under_replicated
-      ? badge("warn", `${number(under_replicated)} under-replicated`)
-      : badge("good", "in sync");
   const details = [
-    ["State", health],
+    ["State", (topic) => badge(...(trouble(topic) ?? ["good", "in sync"]))],
     ["Cleanup policy", (topic) => (topic.compacted ? "compact" : "delete")],
     ["Replication factor", (topic) => topic.replicas, "number"],
   ];

@@ -159,16 +159,20 @@ fn unknown_of_listener(name: &str) -> BadSetting {
     BadSetting::new(name, format!("there is no such setting; a table [listeners.NAME] has {known}"))
 }
 
+/// Only a slip of the finger, or a missing table, gets a hint. One of Kafka's names may look like a
+/// setting that means something else.
 fn unknown(name: &str) -> BadSetting {
-    let likeness = |key: &&Key<Config>| {
+    let slips = |key: &&Key<Config>| {
         let last = key.name.rsplit('.').next().unwrap_or(key.name);
-        let score = |known| strsim::normalized_levenshtein(name, known);
-        score(key.name).max(score(last))
+        let to = |known| strsim::damerau_levenshtein(name, known);
+        to(key.name).min(to(last))
     };
-    let nearest = KEYS.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
-    let advice = match nearest.filter(|key| likeness(key) > 0.6) {
+    let nearest = KEYS.iter().min_by_key(slips);
+    let advice = match nearest.filter(|key| slips(key) <= (name.len() / 4).min(2)) {
         Some(key) => format!("there is no such setting; did you mean `{}`?", key.name),
-        None => "there is no such setting; docs/configuration.md lists them all".to_owned(),
+        None => "there is no such setting; docs/configuration.md lists them all, and \
+                 docs/kafka-equivalents.md has their names in Kafka"
+            .to_owned(),
     };
     BadSetting::new(name, advice)
 }

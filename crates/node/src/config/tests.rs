@@ -241,3 +241,18 @@ fn the_documents_examples_are_good() {
         }
     }
 }
+
+#[test]
+fn a_setting_of_kafkas_gets_no_hint_that_means_something_else() {
+    let rows = include_str!("../../../../docs/kafka-equivalents.md").lines();
+    let rows = Vec::from_iter(rows.filter_map(|it| it.strip_prefix("| `")?.split_once(" | ")));
+    assert!(rows.len() > 30);
+    for (kafkas, ours) in rows {
+        for name in kafkas.split('`').step_by(2) {
+            let said = with(&[&format!("{name}=1")]).err().map(|it| it.to_string());
+            let hint =
+                said.as_ref().and_then(|it| it.split_once("did you mean ")?.1.strip_suffix('?'));
+            assert!(hint.is_none_or(|it| ours.contains(it)), "{said:?}");
+        }
+    }
+}

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -23,8 +23,9 @@ type Asker = (State<Arc<Console>>, Extension<Rights>);
 pub fn routes() -> Router<Arc<Console>> {
     let configs = |asker, Path((broker, topic))| ask(asker, broker, Subject::Configs { topic });
     let members = |asker, Path((broker, group))| ask(asker, broker, Subject::Members { group });
-    let records = |asker, Path((broker, topic, partition, from))| {
-        ask(asker, broker, Subject::Records { topic, partition, from })
+    let records = |asker, uri: Uri, Path((broker, topic, partition, from))| {
+        let before = uri.query().and_then(|it| it.strip_prefix("before=")?.parse().ok());
+        ask(asker, broker, Subject::Records { topic, partition, from, before })
     };
     Router::new()
         .route(api::CONFIGS, get(configs))

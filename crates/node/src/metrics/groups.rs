@@ -109,6 +109,7 @@ mod tests {
 
     fn scrape(ids: impl Iterator<Item = String>) -> String {
         let lag = TopicLag {
+            expired: 0,
             topic: "scans".into(),
             partitions: 1,
             unmeasured: 0,

@@ -1,33 +1,26 @@
 //! Looks up what the console shows of one topic or group, with the requests that a client would use.
 
+mod records;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_protocol::batch::{Batch, Record};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
-use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
-use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{
-    ConsumerGroupDescribeRequest, DescribeConfigsRequest, DescribeGroupsRequest, FetchRequest,
-    GroupId, TopicName,
+    ConsumerGroupDescribeRequest, DescribeConfigsRequest, DescribeGroupsRequest, GroupId,
 };
 use hawser_protocol::peer::status_query::Subject;
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::client::{Aborted, Membership, Resource, check};
+use self::records::Pager;
+use crate::client::{Membership, Resource, check};
 use crate::clients::Clients;
 
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
-const FETCH_VERSION: i16 = 12;
-const FETCH_BYTES: i32 = 256 << 10;
-const READ_COMMITTED: i8 = 1;
 /// The source of a config that was set for the topic itself.
 const TOPIC_CONFIG: i8 = 1;
-const PAGE_RECORDS: usize = 20;
-const MOST_FIELD_BYTES: usize = 2048;
-const MOST_HEADERS: usize = 16;
 /// Decompressing a batch can take much memory and time, however few records are shown.
 static READING: Semaphore = Semaphore::const_new(1);
 const TURN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,12 +29,14 @@ pub async fn look_up(broker: &Clients, helpers: &Handle, subject: Subject) -> Re
     match subject {
         Subject::Configs { topic } => configs(broker, topic).await,
         Subject::Members { group } => members(broker, GroupId(group.into())).await,
-        Subject::Records { topic, partition, from } => {
+        Subject::Records { topic, partition, from, before } => {
             let turn = tokio::time::timeout(TURN_TIMEOUT, READING.acquire()).await;
             let _turn = turn.context("the broker is reading for somebody else")?;
-            let from = from.try_into()?;
-            let fetched = fetch(broker, topic, partition.try_into()?, from).await?;
-            helpers.spawn_blocking(move || page(fetched, from)).await?
+            let pager = Pager::new(broker, helpers, (topic, partition.try_into()?));
+            match before {
+                Some(next) => pager.ending_at(next.try_into()?).await,
+                None => pager.starting_at(from.try_into()?).await,
+            }
         }
     }
 }
@@ -69,56 +64,4 @@ async fn members(broker: &Clients, group: GroupId) -> Result<Value> {
         found = Membership::broker_assigned(answer)?;
     }
     Ok(json!(found.context("there is no such group")?.members))
-}
-
-async fn fetch(broker: &Clients, topic: String, index: i32, from: i64) -> Result<PartitionData> {
-    let partition = FetchPartition::default().with_partition(index).with_fetch_offset(from);
-    let partitions = vec![partition.with_partition_max_bytes(FETCH_BYTES)];
-    let topic = FetchTopic::default().with_topic(TopicName(topic.into()));
-    let request = FetchRequest::default()
-        .with_isolation_level(READ_COMMITTED)
-        .with_max_bytes(FETCH_BYTES)
-        .with_topics(vec![topic.with_partitions(partitions)]);
-    let topics = broker.call(&request, FETCH_VERSION).await?.responses.into_iter();
-    topics.flat_map(|it| it.partitions).next().context("the broker fetched nothing")
-}
-
-/// The first committed records at or after `from`, and the offset at which the next page begins.
-fn page(fetched: PartitionData, from: i64) -> Result<Value> {
-    check(fetched.error_code)?;
-    let mut aborted = Aborted::new(fetched.aborted_transactions.unwrap_or_default());
-    let (mut shown, mut next) = (Vec::new(), from);
-    'batches: for batch in Batch::parse_all(fetched.records.unwrap_or_default())? {
-        if aborted.shows(&batch.header) {
-            for record in batch.records()?.iter().filter(|it| it.offset.to_wire() >= from) {
-                if shown.len() == PAGE_RECORDS {
-                    next = record.offset.to_wire();
-                    break 'batches;
-                }
-                shown.push(show(&record));
-            }
-        }
-        next = batch.header.end().to_wire();
-    }
-    Ok(json!({ "records": shown, "next": next }))
-}
-
-fn show(record: &Record) -> Value {
-    let headers = record.headers().into_iter().take(MOST_HEADERS);
-    let headers = Vec::from_iter(headers.map(|(name, value)| [Some(text(name)), value.map(text)]));
-    let (key, value) = (record.key.map(text), record.value.map(text));
-    let Record { offset, timestamp, .. } = record;
-    json!({ "offset": offset, "timestamp": timestamp, "key": key, "value": value, "headers": headers })
-}
-
-/// Bytes that are not text are escaped, and a long field is cut.
-fn text(bytes: &[u8]) -> String {
-    let mut text = match str::from_utf8(bytes) {
-        Ok(text) => text[..text.floor_char_boundary(MOST_FIELD_BYTES)].to_owned(),
-        Err(_) => bytes[..bytes.len().min(MOST_FIELD_BYTES)].escape_ascii().to_string(),
-    };
-    if bytes.len() > MOST_FIELD_BYTES {
-        text += &format!("… ({} bytes)", bytes.len());
-    }
-    hawser_model::text::escape_lines(&text)
 }

@@ -52,9 +52,19 @@ pub enum Question {
 
 #[derive(Clone, Debug)]
 pub enum Subject {
-    Configs { topic: String },
-    Members { group: String },
-    Records { topic: String, partition: u32, from: u64 },
+    Configs {
+        topic: String,
+    },
+    Members {
+        group: String,
+    },
+    /// With `before`, the last records before that offset, and `from` is only a guess at where they begin.
+    Records {
+        topic: String,
+        partition: u32,
+        from: u64,
+        before: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +111,8 @@ pub struct TopicLag {
     pub records: u64,
     /// The lag in records of the partition that is furthest behind.
     pub worst_records: u64,
+    /// The part of the lag that lies before the log start offsets, and so will never be read.
+    pub expired: u64,
 }
 
 hawser_format::schema! {
@@ -121,7 +133,7 @@ hawser_format::schema! {
     enum Subject {
         0 Configs { 0 topic: String },
         1 Members { 0 group: String },
-        2 Records { 0 topic: String, 1 partition: u32, 2 from: u64 },
+        2 Records { 0 topic: String, 1 partition: u32, 2 from: u64, 3 before: Option<u64> [since 5, ignorable] },
     }
     enum Answer {
         0 Overview(overview: Arc<Overview>),
@@ -137,5 +149,6 @@ hawser_format::schema! {
     struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }
     struct TopicLag {
         0 topic: String, 1 partitions: u32, 2 unmeasured: u32, 3 records: u64, 4 worst_records: u64,
+        5 expired: u64 [since 5, ignorable],
     }
 }

@@ -3,12 +3,12 @@
 use anyhow::Result;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
-use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
+use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 
 use super::{Brokers, Isolation};
 use crate::remote::check;
 
-const FETCH_VERSION: i16 = 12;
+const FETCH_VERSION: i16 = 13;
 const PARTITION_FETCH_BYTES: i32 = 1 << 20;
 const FETCH_BYTES: i32 = 8 << 20;
 
@@ -25,7 +25,7 @@ impl Brokers<'_> {
             let partition = FetchPartition::default().with_partition(index);
             partition.with_fetch_offset(offset).with_partition_max_bytes(PARTITION_FETCH_BYTES)
         });
-        let topic = FetchTopic::default().with_topic(TopicName(topic.to_owned().into()));
+        let topic = FetchTopic::default().with_topic_id(self.topic_id(topic)?);
         let request = FetchRequest::default()
             .with_isolation_level(isolation as i8)
             .with_max_bytes(FETCH_BYTES)

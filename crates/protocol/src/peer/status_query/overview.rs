@@ -27,6 +27,9 @@ pub struct TopicSummary {
     pub partitions: u32,
     pub replicas: u32,
     pub under_replicated: u32,
+    /// These two are among the under-replicated.
+    pub offline: u32,
+    pub under_min_isr: u32,
     pub compacted: bool,
     /// The topic's size, counting one replica of each partition. This and the rate below are only
     /// as exact as replica placement needs them to be.
@@ -81,6 +84,7 @@ hawser_format::schema! {
     struct TopicSummary {
         0 id: TopicId, 1 name: String, 2 partitions: u32, 3 replicas: u32, 4 under_replicated: u32,
         5 compacted: bool, 6 bytes: u64, 7 bytes_per_second: u64,
+        8 offline: u32 [since 5, ignorable], 9 under_min_isr: u32 [since 5, ignorable],
     }
     struct PartitionView { 0 index: u32, 1 bytes: u64, 2 replicas: Vec<ReplicaView> }
     struct ReplicaView { 0 place: Place, 1 state: ReplicaState, 2 leads: bool }
