@@ -115,6 +115,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)
 - [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
 - [Three wrong assumptions about tokens and their keys](token-library-mismatches.md)
 - [A renewed certificate without its intermediate was taken, and shut every client out](renewal-without-its-intermediate.md)

@@ -54,17 +54,23 @@ impl Group<'_> {
             let partition = OffsetCommitRequestPartition::default().with_partition_index(index);
             partition.with_committed_offset(offset)
         });
-        let topic = OffsetCommitRequestTopic::default()
+        let by_id = OffsetCommitRequestTopic::default()
             .with_topic_id(brokers.topic_id(topic)?)
             .with_partitions(partitions.collect());
         let request = OffsetCommitRequest::default().with_group_id(self.id());
-        self.ask(brokers, &request.with_topics(vec![topic]), OFFSET_COMMIT_VERSION, |answer| {
-            answer
-                .topics
-                .iter()
-                .flat_map(|it| &it.partitions)
-                .try_for_each(|it| check(it.error_code))
-        })
+        self.ask_about(
+            Some(topic),
+            brokers,
+            &request.with_topics(vec![by_id]),
+            OFFSET_COMMIT_VERSION,
+            |answer| {
+                answer
+                    .topics
+                    .iter()
+                    .flat_map(|it| &it.partitions)
+                    .try_for_each(|it| check(it.error_code))
+            },
+        )
     }
 
     pub fn delete(&self, brokers: &mut Brokers) -> Result<()> {
@@ -100,8 +106,21 @@ impl Group<'_> {
         version: i16,
         read: impl Fn(C::Response) -> Result<T>,
     ) -> Result<T> {
+        self.ask_about(None, brokers, request, version, read)
+    }
+
+    /// Gives up once `topic` has been created again.
+    fn ask_about<C: Call, T>(
+        &self,
+        topic: Option<&str>,
+        brokers: &mut Brokers,
+        request: &C,
+        version: i16,
+        read: impl Fn(C::Response) -> Result<T>,
+    ) -> Result<T> {
         let find = FindCoordinatorRequest::default().with_key(self.id().0);
         let outcome = brokers.retry(|brokers| {
+            topic.map(|it| brokers.topic_id(it)).transpose()?;
             let found = brokers.call_any(&find, FIND_COORDINATOR_VERSION)?;
             check(found.error_code)?;
             read(brokers.call(found.node_id, request, version)?)

@@ -91,7 +91,8 @@ fn the_console_shows_a_topics_configs_offsets_and_committed_records_as_text() ->
     browser.click("[href='#/records/1/0']")?;
     let values = "[data-card=records] td:nth-child(4)";
     browser.expect(values, &[&format!(r"28 29 {MARKUP} \xff\x00 éé"), "é… (100000 bytes)"])?;
-    browser.expect_count(values, 17)?;
+    browser.expect_count(values, 20)?;
+    browser.expect("[data-card=records]", &["open transaction at offset 35"])?;
     browser.expect_count("main img", 0)?;
     browser.click("[href='#/records/1/0/0']")?;
     browser.expect(values, &[numbers(0..20).replace('\n', " ").trim()])?;

@@ -31,6 +31,7 @@ const STILL_HELD: &str = "another node has it, or an operation from before it fa
 
 pub struct Folders {
     testing: Testing,
+    is_private: bool,
     /// The disks of the configuration come first, in order.
     folders: Mutex<Vec<Folder>>,
 }
@@ -51,10 +52,13 @@ impl Folders {
         let for_store = config.disks.iter().map(|disk| disk.join(CONTROLLER_FOLDER));
         let paths = config.disks.iter().cloned().chain(for_store.filter(|_| has_both_roles));
         let is_made_if_missing = config.testing.memory_disks.is_none();
-        let folder =
-            |path: PathBuf| Folder { is_made_if_missing, ..Folder::new(&path, &config.testing) };
+        let is_private = config.authenticates_clients();
+        let folder = |path: PathBuf| Folder {
+            is_made_if_missing,
+            ..Folder::new(&path, &config.testing, is_private)
+        };
         let folders = Mutex::new(paths.map(folder).collect());
-        Arc::new(Self { testing: config.testing.clone(), folders })
+        Arc::new(Self { testing: config.testing.clone(), is_private, folders })
     }
 
     /// The file system of a folder that is about to be opened, which waits out shortages.
@@ -109,7 +113,7 @@ impl Folders {
     fn folder(&self, path: &Path) -> Folder {
         let mut folders = self.folders.lock();
         let index = folders.iter().position(|folder| folder.path == path).unwrap_or_else(|| {
-            folders.push(Folder::new(path, &self.testing));
+            folders.push(Folder::new(path, &self.testing, self.is_private));
             folders.len() - 1
         });
         folders[index].clone()
@@ -194,8 +198,9 @@ pub fn is_a_copy_of(twin: &Path) -> String {
 }
 
 impl Folder {
-    fn new(path: &Path, testing: &Testing) -> Self {
-        let mut files: Arc<dyn FileSystem> = Arc::new(RealFileSystem::new(path));
+    fn new(path: &Path, testing: &Testing, is_private: bool) -> Self {
+        let mut files: Arc<dyn FileSystem> =
+            Arc::new(RealFileSystem::new(path).private(is_private));
         if let Some(delay) = testing.memory_disks {
             let slow = FaultyFileSystem::new(Arc::new(MemoryFileSystem::new()));
             let delay_ms = delay.as_millis().try_into().unwrap_or(u64::MAX);

@@ -21,6 +21,7 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space, sync_failure};
 
 const OWNER_AND_GROUP_MAY_WRITE: u32 = 0o220;
+const FOR_OTHER_USERS: u32 = 0o077;
 /// Less the process's umask.
 const NEW_FILE_MODE: Mode = Mode::from_bits_truncate(0o666);
 
@@ -29,6 +30,7 @@ pub struct RealFileSystem {
     /// The claim owns the descriptor, so that a disk which has failed can be unmounted.
     locked: Arc<Mutex<Weak<Directory>>>,
     is_read_only: bool,
+    is_private: bool,
     made_at: Instant,
     lacked_inodes: AtomicBool,
 }
@@ -64,6 +66,7 @@ impl RealFileSystem {
             path,
             locked,
             is_read_only: false,
+            is_private: false,
             made_at: Instant::now(),
             lacked_inodes: false.into(),
         }
@@ -72,6 +75,12 @@ impl RealFileSystem {
     /// Opens files only for reading, and shares its lock with other readers.
     pub fn read_only(path: impl Into<PathBuf>) -> Self {
         Self { is_read_only: true, ..Self::new(path) }
+    }
+
+    /// Whether each file that is opened is closed to other users. A umask does not reach a file that is
+    /// used again, or that grows on.
+    pub fn private(self, is_private: bool) -> Self {
+        Self { is_private, ..self }
     }
 
     /// Makes a folder and its parents, durably, if they are missing. Each parent is opened first, so
@@ -99,6 +108,11 @@ impl RealFileSystem {
         let flags = flags | rights | OFlags::CLOEXEC;
         let open = || rustix::fs::openat(&directory.handle, name, flags, NEW_FILE_MODE);
         let file = fs::File::from(rustix::io::retry_on_intr(open)?);
+        let mode = if self.is_private { file.metadata()?.mode() } else { 0 };
+        if mode & FOR_OTHER_USERS != 0 {
+            // Only its owner may, and the disk must still work for a user that shares it by a group.
+            _ = file.set_permissions(fs::Permissions::from_mode(mode & !FOR_OTHER_USERS));
+        }
         if access == Access::Direct {
             bypass_cache(&file);
         }

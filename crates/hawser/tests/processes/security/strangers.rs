@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -48,7 +49,17 @@ fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result
     restart_with(&mut cluster, 1, &logins)?;
     let mut grant = command(&cluster, "acl add truck read --topic pay --user admin");
     run(grant.env("HAWSER_PASSWORD_FILE", secret.path()))?;
+    restart_with(&mut cluster, 1001, &logins)?;
+    for name in ["metadata.log", "metadata.spare"] {
+        let file = cluster.node(1001).disks[0].join(name).metadata()?;
+        assert_eq!(
+            file.mode() & 0o077,
+            0,
+            "{name} is older than the logins, and now gets the hashes"
+        );
+    }
 
+    restart_with(&mut cluster, 1001, &[])?;
     restart_with(&mut cluster, 1, &[])?;
 
     say(&cluster, "consume scans --until end")?;

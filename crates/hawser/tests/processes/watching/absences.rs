@@ -53,7 +53,7 @@ fn json_brings_in_no_name_that_kafkas_protocol_cannot_carry() -> Result<()> {
             json!({ "SetQuotas": [[{ "entity": entity, "measure": measure, "per_second": 9 }]] });
         for request in [settings, quotas] {
             let answer = cluster.node(1).post("/admin", &request)?.to_string();
-            assert!(answer.contains(if is_taken { "Ok" } else { "at most 32767" }), "{answer}");
+            assert!(answer.contains(if is_taken { "Ok" } else { "32767 bytes" }), "{answer}");
         }
     }
     cluster.finish()
