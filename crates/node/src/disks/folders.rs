@@ -222,7 +222,7 @@ mod tests {
     fn reopening_waits_for_the_failed_disks_last_thread() {
         let dir = tempfile::tempdir().unwrap();
         let (testing, folders) = Default::default();
-        let folders = Folders { testing, folders };
+        let folders = Folders { testing, is_private: false, folders };
         let files = folders.vetted(dir.path());
         let claim = files.lock().unwrap();
         std::thread::spawn(move || {
@@ -240,7 +240,7 @@ mod tests {
         let (disk, store) = (dir.path(), dir.path().join(CONTROLLER_FOLDER));
         std::fs::create_dir(&store).unwrap();
         let (testing, folders) = Default::default();
-        let folders = Folders { testing, folders };
+        let folders = Folders { testing, is_private: false, folders };
         let owner = Owner { cluster: "harbour".into(), node: hawser_model::NodeId::new(1) };
         drop(folders.vetted(disk));
 

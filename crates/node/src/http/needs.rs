@@ -58,6 +58,7 @@ mod tests {
                 .collect();
         }
         let mut text = std::fs::read_to_string(source).unwrap();
+        text.truncate(text.find("#[cfg(test)]\nmod tests {").unwrap_or(text.len()));
         let concerns_routes = source.ends_with("api.rs") || text.contains("axum::routing");
         text.retain(|it| concerns_routes && !source.ends_with("needs.rs") && !it.is_whitespace());
         let starts = [":&str=\"/", ".route(\"/", "meant_for(\"/"].into_iter();
