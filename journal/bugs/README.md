@@ -7,6 +7,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
+- [A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies](recovery-forgets-drains-and-placements.md)
 - [Asking for a move to fewer replicas let one replica of three acknowledge writes](move-lowers-min-isr-at-once.md)
 - [One stray `Recover` request made healthy controllers drop their logs](stray-recovery-empties-controllers.md)
 - [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
@@ -147,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [Restored controllers forgot in silence that a torn transaction was hidden](restored-controllers-forget-a-hidden-transaction.md)
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
 - [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
 - [The console took what it could not see, or had no room for, as absent](console-takes-the-unseen-for-absent.md)

@@ -69,6 +69,7 @@ impl Affected {
             | Record::Mirror(_)
             | Record::RemoveMirror(_)
             | Record::FolderPurged(_)
+            | Record::Intent(..)
             | Record::Throttle(_) => {}
             Record::Controllers(_) => self.controllers = true,
             Record::Access(_) => self.access = true,

@@ -3,12 +3,17 @@
 //! Disks' write counters change all the time. Pushing each broker's to all the others would cost
 //! the square of the cluster's size, so they are kept here, and not in the [`Cluster`].
 //!
+//! # Invariant
+//!
+//! A recovery loses the notes. So each kind either can be done without, or comes with a record from which
+//! it is made again: see [`Notes::record_of`].
+//!
 //! [`Cluster`]: hawser_model::metadata::Cluster
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use hawser_model::metadata::{Position, Record};
+use hawser_model::metadata::{Intent, Intents, Position, Record};
 use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
@@ -76,6 +81,52 @@ impl Notes {
                 self.make_room_for_an_answer();
                 self.answers.push_back((id, reply.clone()));
             }
+        }
+    }
+
+    /// The record that must go with a note, for the brokers to store.
+    pub fn record_of(&self, note: &Note) -> Option<Record> {
+        let flag = |intent, is_set: bool| Some(Record::Intent(intent, is_set.then_some(0)));
+        match *note {
+            Note::Draining { broker, disk, draining } => {
+                flag(Intent::Drain(broker, disk), draining)
+            }
+            Note::ForgetDisk(Place { broker, disk }) => {
+                flag(Intent::Drain(broker, Some(disk)), false)
+                    .filter(|_| self.draining.contains(&(broker, Some(disk))))
+            }
+            Note::Pinned { partition, in_one_rack } => {
+                Some(Record::Intent(Intent::Pin(partition), Some(in_one_rack as u32)))
+            }
+            Note::Growing(topic, is_growing) => flag(Intent::Grow(topic), is_growing),
+            Note::Rebalancing(is_rebalancing) => flag(Intent::Rebalance, is_rebalancing),
+            // After a recovery no disk is trusted without a comparison, and ages begin again if need be.
+            Note::Position(..) | Note::Restarted(_) | Note::Time(_) => None,
+            // It serves only to repeat an answer.
+            Note::Answered(..) => None,
+        }
+    }
+
+    /// The records of all the notes in force, for when the feature level first allows them.
+    pub fn records(&self) -> Vec<Record> {
+        let drain = |&(broker, disk)| Note::Draining { broker, disk, draining: true };
+        let pin = |(&partition, &in_one_rack)| Note::Pinned { partition, in_one_rack };
+        let notes = (self.draining.iter().map(drain))
+            .chain(self.pinned.iter().map(pin))
+            .chain(self.growing().map(|topic| Note::Growing(topic, true)))
+            .chain(self.rebalancing.then_some(Note::Rebalancing(true)));
+        notes.filter_map(|note| self.record_of(&note)).collect()
+    }
+
+    /// Adds what a recovery has found in a broker's copy of the metadata.
+    pub fn recover(&mut self, intents: &Intents) {
+        for (intent, value) in intents.iter() {
+            self.apply(&match intent {
+                Intent::Drain(broker, disk) => Note::Draining { broker, disk, draining: true },
+                Intent::Pin(partition) => Note::Pinned { partition, in_one_rack: value as usize },
+                Intent::Grow(topic) => Note::Growing(topic, true),
+                Intent::Rebalance => Note::Rebalancing(true),
+            });
         }
     }
 
@@ -178,5 +229,33 @@ hawser_format::schema! {
         6 Time(time: SteadyTime),
         7 Answered(id: AskId, value: Bytes),
         40 Restarted(position: Position),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::metadata::Cluster;
+
+    use super::*;
+
+    #[test]
+    fn the_records_of_the_notes_bring_back_all_that_was_asked_for() {
+        let (broker, topic) = (NodeId::new(1), TopicId::new(1));
+        let mut notes = Notes::default();
+        for note in [
+            Note::Draining { broker, disk: None, draining: true },
+            Note::Draining { broker, disk: Some(DiskId::new(7)), draining: true },
+            Note::Pinned { partition: PartitionId { topic, index: 3 }, in_one_rack: 2 },
+            Note::Growing(topic, true),
+            Note::Rebalancing(true),
+        ] {
+            notes.apply(&note);
+        }
+
+        let (mut cluster, mut recovered) = (Cluster::default(), Notes::default());
+        notes.records().iter().for_each(|record| cluster.apply(record));
+        recovered.recover(cluster.intents());
+
+        assert_eq!(recovered, notes);
     }
 }

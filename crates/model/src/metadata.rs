@@ -12,6 +12,7 @@ mod cluster;
 mod configs;
 mod controller;
 mod evidence;
+mod intents;
 mod mirror;
 mod partition;
 mod permits;
@@ -33,6 +34,7 @@ pub use controller::{Controller, ControllerState};
 pub use evidence::{
     CommitBound, Evidence, ForcedElection, OffsetSkip, SetAside, SeveredLog, Vouchers,
 };
+pub use intents::{Intent, Intents};
 pub use mirror::{
     Concealed, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source, SourceLogin,
     SourceTls, SourceTopicId,

@@ -68,6 +68,7 @@ schema! {
         23 NewFingerprints,
         45 Tiered(id: PartitionId, tiered: Box<Tiered>),
         46 FolderPurged(folder: TopicFolder),
+        55 Intent(intent: crate::metadata::Intent, value: Option<u32>) [since 5],
         60 Configs { 0 group: Option<String>, 1 values: BTreeMap<String, String> },
     }
 }

@@ -163,6 +163,7 @@ impl Versions {
             if own.cluster.metadata_log_id() == chosen.metadata_log_id() {
                 notes.apply(&time);
             }
+            notes.recover(chosen.intents());
         }
         if self.may_lack_a_term(witnesses) {
             notes.apply(&Note::Time(notes.steady_time().with_ages_begun_again()));

@@ -48,7 +48,11 @@ pub fn raise_feature_level(
         return reject(ErrorCode::InvalidUpdateVersion, why);
     }
     if !dry_run {
+        let has_intents = pending.cluster().brokers_store_everything();
         pending.record(Record::FeatureLevel(level));
+        if !has_intents {
+            pending.notes().records().into_iter().for_each(|record| pending.record(record));
+        }
     }
     Ok(remark(format!(
         "The feature level rises from {} to {level}. Builds that do not support it can no longer \

@@ -311,6 +311,11 @@ impl PendingImage {
     }
 
     pub fn note(&mut self, note: Note) {
+        if let Some(record) = self.notes.record_of(&note)
+            && self.cluster.brokers_store_everything()
+        {
+            self.record(record);
+        }
         self.notes.apply(&note);
         self.unproposed.notes.push(note);
     }
@@ -372,6 +377,7 @@ impl PendingImage {
             | Record::LogStart(..)
             | Record::Tiered(..)
             | Record::FolderPurged(_)
+            | Record::Intent(..)
             | Record::Throttle(_)
             | Record::Mirror(_)
             | Record::RemoveMirror(_)

@@ -1,6 +1,7 @@
 //! The whole of the metadata at one position of its log.
 
 mod config_bytes;
+mod failover;
 mod history;
 mod producer_ranges;
 mod snapshot;
@@ -20,7 +21,7 @@ use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
     Replica, ReusedNames, Throttles, Witness,
 };
-use super::{Configs, Controller, Mirror, Origin, TopicFolder};
+use super::{Configs, Controller, Intents, Mirror, Origin, TopicFolder};
 use crate::{
     BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, PartitionId, Recreation, ReplicaId,
     Retention, TopicId, TopicSettings,
@@ -60,6 +61,7 @@ pub struct Cluster {
     mirrors: BTreeMap<String, Mirror>,
     earlier_ranges: Option<UsedRanges>,
     dropped_folders: Vec<TopicFolder>,
+    intents: Arc<Intents>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,6 +112,7 @@ impl Cluster {
             }
             Record::RemoveBroker(id) => {
                 self.brokers.shift_remove(id);
+                Arc::make_mut(&mut self.intents).forget_broker(*id);
                 self.newcomers.retain(|it| it != id);
             }
             Record::NewcomersCounted => self.newcomers.clear(),
@@ -118,6 +121,7 @@ impl Cluster {
                 self.drop_folder_of(*id);
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
+                Arc::make_mut(&mut self.intents).forget_topic(*id);
                 self.reused_names.deleted(topic.name.clone());
                 self.catalog_version += 1;
             }
@@ -127,6 +131,7 @@ impl Cluster {
                 let topic = self.topics.get_mut(id).expect("only a known topic has an origin");
                 Arc::make_mut(topic).origin = Some(origin.clone());
             }
+            Record::Intent(intent, value) => Arc::make_mut(&mut self.intents).set(*intent, *value),
             Record::Access(change) => self.access.apply(change),
             Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
@@ -150,22 +155,6 @@ impl Cluster {
         self.note_term_end(position);
         self.position = position;
         self.last_structural.get_or_insert(position);
-    }
-
-    fn is_part_of_failover(&self, record: &Record) -> bool {
-        match record {
-            Record::Broker(broker) => self.brokers.contains_key(&broker.id),
-            Record::Partition(id, new) => self.partition(*id).is_some_and(|old| {
-                new.trusts_no_more_than(old)
-                    && new.skips.iter().all(|it| old.skips.contains(it))
-                    && new.replicas.iter().all(|it| old.replica(it.id).is_some())
-            }),
-            Record::LogStart(..)
-            | Record::Tiered(..)
-            | Record::FolderPurged(_)
-            | Record::NewcomersCounted => true,
-            _ => false,
-        }
     }
 
     fn put_topic(&mut self, id: TopicId, name: &str, settings: &TopicSettings) {
@@ -285,6 +274,16 @@ impl Cluster {
 
     pub fn access(&self) -> &Access {
         &self.access
+    }
+
+    /// Empty unless [`Self::brokers_store_everything`].
+    pub fn intents(&self) -> &Intents {
+        &self.intents
+    }
+
+    /// Whether the feature level has brokers store intents, and soon every change, whomever it concerns.
+    pub fn brokers_store_everything(&self) -> bool {
+        self.feature_level >= FeatureLevel::new(5)
     }
 
     pub fn quotas(&self) -> &Quotas {

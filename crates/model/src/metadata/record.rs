@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccessChange, Broker, ClusterSecret, Controller, LogStart, Mirror, Origin, Partition, Quota,
-    Throttle, Tiered, TopicFolder,
+    AccessChange, Broker, ClusterSecret, Controller, Intent, LogStart, Mirror, Origin, Partition,
+    Quota, Throttle, Tiered, TopicFolder,
 };
 use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -84,4 +84,6 @@ pub enum Record {
     Tiered(PartitionId, Box<Tiered>),
     /// A dropped folder of the object store has been emptied.
     FolderPurged(TopicFolder),
+    /// Puts an intent in force with this value, or ends it.
+    Intent(Intent, Option<u32>),
 }

@@ -40,6 +40,7 @@ mod namesakes;
 mod overload;
 mod producer_ids;
 mod producers;
+mod recovered_changes;
 mod removed_holders;
 mod restored_controllers;
 mod restored_failovers;

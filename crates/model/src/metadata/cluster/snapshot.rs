@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::{Cluster, History, Topic, UsedRanges};
 use crate::metadata::{
-    Access, Broker, ClusterSecret, Configs, Controller, Mirror, Position, Quotas, ReusedNames,
-    Throttles, TopicFolder,
+    Access, Broker, ClusterSecret, Configs, Controller, Intents, Mirror, Position, Quotas,
+    ReusedNames, Throttles, TopicFolder,
 };
 use crate::{BrokerEpoch, FeatureLevel, MetadataLogId, NodeId, ReplicaId, TopicId};
 
@@ -35,6 +35,7 @@ struct ClusterSnapshot {
     configs: Configs,
     mirrors: Vec<Mirror>,
     dropped_folders: Vec<TopicFolder>,
+    intents: Arc<Intents>,
 }
 
 hawser_format::schema! {
@@ -54,6 +55,7 @@ hawser_format::schema! {
         30 mirrors: Vec<Mirror> [optional],
         31 earlier_ranges: Option<UsedRanges> [optional],
         45 dropped_folders: Vec<TopicFolder> [optional],
+        55 intents: Arc<Intents> [since 5],
         60 configs: Configs [optional],
     }
 }
@@ -84,6 +86,7 @@ impl From<&Cluster> for ClusterSnapshot {
             topic_defaults: cluster.founding_defaults.clone(),
             configs: cluster.configs.clone(),
             dropped_folders: cluster.dropped_folders.clone(),
+            intents: Arc::clone(&cluster.intents),
             mirrors: cluster.mirrors().cloned().collect(),
         }
     }
@@ -116,6 +119,7 @@ impl From<ClusterSnapshot> for Cluster {
             founding_defaults: snapshot.topic_defaults,
             configs: snapshot.configs,
             dropped_folders: snapshot.dropped_folders,
+            intents: snapshot.intents,
             topic_defaults: None,
             mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
             config_bytes: 0,

@@ -1,0 +1,55 @@
+//! What has been asked for beyond where the replicas are now. Only the controllers act on it, but it is
+//! in the metadata that brokers store, so that a recovery brings it back.
+
+use std::collections::BTreeMap;
+
+use crate::{DiskId, NodeId, PartitionId, TopicId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Intent {
+    /// Nothing is to stay on this broker, or on this disk of it.
+    Drain(NodeId, Option<DiskId>),
+    /// An operator has placed the partition. Its value is the most replicas that were put in one rack.
+    Pin(PartitionId),
+    /// A standalone node created the topic with fewer replicas than the default.
+    Grow(TopicId),
+    Rebalance,
+}
+
+/// Those that are in force. The value is 0 unless the kind says otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Intents(BTreeMap<Intent, u32>);
+
+impl Intents {
+    pub fn iter(&self) -> impl Iterator<Item = (Intent, u32)> {
+        self.0.iter().map(|(&intent, &value)| (intent, value))
+    }
+
+    pub(super) fn set(&mut self, intent: Intent, value: Option<u32>) {
+        match value {
+            Some(value) => self.0.insert(intent, value),
+            None => self.0.remove(&intent),
+        };
+    }
+
+    pub(super) fn forget_topic(&mut self, topic: TopicId) {
+        let pin = |index| Intent::Pin(PartitionId { topic, index });
+        self.0.extract_if(pin(0)..=pin(u32::MAX), |_, _| true).for_each(drop);
+        self.0.remove(&Intent::Grow(topic));
+    }
+
+    pub(super) fn forget_broker(&mut self, broker: NodeId) {
+        let all = Intent::Drain(broker, None)..=Intent::Drain(broker, Some(DiskId::new(u64::MAX)));
+        self.0.extract_if(all, |_, _| true).for_each(drop);
+    }
+}
+
+hawser_format::schema! {
+    enum Intent {
+        0 Drain(broker: NodeId, disk: Option<DiskId>),
+        1 Pin(partition: PartitionId),
+        2 Grow(topic: TopicId),
+        3 Rebalance,
+    }
+    newtype Intents(BTreeMap<Intent, u32>)
+}
