@@ -18,7 +18,7 @@ use crate::replicas::Hosted;
 use crate::view::View;
 
 /// An object is held in memory while it is uploaded.
-const MOST_OBJECT_BYTES: u64 = 32 << 20;
+pub const MOST_OBJECT_BYTES: u64 = 32 << 20;
 const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// Objects expire whole, so there should be this many for each `retention.bytes`.

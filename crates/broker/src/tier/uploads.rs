@@ -17,7 +17,7 @@ use hawser_tiering::{
     Aborted, Command, Failure, NewObject, Reply, TopicDescription, Withheld, Write,
 };
 
-use super::policy::{Backlog, Verdict};
+use super::policy::{Backlog, MOST_OBJECT_BYTES, Verdict};
 use super::proposals::WAIT_FOR_CONTROLLER;
 use super::turns::{Chore, Next};
 use super::{Led, Work};
@@ -35,8 +35,11 @@ pub struct Upload {
     written: Option<Box<(Uploaded, Option<ManifestName>)>>,
     /// Whether the last write may have failed for want of the committed manifest.
     lacks_base: bool,
-    /// How far the store shows that objects have been swept, once it has been asked.
+    /// How far the store shows that objects have been swept, once it has been asked. Of those records, what the disk
+    /// lacks is given up, and the rest is uploaded again: the disk may be a backup that was put back for their sake.
     swept_end: Option<Offset>,
+    /// The last manifest of that new chain, until it is as long as the committed one.
+    redone: Option<ManifestName>,
 }
 
 /// What a manifest is made from, as of when it was begun. See [`Write`].
@@ -75,8 +78,10 @@ impl Chore for Upload {
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
         let (verdict, log) = (self.backlog.judge(view, led, hosted), &mut hosted.replica.log);
-        let (start, earliest) =
-            (led.partition.start.offset, log.earliest().max(self.swept_end.unwrap_or_default()));
+        let (start, earliest) = (
+            led.partition.start.offset,
+            log.earliest().max(self.swept_end.unwrap_or_default().min(log.start())),
+        );
         if earliest > start {
             let (proposer, reason) =
                 (Some((&*hosted, led.partition.epoch)), DeletionReason::Forgotten);
@@ -93,7 +98,19 @@ impl Chore for Upload {
                 work.store.call(work.env, Command::Swept { manifest, start }, task);
                 return Next::Wait;
             }
-            None => self.swept_end = Some(start),
+            None => _ = self.swept_end.get_or_insert(start),
+        }
+        if let Some(&Uploaded { end: limit, .. }) =
+            uploaded.filter(|_| self.swept_end > Some(start))
+        {
+            if log.start() != start || log.stored_end() < limit {
+                return Next::Retry;
+            }
+            let from = self.redone.map_or(start, |it| it.end.max(start));
+            let base = Base { manifest: self.redone, lost: None, start };
+            let (chunks, bytes, most_bytes, began) = (Vec::new(), 0, MOST_OBJECT_BYTES, view.now());
+            let draft = Draft { base, range: from..from, chunks, bytes, most_bytes, limit, began };
+            return self.draft.insert(draft.into()).go_on(work, led, task);
         }
         // A manifest that lists only deleted records may be gone. The next then begins a new chain.
         let base = uploaded.filter(|it| !self.lacks_base || it.end > start).map(|it| it.manifest);
@@ -134,7 +151,17 @@ impl Chore for Upload {
             _ => return Next::Retry,
         };
         let hosted = work.parts.replicas.edit(led.replica_id).expect("it leads");
+        let committed_end = led.uploaded().map_or(Offset::ZERO, |it| it.end);
+        let is_redone = draft.as_ref().is_some_and(|it| it.limit <= committed_end);
         let written = match result {
+            Ok(Reply::Written(written)) if is_redone && written.end < committed_end => {
+                self.redone = Some(written.manifest);
+                return Next::Again;
+            }
+            Ok(Reply::Written(written)) if is_redone => {
+                (self.redone, self.swept_end, self.lacks_base) = (None, None, false);
+                written
+            }
             Ok(Reply::Written(written)) => {
                 self.lacks_base = false;
                 if let Some(Draft { range, bytes, limit, began, .. }) = draft.map(|it| *it) {

@@ -30,6 +30,16 @@ pub fn upload(
     more: u64,
     withheld: &Withheld,
 ) -> Result<()> {
+    upload_partition(folder, 0, log, more, withheld)
+}
+
+fn upload_partition(
+    folder: &Path,
+    partition: u32,
+    log: &[Option<Submitted>],
+    more: u64,
+    withheld: &Withheld,
+) -> Result<()> {
     let committed =
         LogPosition { epoch: LeaderEpoch::new(0), end: Offset::new(log.len() as u64 + more) };
     let mut tiering = Tiering::new(Default::default(), Default::default());
@@ -40,12 +50,12 @@ pub fn upload(
         let (aborted, cluster, topic, configs) = Default::default();
         let write = Write {
             folder: TopicFolder { cluster, topic, generation: 0 },
-            partition: 0,
+            partition,
             base,
             lost_base: None,
             start: Offset::ZERO,
             object: Some(NewObject { range: at..at + 1, chunks, aborted, committed }),
-            topic: TopicDescription { name: "scans".into(), partitions: 1, configs },
+            topic: TopicDescription { name: "scans".into(), partitions: partition + 1, configs },
             withheld: withheld.clone(),
         };
         let reply =
@@ -97,4 +107,19 @@ fn a_transaction_that_may_go_on_beyond_a_gap_and_the_last_upload_is_not_restored
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "half of the transaction shows")]
+fn a_restore_shows_a_transaction_in_all_its_partitions_or_in_none() {
+    let restore = || -> Result<String> {
+        let store = tempfile::tempdir()?;
+        upload_partition(store.path(), 0, &[record(1), commit(1)], 0, &Withheld::default())?;
+        upload_partition(store.path(), 1, &[record(1)], 1, &Withheld::default())?;
+        let cluster = start(store.path())?;
+        say(&cluster, "restore scans")?;
+        let shown = say(&cluster, "consume scans --until end")?;
+        cluster.finish().map(|()| shown)
+    };
+    assert!(restore().unwrap().lines().count() != 1, "half of the transaction shows");
 }

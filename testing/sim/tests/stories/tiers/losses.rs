@@ -348,3 +348,23 @@ fn a_transaction_that_is_uploaded_with_its_end_is_not_in_doubt_on_a_stale_leader
     offload(&mut sim, scans, resumed + 1);
     assert_eq!(sim.partition(scans).transactions_in_doubt().count(), 0);
 }
+
+#[test]
+fn records_that_a_backup_has_brought_back_are_uploaded_again_though_their_objects_were_swept() {
+    let [(mut later, scans, written), (mut sim, _, _)] = [(); 2].map(|()| {
+        let (mut sim, scans, mut truck) = tiered(&[("local.retention.ms", "-2")]);
+        let written = write_history(&mut sim, &mut truck, 10);
+        sim.run_until(|sim| uploaded_end(sim, scans) == 10);
+        (sim, scans, written)
+    });
+    delete_before(&mut later, scans, 10);
+    later.run_for(seconds(5));
+    sim.kill(A, Blackout);
+    sim.checks.tiers.bucket = later.checks.tiers.bucket.clone();
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+
+    configure(&mut sim, A, scans, "local.retention.ms", "1");
+    offload(&mut sim, scans, 10);
+    assert_eq!(sim.consume(scans), written);
+}
