@@ -166,3 +166,17 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has a lag of {{ $value | humanize }} in {{ $labels.topic }}, and it is growing"
           action: "`hawser group describe` shows which partitions, and who reads them."
+      - alert: HawserMirrorInTrouble
+        expr: max by (job, mirror) (hawser_mirror_troubles) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.mirror }} does not copy all that it should"
+          action: "`hawser mirror status` says why. A failover would lack what is not copied."
+      - alert: HawserMirrorBehind
+        expr: max by (job, mirror) (hawser_mirror_lag_seconds) > 60
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The mirror {{ $labels.mirror }} is {{ $value | humanizeDuration }} behind its source"
+          action: "`hawser mirror status` shows which topics, and whether it is paused."

@@ -114,4 +114,4 @@ Eleven ways in which other mirrors have gone wrong, and the test of each. The to
 2. **The way back without copying everything.**
 3. **The simulator** has no mirror.
 
-Known limits: a mirror yields to clients only once commits take 100 ms. A full disk stops a copy's log start too. An ACL that the source drops goes here too, even if it had also been made by hand.
+Known limits: a mirror yields to clients only once commits take 100 ms. [A later entry](mirror-difference.md) changes how compaction, groups, rights and the way back are handled.

@@ -5,6 +5,14 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
+- [A promotion lacked the records that a restore had brought back to the source](copy-lacks-restored-records.md)
+- [The way back lost a group's offsets to a dead member](dead-members-cost-a-group-its-offsets.md)
+- [An unforced promotion passed groups that it could not see](promotion-passes-unseen-groups.md)
+- [An unforced promotion lost the offsets of a committed transaction](promotion-misses-pending-offsets.md)
+- [An unforced promotion believed a deposed leader of Kafka's](promotion-believes-a-deposed-leader.md)
+- [A longer default retention missed the copy, and the promotion deleted its records](copy-keeps-an-old-default.md)
+- [A copy compacted away records that its source kept](copy-compacts-before-its-source.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
 - [A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies](recovery-forgets-drains-and-placements.md)
@@ -125,6 +133,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A controller served users who had been deleted, or who belonged to a dropped history](cut-off-controller-serves-a-deleted-user.md)
 - [Beside listeners with logins, the clients of an open one were super users](open-listener-makes-super-users.md)
 - [A password that `kafka-configs.sh` had replaced or removed still worked over HTTP](replaced-password-works-over-http.md)
+- [A right that was revoked during a failover came back with the first site](revoked-right-returns-after-a-reversal.md)
+- [A mirror removed rights and quotas that it had not added](mirror-takes-the-clusters-own-rights.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
@@ -149,6 +159,13 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [Restored controllers forgot in silence that a torn transaction was hidden](restored-controllers-forget-a-hidden-transaction.md)
+- [A broken mirror looked healthy](broken-mirror-looks-healthy.md)
+- [A second reversal dropped the first one's groups](second-reversal-drops-groups.md)
+- [A promotion did not say all that may be missing](promotion-understates-its-loss.md)
+- [A consumer that moved to the copy and back got a stale offset](group-goes-on-at-both-sites.md)
+- [Offsets that the source had deleted came back at the promotion](deleted-offsets-return-at-a-promotion.md)
+- [A mirror aborted a committed tombstone, if it misjudged how long it was behind](copy-aborts-a-purged-tombstone.md)
+- [A busy partition's copy never expired anything](busy-copy-never-expires.md)
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
 - [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
 - [The console took what it could not see, or had no room for, as absent](console-takes-the-unseen-for-absent.md)
@@ -285,6 +302,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
+- [A copy halted when Kafka's compaction dropped records without a key](keyless-records-stop-a-copy.md)
+- [A copy on full disks never freed them](full-copy-never-frees-its-disks.md)
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
 - [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)
@@ -569,5 +589,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
-- [A mirror can abort a committed tombstone, if it misjudges how long it was behind](copy-aborts-a-purged-tombstone.md)
 - [With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)

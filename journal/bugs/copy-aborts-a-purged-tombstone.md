@@ -1,14 +1,11 @@
-# A mirror can abort a committed tombstone, if it misjudges how long it was behind
+# A mirror aborted a committed tombstone, if it misjudged how long it was behind
 
-Open in one case. The copy shows a deleted key, until its comparison halts it. An unforced promotion waits for that comparison, and is refused.
+Fixed. A tester stopped a copy that had an open transaction's tombstone. The source committed it, and purged both the tombstone and the marker. The copy gave it [a substitute](copy-misses-a-purged-marker.md) abort, and showed the deleted key beside later records.
 
-**How it showed.** A tester paused a mirror that had an open transaction's tombstone. The source committed it, and purged both the tombstone and the marker. The copy gave it [a substitute](copy-misses-a-purged-marker.md) abort, and went on.
+**Cause.** Such a commit leaves the same log as an abort. The first fix halted a copy that had been behind for `delete.retention.ms`. That missed a config which was lowered and raised again, and a cluster that was down, and it halted sound copies.
 
-**Cause.** Such a commit leaves the same log as an abort.
+**Fix.** The clock is gone. Before the hole is passed, the partition is compared as it would be with those transactions aborted and all else copied. It halts only if a key would then differ.
 
-**Fixed** if the copy knows that it has been behind for `delete.retention.ms`. It then halts before the hole.
+**Cost.** That partition copies nothing during the comparison.
 
-**Open,** by reading, if that config was lowered and raised again unseen, or if the source is Kafka and the copy's whole cluster was down, so that its time stood still.
-Halting whenever the records are gone would cure it, but would stop a changelog each time that compaction overtakes its copy.
-
-**Test.** `a_copy_halts_before_the_hole_that_hides_the_commit_of_a_purged_tombstone`. The open case has none.
+**Tests.** `nor_does_it_pass_that_hole_if_tombstones_are_kept_for_long_by_then`, `an_aborted_tombstone_halts_no_copy_however_long_that_was_behind`.

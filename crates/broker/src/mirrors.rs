@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Committed;
-use hawser_mirror::calls::{Answer, Call, CopiedLog, CopiedOffset, LastBatch, Led, Run};
+use hawser_mirror::calls::{
+    Answer, Call, CopiedLog, CopiedOffset, GroupChange, Holding, LastBatch, Led, Run,
+};
 use hawser_mirror::comparison::Excerpt;
 use hawser_model::metadata::{MirrorState, Topic};
 use hawser_model::{Map, Offset, PartitionId, ReplicaId};
@@ -106,9 +108,30 @@ impl Mirrors {
                 if env.view.cluster.topic_named(Topic::GROUPS).is_none() {
                     coordinators.create_topic::<Groups>(env, Waiter::Nobody);
                 }
-                let copy =
-                    |it| copy_offsets(env, replicas, coordinators, it).map_err(|it| it.code());
+                let copy = |it| {
+                    copy_offsets(env, replicas, coordinators, it).err().map_or(0, |it| it.code())
+                };
                 Answer::Groups(groups.into_iter().map(copy).collect())
+            }
+            Call::ListOffsets { mirror, shard } => {
+                let cluster = &env.view.cluster;
+                let is_copy = |id: PartitionId| {
+                    cluster
+                        .topic(id.topic)
+                        .and_then(Topic::mirrored)
+                        .is_some_and(|it| it.mirror == mirror)
+                };
+                let found = coordinators.call(
+                    env,
+                    replicas,
+                    (shard, Intent::Read),
+                    None,
+                    |groups: &mut Groups, context| {
+                        let all = groups.holdings(context, is_copy).into_iter();
+                        all.map(|(group, copied, own)| (group, Holding { copied, own })).collect()
+                    },
+                );
+                Answer::Holdings(found.map_err(|it| it.code()))
             }
         };
         self.answer_unless_waiting(env, id, (answer, waits));
@@ -117,7 +140,8 @@ impl Mirrors {
     pub fn resume(&mut self, env: &mut Env, id: u64, place: usize, outcome: Outcome) {
         let (mut answer, waits) = self.waiting.remove(&id).expect("the call waits");
         match (&mut answer, outcome) {
-            (Answer::Logs(_), Outcome::Committed(Ok(()))) | (Answer::Groups(_), _) => {}
+            (Answer::Logs(_), Outcome::Committed(Ok(())))
+            | (Answer::Groups(_) | Answer::Holdings(_), _) => {}
             (Answer::Logs(logs), Outcome::Read(chunk)) => {
                 let last = chunk.batches.last().map(|it| last_batch(env.view, it));
                 let log = logs[place].take().filter(|log| chunk.range.end >= log.end);
@@ -247,16 +271,17 @@ fn copy_offsets(
     env: &mut Env,
     replicas: &mut ReplicaManager,
     coordinators: &mut Coordinators,
-    (group, offsets): (String, Vec<CopiedOffset>),
-) -> Result<Vec<PartitionId>, ErrorCode> {
+    GroupChange { group, offsets, mut gone }: GroupChange,
+) -> Result<(), ErrorCode> {
     let (view, at) = (env.view, env.view.clock.cluster_now().latest);
     let shard = (coordinating_partition::<Groups>(view, &group)?.index, Intent::Write);
+    gone.retain(|it| is_being_copied(view, *it));
     let offsets = offsets.into_iter().filter(|it| is_being_copied(view, it.partition));
     let offsets = offsets.map(|CopiedOffset { partition, offset, metadata }| {
         let offset = offset.to_wire();
         (partition, Committed { offset, leader_epoch: None, metadata, at, retention: None })
     });
     coordinators.call(env, replicas, shard, None, |groups: &mut Groups, context| {
-        groups.copy_offsets(context, &group, offsets.collect())
+        groups.copy_offsets(context, &group, offsets.collect(), gone)
     })?
 }

@@ -125,6 +125,11 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
             MirrorChange::Create(_)
             | MirrorChange::Follow(_)
             | MirrorChange::Halt(_)
+            | MirrorChange::Fault(_)
+            | MirrorChange::Trouble { .. }
+            | MirrorChange::Close { .. }
+            | MirrorChange::Reopen { .. }
+            | MirrorChange::Discard { .. }
             | MirrorChange::Permit(_),
         ) if !rights.are_unlimited() => {
             let why = "a mirror writes topics and groups past their ACLs, so it takes a super user";

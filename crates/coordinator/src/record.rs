@@ -31,6 +31,9 @@ pub struct Record {
     pub wall_lead_ms: i64,
 }
 
+/// The level that last added a field to any record's extras.
+pub(crate) const LATEST_EXTRAS: FeatureLevel = FeatureLevel::new(5);
+
 /// One version of one of Kafka's schemas for a value.
 #[derive(Clone, Copy)]
 pub struct Schema {
@@ -76,8 +79,11 @@ impl Record {
         Self { value: Some(encode(schema.version, schema.flexible, write)), ..self }
     }
 
+    /// A field of a later level than the cluster's must have its default value.
     pub(crate) fn with_extras(self, extras: &impl Format) -> Self {
-        Self { extras: Some(hawser_format::encode(extras, FeatureLevel::OLDEST)), ..self }
+        let is_old = hawser_format::check(extras, FeatureLevel::OLDEST).is_ok();
+        let level = if is_old { FeatureLevel::OLDEST } else { LATEST_EXTRAS };
+        Self { extras: Some(hawser_format::encode(extras, level)), ..self }
     }
 
     /// Gives the record a value without fields, for a type whose key says all that there is to say.

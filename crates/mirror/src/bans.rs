@@ -26,7 +26,9 @@ pub fn after(
     now: Timestamp,
 ) -> Vec<(Acl, Timestamp)> {
     let was_allowed = |denial: &&Acl| {
-        old.acls.iter().any(|it| !is_denial(it) && concerns_writing(it) && overlap(it, denial))
+        old.acls
+            .iter()
+            .any(|it| !is_denial(it) && concerns_writing(it) && Permits::overlap(it, denial))
     };
     let concerns_a_copy = |it: &&Acl| {
         concerns_writing(it)
@@ -51,15 +53,15 @@ pub fn close_the_source<'a>(bans: &[Acl], mut copies: impl Iterator<Item = &'a S
         && copies.all(is_closed)
 }
 
-/// Whether this would be a new ban here on none but promoted topics. The source has no say over those, and stays
+/// Whether this would be a new ban or right here on none but promoted topics. The source has no say over those, and stays
 /// closed while other mirrors of it go on.
 pub fn is_left_behind(cluster: &Cluster, acl: &Acl) -> bool {
     let Acl { pattern, rule, .. } = acl;
     let names_one = pattern.matching == Matching::Literal && pattern.name != Acl::WILDCARD;
     let covered = || cluster.topics().filter(|it| !it.is_internal() && pattern.covers(&it.name));
-    is_denial(acl)
-        && pattern.kind == ResourceKind::Topic
-        && (rule.operation == Operation::Write || rule.operation == Operation::All && names_one)
+    let bans = rule.operation == Operation::Write || rule.operation == Operation::All && names_one;
+    pattern.kind == ResourceKind::Topic
+        && (bans || !is_denial(acl))
         && !cluster.access().has(acl)
         && covered().next().is_some()
         && covered().all(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted))
@@ -88,13 +90,6 @@ fn concerns_writing(Acl { pattern, rule, .. }: &Acl) -> bool {
         ResourceKind::Cluster => return false,
     };
     [needed, Operation::All].contains(&rule.operation)
-}
-
-/// Whether both apply to some user and resource.
-fn overlap(a: &Acl, b: &Acl) -> bool {
-    (a.user == b.user || a.user == Acl::WILDCARD || b.user == Acl::WILDCARD)
-        && a.pattern.kind == b.pattern.kind
-        && (a.pattern.covers(&b.pattern.name) || b.pattern.covers(&a.pattern.name))
 }
 
 #[cfg(test)]

@@ -27,7 +27,10 @@ pub enum Call {
     /// Committed batches, from each of these offsets on. Answered with [`Answer::Excerpts`].
     Read { wanted: Vec<(Led, Offset)>, max_bytes: u32 },
     /// For groups that this broker coordinates. It also creates `__consumer_offsets` if need be.
-    CopyOffsets(Vec<(String, Vec<CopiedOffset>)>),
+    CopyOffsets(Vec<GroupChange>),
+    /// The offsets in that mirror's topics, of the groups in that partition of `__consumer_offsets`. Answered with
+    /// [`Answer::Holdings`].
+    ListOffsets { mirror: String, shard: u32 },
 }
 
 /// Each list is in the order of the call.
@@ -37,8 +40,25 @@ pub enum Answer {
     Logs(Vec<Option<CopiedLog>>),
     /// `None` for a partition that cannot be read now.
     Excerpts(Vec<Option<Excerpt>>),
-    /// For each group, the partitions in which it goes its own way here, or one of Kafka's error codes.
-    Groups(Vec<Result<Vec<PartitionId>, i16>>),
+    /// For each group, one of Kafka's error codes.
+    Groups(Vec<i16>),
+    Holdings(Result<Vec<(String, Holding)>, i16>),
+}
+
+#[derive(Debug)]
+pub struct GroupChange {
+    pub group: String,
+    pub offsets: Vec<CopiedOffset>,
+    /// The partitions in which the source's group has no offset any more.
+    pub gone: Vec<PartitionId>,
+}
+
+/// What a group has here.
+#[derive(Debug)]
+pub struct Holding {
+    pub copied: Vec<PartitionId>,
+    /// See [`crate::progress::Moved`].
+    pub own: Vec<(PartitionId, Option<Offset>)>,
 }
 
 /// A partition that this broker leads.

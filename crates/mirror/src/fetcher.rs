@@ -57,6 +57,9 @@ pub struct Lag {
     /// When the copy last had all that the source had. Like every time here, it is on a monotonic clock.
     pub caught_up_at: Timestamp,
     pub source_start: Offset,
+    /// Whether the source has records again that it had deleted.
+    pub starts_later: bool,
+    pub measured_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -106,6 +109,8 @@ struct Copying {
     appetite: usize,
     transactions: OpenTransactions,
     allowed: Option<Crossing>,
+    /// When it was last fetched, if it is not being fetched now.
+    measured_at: Timestamp,
 }
 
 impl Copying {
@@ -166,6 +171,7 @@ impl Fetcher {
                     caught_up_at,
                     appetite: 0,
                     allowed: None,
+                    measured_at: Timestamp::MIN,
                     transactions: OpenTransactions::default(),
                 }
             });
@@ -264,8 +270,18 @@ impl Fetcher {
         self.partitions.values().filter_map(|it| {
             let records = it.source_end?.get().saturating_sub(it.next_offset().get());
             let (caught_up_at, source_start) = (it.caught_up_at(self.fetched_at)?, it.source_start);
-            Some((it.task.led.partition, Lag { records, caught_up_at, source_start }))
+            let measured_at = if it.is_fetching { self.fetched_at } else { it.measured_at };
+            let starts_later = it.is_at_end() && source_start < it.log.start;
+            Some((
+                it.task.led.partition,
+                Lag { records, caught_up_at, source_start, starts_later, measured_at },
+            ))
         })
+    }
+
+    /// Whether the source has answered a fetch of every partition since its last failure.
+    pub fn is_fetching_all(&self) -> bool {
+        self.partitions.values().all(|it| it.is_fetching && it.source_end.is_some())
     }
 
     pub fn take_trouble(&mut self) -> Option<String> {
@@ -287,7 +303,7 @@ impl Fetcher {
         let it = self.partitions.get_mut(&key).expect("it has a task");
         it.caught_up_at = it.caught_up_at(self.fetched_at);
         if std::mem::take(&mut it.is_fetching) {
-            self.session.1 = 0;
+            (self.session.1, it.measured_at) = (0, self.fetched_at);
         }
         self.halted.remove(&key);
         let Self { unlocated, unconfirmed, out_of_range, untrimmed, advanced, .. } = self;

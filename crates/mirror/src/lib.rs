@@ -15,6 +15,7 @@
 //! | [`groups`] | which offsets of which groups are copied |
 //! | [`bans`] | which changes of the source's ACLs may have been made for the cut-over |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
+//! | [`history`] | what a reversal would lose |
 
 pub mod bans;
 pub mod calls;
@@ -23,6 +24,7 @@ pub mod comparison;
 pub mod excerpts;
 pub mod fetcher;
 pub mod groups;
+pub mod history;
 pub mod progress;
 pub mod survey;
 pub mod topics;

@@ -3,16 +3,18 @@
 //! # Invariant
 //!
 //! A mirror has caught up only if both clusters have answered for every partition and group, and the copy has
-//! all that the source had when it was asked. Whatever is not known counts against that.
+//! all that the source had when it was asked, and nothing that the source had removed. Whatever is not known counts
+//! against that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::Offset;
-use hawser_model::metadata::{Acl, HaltCause, MirrorState, Origin, Selection};
+use hawser_model::metadata::{Acl, Findings, HaltCause, MirrorState, Origin, Selection};
 use serde::{Deserialize, Serialize};
 
 use crate::survey::{End, Survey, SurveyedTopic};
+use crate::topics::fault;
 
 pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that matches; --topics is a \
                             regular expression, such as 'scans|bills'";
@@ -31,9 +33,18 @@ pub struct Report {
     pub equal: BTreeMap<String, usize>,
     /// What has lately kept this broker from copying.
     pub troubles: Vec<String>,
-    /// For the groups that this broker coordinates: the partitions in which each has moved here, by topic.
-    pub moved: BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>,
+    /// For the groups that this broker coordinates.
+    pub moved: Moved,
+    /// Once the mirror is promoted, its topics' [`Origin::forks`].
+    #[serde(default)]
+    pub forks: BTreeMap<String, Vec<Offset>>,
+    /// Where the logs end, committed or not, that this broker leads and knows a reversal to have closed.
+    #[serde(default)]
+    pub closed: BTreeMap<String, BTreeMap<u32, Offset>>,
 }
+
+/// By group, topic and partition: where a group goes its own way here, with the last offset that was copied, if any.
+pub type Moved = BTreeMap<String, BTreeMap<String, BTreeMap<u32, Option<Offset>>>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct About {
@@ -44,6 +55,11 @@ pub struct About {
     pub bans: Vec<Acl>,
     /// See [`crate::bans::closing`].
     pub closing: Vec<Acl>,
+    /// See [`hawser_model::mirroring::surplus`].
+    #[serde(default)]
+    pub surplus: Vec<Acl>,
+    #[serde(default)]
+    pub findings: Findings,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -51,14 +67,16 @@ pub struct Lags {
     pub records: u64,
     /// The longest that a partition has gone without having all that the source had.
     pub seconds: f64,
-    /// How many partitions those two cover, how many the source has not answered about yet, and how many
-    /// have halted.
+    /// About how many partitions the source has lately answered, about how many it has not, and how many have halted.
     pub measured: u64,
     pub unmeasured: u64,
     pub halted: u64,
     /// How many have yet to be compared with the source, as that was this many seconds ago.
     pub uncompared: u64,
     pub unwatched_seconds: f64,
+    /// How many [complaints](hawser_model::mirroring::complaints) the whole mirror has.
+    #[serde(default)]
+    pub complaints: u64,
     /// It rises for as long as some comparison goes forward.
     pub comparison_steps: u64,
 }
@@ -72,6 +90,8 @@ pub struct Progress {
     pub groups_behind: Vec<String>,
     /// The groups that have members or commits of their own here, and are left alone.
     pub groups_moved: Vec<String>,
+    /// Those of them that have gone on at the source too, so that nobody can tell where they should go on.
+    pub groups_split: Vec<String>,
     pub open_transactions: Vec<String>,
     /// What will not mend by waiting.
     pub faults: Vec<String>,
@@ -103,13 +123,15 @@ impl Progress {
             }
         }
         for (name, origin) in copies {
-            let fault = surveys.after.lacks(name, origin.source_id);
-            progress.faults.extend(fault.map(|why| format!("{name}: stopped, because {why}")));
+            let fault = fault(Some(origin), surveys.after.topics.get(name).map(|it| it.id));
+            progress.faults.extend(fault.map(|why| format!("{name}: {why}")));
         }
         if progress.topics.is_empty() && progress.faults.is_empty() {
             progress.problems.push(NO_TOPIC.to_owned());
         }
         progress.add_groups(surveys, reports);
+        let unknowns = [surveys.before, surveys.after, surveys.copy].map(Survey::unknowns);
+        progress.problems.extend(BTreeSet::from_iter(unknowns.into_iter().flatten()));
         progress.problems.extend(surveys.after.settings_problem.clone());
         let is_running =
             reports[0].about.as_ref().is_some_and(|it| it.state == MirrorState::Running);
@@ -133,6 +155,11 @@ impl Progress {
         progress
     }
 
+    /// Whether nothing is left to be decided at the source.
+    pub fn is_settled(&self) -> bool {
+        self.caught_up && self.open_transactions.is_empty() && self.groups_split.is_empty()
+    }
+
     /// Equal end offsets do not show that the records are the same. The leaders do: see [`crate::trust`].
     pub fn is_vouched_for(&self, reports: &[Report], within: Duration) -> bool {
         let partitions: usize = self.topics.iter().map(|it| it.partitions).sum();
@@ -154,8 +181,9 @@ impl Progress {
         match origin {
             Some(origin) if origin.source_id != source.id => return,
             None if copy.is_some() => {
-                let why = "this cluster has another topic of that name; delete it, or exclude it";
-                return self.faults.push(format!("{name}: not copied, because {why}"));
+                return self
+                    .faults
+                    .extend(fault(None, Some(source.id)).map(|why| format!("{name}: {why}")));
             }
             _ => {}
         }
@@ -165,8 +193,13 @@ impl Progress {
             let [there, copied] =
                 [*before, here].map(|it| it.map_or(0, |it| it.high_watermark.get()));
             lag_records = there.saturating_sub(copied).saturating_add(lag_records);
-            match (origin.and_then(|it| it.halts.get(&index)), before.and(after), here) {
-                (Some(halt), ..) => self.faults.push(format!("{name}-{index}: {halt}")),
+            let [start_before, start_here, start_after] =
+                [surveys.before, surveys.copy, surveys.after].map(|it| it.start(name, index));
+            let after = before.and(start_before).and(start_after).and(after);
+            let fault = origin
+                .and_then(|it| partition_fault(surveys.copy, surveys.after, (name, it), index));
+            match (fault, after, start_here.and(here)) {
+                (Some(fault), ..) => self.faults.push(format!("{name}-{index}: {fault}")),
                 (_, None, _) => unknown.push((index, "the source's leader does not answer")),
                 (.., None) if copy.is_none_or(|it| it.ends.len() <= index as usize) => {
                     unknown.push((index, "it has yet to be created here"))
@@ -174,6 +207,9 @@ impl Progress {
                 (.., None) => unknown.push((index, "its leader here does not answer")),
                 (_, Some(after), Some(here)) if here.high_watermark > after.high_watermark => {
                     unknown.push((index, "the copy is longer than the source"))
+                }
+                _ if start_here < start_before && there <= copied => {
+                    unknown.push((index, "the copy still has records that the source has deleted"))
                 }
                 (_, Some(after), Some(here))
                     if after.has_open_transaction || here.has_open_transaction =>
@@ -196,27 +232,54 @@ impl Progress {
     }
 
     fn add_groups(&mut self, &Surveys { before, copy, after }: &Surveys, reports: &[Report]) {
-        let failure = [before, after, copy].into_iter().find_map(|it| it.groups_failure.as_ref());
-        self.problems
-            .extend(failure.map(|why| format!("some groups could not be compared: {why}")));
-        for (group, topics) in &before.groups {
-            let moved = reports.iter().find_map(|it| it.moved.get(group));
-            let all =
-                topics.iter().flat_map(|(topic, it)| it.keys().map(move |index| (topic, *index)));
-            let is_copied = |&(topic, index): &(&String, u32)| {
-                let Some(later) = after.committed(group, topic, index) else { return true };
-                let earlier = before.committed(group, topic, index).unwrap_or(later);
-                let passed = earlier.min(later)..=earlier.max(later);
-                moved.and_then(|it| it.get(topic)).is_some_and(|it| it.contains(&index))
-                    || copy.committed(group, topic, index).is_some_and(|it| passed.contains(&it))
-            };
-            match all.clone().all(|it| is_copied(&it)) {
-                false => self.groups_behind.push(group.clone()),
-                true if moved.is_some() => self.groups_moved.push(group.clone()),
-                true => self.groups_copied += 1,
+        self.open_transactions
+            .extend(after.pending.iter().map(|it| format!("the offsets of group {it}")));
+        for group in BTreeSet::from_iter(before.groups.keys().chain(copy.groups.keys())) {
+            let topics = [before, copy].into_iter().filter_map(|it| it.groups.get(group)).flatten();
+            let (mut is_behind, mut has_moved, mut is_split) = (false, false, false);
+            for (topic, &index) in
+                topics.flat_map(|(topic, it)| it.keys().map(move |index| (topic, index)))
+            {
+                let [earlier, here, later] =
+                    [before, copy, after].map(|it| it.committed(group, topic, index));
+                let notes = [before, copy, after]
+                    .map(|it| Some(&it.groups.get(group)?.get(topic)?.get(&index)?.1));
+                match reports.iter().find_map(|it| it.moved.get(group)?.get(topic)?.get(&index)) {
+                    Some(&left_at) => {
+                        has_moved = true;
+                        let has_gone_on =
+                            here.and(left_at).map_or(here < later, |_| left_at != later);
+                        is_split |= later.is_some() && here != later && has_gone_on;
+                    }
+                    None if earlier == later => {
+                        is_behind |= here != later || notes[0] == notes[2] && notes[1] != notes[2]
+                    }
+                    None => is_behind |= !(earlier.min(later)..=earlier.max(later)).contains(&here),
+                }
+            }
+            self.groups_split.extend(is_split.then(|| group.clone()));
+            match before.groups.contains_key(group) {
+                _ if is_behind => self.groups_behind.push(group.clone()),
+                true if has_moved => self.groups_moved.push(group.clone()),
+                is_the_sources => self.groups_copied += usize::from(is_the_sources),
             }
         }
     }
+}
+
+/// How a partition's copy differs from its source for good, if it does. The source must have been surveyed later.
+pub fn partition_fault(
+    copy: &Survey,
+    source: &Survey,
+    (topic, origin): (&str, &Origin),
+    index: u32,
+) -> Option<String> {
+    origin.halts.get(&index).map(ToString::to_string).or_else(|| {
+        let (here, there) = copy.start(topic, index).zip(source.start(topic, index))?;
+        (there < here && source.topics[topic].id == origin.source_id).then(|| {
+            format!("the source has records again that it had deleted, and the copy lacks its offsets {there} to {here}")
+        })
+    })
 }
 
 /// See [`Origin::forks`]. Where that offset is not known, it is 0. A transaction that is open will be

@@ -1,6 +1,6 @@
 //! What a cluster says about its topics and groups, when it is asked over Kafka's protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::SourceTopicId;
 use hawser_model::{LeaderEpoch, NodeId, Offset};
@@ -30,6 +30,10 @@ pub struct Survey {
     pub groups: BTreeMap<String, GroupOffsets>,
     /// Why some of the groups may be missing.
     pub groups_failure: Option<String>,
+    /// The groups with offsets in a transaction that is not over. Only a survey for a promotion asks for those.
+    pub pending: BTreeSet<String>,
+    /// Why the topics and their leaders may be out of date.
+    pub doubt: Option<String>,
     /// Why the copy's configs, ACLs or quotas are not those of this source, if they should be.
     pub settings_problem: Option<String>,
 }
@@ -39,6 +43,8 @@ pub struct SurveyedTopic {
     pub id: SourceTopicId,
     /// By partition. `None` for one whose leader gave no answer.
     pub ends: Vec<Option<End>>,
+    /// The same for the log start offsets.
+    pub starts: Vec<Option<Offset>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,12 +54,30 @@ pub struct End {
 }
 
 impl Survey {
-    /// Says why this source no longer has the topic of that name and id, if so.
-    pub fn lacks(&self, topic: &str, id: SourceTopicId) -> Option<&'static str> {
-        match self.topics.get(topic) {
-            None => Some("the source has deleted this topic, or hides it from the mirror's user"),
-            Some(it) => (it.id != id).then_some("the source has deleted and re-created this topic"),
-        }
+    /// What it could not see, besides single partitions.
+    pub fn unknowns(&self) -> impl Iterator<Item = String> {
+        let groups = self
+            .groups_failure
+            .iter()
+            .map(|why| format!("some groups could not be compared: {why}"));
+        self.doubt
+            .iter()
+            .map(|why| format!("the source's leaders are in doubt: {why}"))
+            .chain(groups)
+    }
+
+    /// Whether it shows all that an earlier survey did, and nothing else. Retention may have gone on.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        let [now, then] =
+            [self, earlier].map(|it| it.topics.iter().map(|(name, it)| (name, it.id, &it.ends)));
+        now.eq(then)
+            && (&self.groups, &self.settings_problem)
+                == (&earlier.groups, &earlier.settings_problem)
+            && self.unknowns().eq(earlier.unknowns())
+    }
+
+    pub fn start(&self, topic: &str, index: u32) -> Option<Offset> {
+        *self.topics.get(topic)?.starts.get(index as usize)?
     }
 
     pub fn end(&self, topic: &str, index: u32) -> Option<End> {

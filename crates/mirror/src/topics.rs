@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Cluster, Origin, Selection, Topic};
+use hawser_model::metadata::{Cluster, MirrorState, Origin, Selection, SourceTopicId, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
@@ -18,6 +18,9 @@ use crate::survey::{Catalog, ListedTopic};
 
 /// Kafka's code for a config that is set on the topic itself.
 const SET_ON_TOPIC: i8 = 1;
+
+/// Names with consecutive hashes reach every partition of `__consumer_offsets`, if it has no more than this.
+const MOST_COORDINATOR_PARTITIONS: u32 = 31 * 31;
 
 /// A [`Selection`], compiled.
 #[derive(Clone, Debug)]
@@ -55,13 +58,55 @@ impl Selector {
         name: &str,
         listed: &ListedTopic,
     ) -> bool {
-        let origin = cluster.topic_named(name).and_then(Topic::mirrored);
+        let is_over = cluster.mirror(mirror).is_some_and(|it| it.state == MirrorState::Promoted);
+        let origin = cluster.topic_named(name).and_then(|it| it.origin.as_ref());
+        let origin = origin.filter(|it| it.is_promoted == is_over);
         self.takes_topic(name, listed) || origin.is_some_and(|it| it.mirror == mirror)
     }
 
     pub fn takes_group(&self, name: &str) -> bool {
         self.groups.is_match(name)
     }
+}
+
+/// Names that stand for all the groups that a pattern matches. A user who may describe these may describe those,
+/// unless one is denied by name, and each of those shares its coordinator with one of these.
+pub fn sample_groups(pattern: &str) -> Vec<String> {
+    let plain = |it: &str| {
+        let name = it.replace("\\.", ".");
+        name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it)).then_some(name)
+    };
+    let beginning_with = |prefix: String| {
+        let letter = |it: u32| char::from(b'A' + it as u8);
+        let name = |it| format!("{prefix}hawser-{}{}", letter(it / 31), letter(it % 31));
+        Vec::from_iter((0..MOST_COORDINATOR_PARTITIONS).map(name))
+    };
+    let samples =
+        pattern.split('|').filter(|it| !it.is_empty()).map(|it| match it.strip_suffix(".*") {
+            Some(prefix) => plain(prefix).map(beginning_with),
+            None => plain(it).map(|it| vec![it]),
+        });
+    samples
+        .collect::<Option<Vec<_>>>()
+        .map_or_else(|| beginning_with(String::new()), |it| it.concat())
+}
+
+/// Why a topic that this cluster has is not being copied, if so. It has an `origin` if it is the mirror's, and a
+/// `source_id` if the source lists that name.
+pub fn fault(origin: Option<&Origin>, source_id: Option<SourceTopicId>) -> Option<&'static str> {
+    Some(match (origin, source_id) {
+        (Some(origin), _) if origin.source_id.is_closure() => {
+            "stopped, because a reversal was interrupted; run `hawser mirror reverse` again"
+        }
+        (Some(origin), Some(id)) if origin.source_id == id => return None,
+        (Some(_), Some(_)) => "stopped, because the source has deleted and re-created this topic",
+        (Some(_), None) => {
+            "stopped, because the source has deleted this topic, or hides it from the mirror's user"
+        }
+        (None, _) => {
+            "not copied, because this cluster has another topic of that name; delete it, or exclude it"
+        }
+    })
 }
 
 /// The mirror's topics that are still read-only.
@@ -219,8 +264,6 @@ pub fn configs(
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::metadata::SourceTopicId;
-
     use super::*;
 
     fn selector(topics: &str) -> Result<Selector, String> {

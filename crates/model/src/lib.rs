@@ -7,6 +7,7 @@ mod epoch;
 mod id;
 mod leader_gaps;
 pub mod metadata;
+pub mod mirroring;
 mod offset;
 mod offset_set;
 mod producer;

@@ -36,8 +36,8 @@ pub use evidence::{
 };
 pub use intents::{Intent, Intents};
 pub use mirror::{
-    Concealed, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source, SourceLogin,
-    SourceTls, SourceTopicId,
+    Concealed, Findings, Halt, HaltCause, Mirror, MirrorState, Origin, Selection, Source,
+    SourceLogin, SourceTls, SourceTopicId,
 };
 pub use partition::{
     LogStart, Move, MoveReason, Partition, Replica, ReplicaState, TornTransaction, Truncation,

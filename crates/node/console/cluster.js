@@ -74,6 +74,7 @@ function judge(cluster) {
     [transactions.in_doubt, "transaction", "in doubt"],
     [transactions.searching.length, "broker", "searching for transactions in doubt"],
     [totals.poorly_spread, "partition", "in too few racks"],
+    [cluster.troubled_mirrors.length, "mirror", "in trouble"],
   ];
   const found = troubles.filter(([number]) => number > 0);
   const words = found.map(([number, noun, what]) => `${count(number, noun)} ${what}`).join(", ");

@@ -43,6 +43,10 @@ pub const DISKS: &str = "/disks";
 pub const MIRRORS: &str = "/api/mirrors";
 /// GET from a broker: a `Survey` of the mirror's source.
 pub const MIRROR_SOURCE: &str = "/api/mirror-source/{name}";
+/// The same for a promotion, with the offsets that are pending. That takes a question for each group and partition.
+pub const MIRROR_SOURCE_IN_FULL: &str = "/api/mirror-source-in-full/{name}";
+/// POST a [`Source`] and the partitions that are `Wanted` to a broker, for `Digests` of that cluster's records.
+pub const MIRROR_DIGESTS: &str = "/mirror-digests";
 /// POST a [`NewMirror`] to a broker, for a [`MirrorPlan`].
 pub const NEW_MIRROR: &str = "/mirrors";
 /// GET from a broker: a [`StoredTopic`] for each topic in its object store.
@@ -236,4 +240,6 @@ pub struct MirrorPlan {
     pub remarks: BTreeMap<String, Vec<String>>,
     /// Of the source's topics whose name is taken here, those that are promoted copies.
     pub promoted: BTreeMap<String, Origin>,
+    /// The rights and quotas that this cluster has and the source lacks, if the mirror is to copy those.
+    pub surplus: hawser_model::metadata::Permits,
 }

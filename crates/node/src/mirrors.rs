@@ -11,6 +11,7 @@
 //! | `mirror-topics` | on one broker only: looks for new topics, partitions and configs |
 //! | `mirror-permits` | on that same broker: follows ACLs and quotas |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
+//! | `mirror-troubles` | records in the metadata what the others keep failing at |
 //! | `mirror-restore` | in place of all those, if the source is the object store |
 //!
 //! # Invariant
@@ -112,6 +113,7 @@ impl Mirrors {
                 worker.spawn("mirror-topics", topics::follow);
                 worker.spawn("mirror-permits", permits::follow);
                 worker.spawn("mirror-groups", groups::copy);
+                worker.spawn("mirror-troubles", |worker, _, _| worker.record_troubles());
                 worker
             });
         }

@@ -122,7 +122,8 @@ impl StatusCollector {
         let lags = BTreeMap::from_iter(mirrors());
         let shares = cluster.mirrors().map(|it| {
             let lag = lags.get(&it.name).copied().unwrap_or_default();
-            json!({ "name": it.name, "state": it.state, "lag": lag })
+            let complaints = hawser_model::mirroring::complaints(it, &cluster);
+            json!({ "name": it.name, "state": it.state, "lag": lag, "complaints": complaints })
         });
         Some(Answer::Details(Value::from_iter(shares).to_string()))
     }

@@ -59,6 +59,9 @@ pub fn describe(author: &Author, cluster: &Cluster, request: &Request) {
                 MirrorChange::Resume => "resume",
                 MirrorChange::Promote(_) => "promote",
                 MirrorChange::Delete => "delete",
+                MirrorChange::Close { .. } => "close topics for",
+                MirrorChange::Reopen { .. } => "reopen the topics that were closed for",
+                MirrorChange::Discard { .. } => "delete the topics that were closed for",
                 _ => "change",
             };
             asks!(author, "{verb} the mirror {name:?}");

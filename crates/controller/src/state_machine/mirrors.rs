@@ -5,16 +5,20 @@
 //! A promotion is one entry of the metadata log, so no crash leaves it half done. A mirror changes only
 //! topics that it has created itself, from the same topic of the source, and it deletes none.
 
+mod reversal;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
-    AccessChange, Acl, Halt, Mirror, MirrorState, Origin, Permission, Permits, Quota, Record,
-    ResourceKind, Topic,
+    AccessChange, Acl, Findings, Halt, Mirror, MirrorState, Origin, Permission, Permits, Record,
+    SourceTopicId, Topic,
 };
-use hawser_model::{LeaderEpoch, PartitionId, TopicId};
+use hawser_model::mirroring;
+use hawser_model::{LeaderEpoch, PartitionId, TopicId, TopicSettings};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
-    CutOver, Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic, SourceTopic,
+    CutOver, Judged, Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic,
+    SourceTopic,
 };
 
 use super::held_names::HeldNames;
@@ -31,7 +35,7 @@ const MOST_MIRROR_BYTES: usize = 1 << 20;
 /// Returns one outcome, or for [`MirrorChange::Follow`] one for each topic that it came to.
 pub fn change(
     pending: &mut PendingImage,
-    held: &HeldNames,
+    held: &mut HeldNames,
     name: &str,
     change: MirrorChange,
 ) -> Vec<Outcome> {
@@ -42,9 +46,34 @@ pub fn change(
         MirrorChange::Resume => (resume(pending, name), "resumed"),
         MirrorChange::Promote(cut_over) => (promote(pending, name, cut_over), "promoted"),
         MirrorChange::Delete => (delete(pending, name), "deleted"),
+        MirrorChange::Close { run, topics } => {
+            return vec![reversal::close(pending, name, run, &topics)];
+        }
+        MirrorChange::Reopen { run } => return vec![reversal::reopen(pending, name, run)],
+        MirrorChange::Discard { run, revoked } => {
+            return vec![reversal::discard(pending, held, name, run, revoked)];
+        }
+        MirrorChange::Trouble { broker, activities } => {
+            edit_findings(pending, name, |it| {
+                it.troubles.insert(broker, activities);
+                it.troubles.retain(|_, it| !it.is_empty());
+            });
+            return vec![Ok(())];
+        }
+        MirrorChange::Conclude(missing) => {
+            if state == Some(MirrorState::Promoted) {
+                edit_findings(pending, name, |it| _ = it.missing.get_or_insert(shortened(missing)));
+            }
+            return vec![Ok(())];
+        }
         _ if state != Some(MirrorState::Running) => return Vec::new(),
         MirrorChange::Follow(topics) => return follow_all(pending, held, name, &topics),
         MirrorChange::Permit(permits) => return vec![permit(pending, name, permits)],
+        MirrorChange::Fault(faults) => {
+            let faults = faults.into_iter().take(Findings::MOST_FAULTS).collect();
+            edit_findings(pending, name, |it| it.faults = faults);
+            return vec![Ok(())];
+        }
         MirrorChange::Halt(halts) => return vec![halt(pending, name, halts)],
     };
     if outcome.is_ok() {
@@ -93,9 +122,62 @@ fn resume(pending: &mut PendingImage, name: &str) -> Outcome {
     Ok(())
 }
 
+fn edit_findings(pending: &mut PendingImage, name: &str, edit: impl FnOnce(&mut Findings)) {
+    let Some(old) = pending.cluster().mirror(name) else { return };
+    let mut new = old.clone();
+    edit(&mut new.findings);
+    if new != *old
+        && new.bytes() <= 3 * MOST_MIRROR_BYTES
+        && pending.cluster().feature_level().admits(&new)
+    {
+        pending.record(Record::Mirror(new.into()));
+    }
+}
+
+fn shortened(mut lines: Vec<String>) -> Vec<String> {
+    let (mut bytes, count) = (0, lines.len());
+    lines.retain(|it| {
+        bytes += it.len() + size_of::<u64>();
+        bytes <= Findings::MOST_MISSING_BYTES
+    });
+    lines.extend((lines.len() < count).then(|| format!("and {} more", count - lines.len())));
+    lines
+}
+
+/// Fails if the mirror is not as the promotion has judged it.
+fn check_judged(
+    pending: &PendingImage,
+    name: &str,
+    CutOver { forks, judged, .. }: &CutOver,
+) -> Outcome {
+    let Some(Judged { is_running, halts }) = judged else { return Ok(()) };
+    let (cluster, halts) = (pending.cluster(), BTreeMap::from_iter(halts.iter().copied()));
+    let copies =
+        cluster.topics().filter_map(|it| Some((it, it.mirrored().filter(|it| it.mirror == name)?)));
+    let (copies, state) = (Vec::from_iter(copies), cluster.mirror(name).map(|it| it.state));
+    let is_judged = |(topic, origin): &(&Topic, &Origin)| {
+        halts.get(&cluster.uuid_of(topic.id).into()) == Some(&(origin.halts.len() as u32))
+            && forks.get(&topic.name).map(Vec::len) == Some(topic.partitions.len())
+    };
+    if copies.len() == forks.len()
+        && copies.iter().all(is_judged)
+        && *is_running == (state == Some(MirrorState::Running))
+    {
+        return Ok(());
+    }
+    reject(
+        ErrorCode::InvalidRequest,
+        format!("the mirror '{name}' has changed since this command looked at it; run it again"),
+    )
+}
+
 /// The topics of a deleted mirror can be promoted too.
-fn promote(pending: &mut PendingImage, name: &str, CutOver { forks, lifted }: CutOver) -> Outcome {
+fn promote(pending: &mut PendingImage, name: &str, cut_over: CutOver) -> Outcome {
+    check_judged(pending, name, &cut_over)?;
+    let CutOver { forks, lifted, missing, .. } = cut_over;
     lift_bans(pending, name, lifted.into_iter().collect())?;
+    let_go(pending, name, &Vec::from_iter(forks.keys().cloned()));
+    edit_findings(pending, name, |it| it.missing = it.missing.take().or(missing.map(shortened)));
     let by_id = |(topic, it): (String, _)| Some((pending.cluster().topic_named(&topic)?.id, it));
     let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
     let has_topics = edit_origins(pending, name, |id, origin| {
@@ -108,34 +190,40 @@ fn promote(pending: &mut PendingImage, name: &str, CutOver { forks, lifted }: Cu
         .or_else(|why| has_topics.then_some(()).ok_or(why))
 }
 
+/// The other mirrors' sources have no more say over these topics' rights.
+fn let_go(pending: &mut PendingImage, name: &str, topics: &[String]) {
+    let cluster = pending.cluster();
+    let others = cluster
+        .mirrors()
+        .filter(|it| it.name != name && it.state != MirrorState::Promoted && !topics.is_empty());
+    let changed = Vec::from_iter(others.filter_map(|old| {
+        let mut permits = old.permits.clone();
+        mirroring::let_go_of(&mut permits, topics);
+        Some(Mirror { permits: mirroring::fit_for(permits, cluster), ..old.clone() })
+            .filter(|new| new != old)
+    }));
+    changed.into_iter().for_each(|it| pending.record(Record::Mirror(it.into())));
+}
+
 fn lift_bans(pending: &mut PendingImage, name: &str, lifted: BTreeSet<Acl>) -> Outcome {
     let mirror = pending.cluster().mirror(name).filter(|it| it.state != MirrorState::Promoted);
     let bans = mirror.into_iter().flat_map(|it| &it.permits.bans).map(|(acl, _)| acl);
-    let undone = bans.filter(|it| lifted.contains(it)).map(|it| match it.rule.permission {
-        Permission::Deny => AccessChange::RemoveAcl(it.clone()),
-        Permission::Allow => AccessChange::AddAcl(it.clone()),
-    });
+    let is_own = |acl| mirror.is_some_and(|it| it.permits.own_acls.contains(acl));
+    let undone =
+        bans.filter(|it| lifted.contains(it) && !is_own(*it)).map(|it| match it.rule.permission {
+            Permission::Deny => AccessChange::RemoveAcl(it.clone()),
+            Permission::Allow => AccessChange::AddAcl(it.clone()),
+        });
     let records = Vec::from_iter(undone.map(|it| Record::Access(it.into())));
     if records.is_empty() { Ok(()) } else { record_configs(pending, records) }
 }
 
 fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
     let Some(mirror) = pending.cluster().mirror(name) else { return unknown(name) };
-    // Nothing would follow the source's revocations any more. A new mirror grants again what is left.
     if mirror.state != MirrorState::Promoted {
-        let rights =
-            mirror.permits.acls.iter().filter(|it| it.rule.permission == Permission::Allow);
-        let is_promoted = |it: &&Topic| it.origin.as_ref().is_some_and(|it| it.is_promoted);
-        let live = Vec::from_iter(pending.cluster().topics().filter(is_promoted));
-        // The applications of an earlier promotion run here, and any group or transactional id may be theirs.
-        let rights = rights.filter(|Acl { pattern, .. }| {
-            !live.iter().any(|it| pattern.kind != ResourceKind::Topic || pattern.covers(&it.name))
-        });
-        let revoked = Vec::from_iter(rights.cloned().map(AccessChange::RemoveAcl));
-        let lifted =
-            mirror.permits.quotas.iter().map(|it| Quota { per_second: None, ..it.clone() });
-        Vec::from_iter(lifted).into_iter().for_each(|it| pending.record(Record::Quota(it.into())));
-        revoked.into_iter().for_each(|it| pending.record(Record::Access(it.into())));
+        mirroring::withdraw(mirror, pending.cluster())
+            .into_iter()
+            .for_each(|it| pending.record(it));
     }
     pending.record(Record::RemoveMirror(name.to_owned()));
     Ok(())
@@ -145,20 +233,12 @@ fn delete(pending: &mut PendingImage, name: &str) -> Outcome {
 fn permit(pending: &mut PendingImage, name: &str, permits: Permits) -> Outcome {
     let cluster = pending.cluster();
     let Some(old) = cluster.mirror(name) else { return unknown(name) };
-    let new = Mirror { permits, ..old.clone() };
-    if new.bytes() > MOST_MIRROR_BYTES {
+    if permits.bytes() > MOST_MIRROR_BYTES {
         let why = format!("a mirror copies up to {MOST_MIRROR_BYTES} bytes of ACLs and quotas");
         return reject(ErrorCode::InvalidRequest, why);
     }
-    let (Permits { acls, quotas, .. }, old) = (&new.permits, &old.permits);
-    let revoked = old.acls.difference(acls).cloned().map(AccessChange::RemoveAcl);
-    let added = acls.iter().filter(|it| !cluster.access().has(it)).cloned();
-    let access = revoked.chain(added.map(AccessChange::AddAcl)).map(|it| Record::Access(it.into()));
-    let lifted = old.quotas.difference(quotas).map(|it| Quota { per_second: None, ..it.clone() });
-    let is_due = |it: &&Quota| !old.quotas.contains(it) || !cluster.quotas().has(it);
-    let quotas = lifted.chain(quotas.iter().filter(is_due).cloned());
-    let mut records = Vec::from_iter(access.chain(quotas.map(|it| Record::Quota(it.into()))));
-    records.push(Record::Mirror(new.into()));
+    let (permits, mut records) = mirroring::follow(old, cluster, permits);
+    records.push(Record::Mirror(Mirror { permits, ..old.clone() }.into()));
     record_configs(pending, records)
 }
 
@@ -242,6 +322,7 @@ fn follow(
     if let Some((topic, mut origin)) = local.and_then(|it| Some((it, it.origin.clone()?))) {
         let own = topic.settings.overrides.iter().filter(|(name, _)| !Origin::dictates(name));
         configs.extend(own.map(|(name, value)| (name.clone(), value.clone())));
+        fit_tiering(&topic.settings, &mut configs, false);
         let growth = NewPartitions { topic: topic.id, total: have + added, assigned: None };
         topics::override_configs(pending, growth.topic, configs, false)?;
         if added > 0 {
@@ -250,20 +331,48 @@ fn follow(
             pending.record(Record::Origin(growth.topic, origin));
         }
     } else {
+        let defaults = pending.cluster().topic_defaults().cloned().unwrap_or_default();
+        fit_tiering(
+            &TopicSettings::default().overridden(defaults).unwrap_or_default(),
+            &mut configs,
+            true,
+        );
         let layout = Layout::Counts { partitions: Some(added), replicas: None };
         let new = NewTopic { name: source.name.clone(), layout, settings: configs };
         let created = topics::create_topics(pending, held, &[new], false).remove(0)?;
-        let (mirror, source_id) = (mirror.to_owned(), source.id);
-        let origin = Origin {
-            mirror,
-            source_id,
-            is_promoted: false,
-            halts: BTreeMap::new(),
-            trimmed: trimmed.collect(),
-            forks: Vec::new(),
-        };
+        let origin = new_origin(mirror, source.id, trimmed.collect());
         pending.record(Record::Origin(created.id.expect("it was created"), origin.into()));
     }
     *room -= added;
     Ok(())
+}
+
+fn new_origin(mirror: &str, source_id: SourceTopicId, trimmed: BTreeSet<u32>) -> Origin {
+    let (mirror, (halts, forks)) = (mirror.to_owned(), Default::default());
+    Origin { mirror, source_id, is_promoted: false, halts, trimmed, forks }
+}
+
+/// A copy is tiered as this cluster's topics are, but that gives way to its source's policy and retention.
+fn fit_tiering(base: &TopicSettings, configs: &mut BTreeMap<String, String>, is_new: bool) {
+    let Ok(wanted) = base.overridden(configs.clone()) else { return };
+    let (total, local) = (wanted.retention, wanted.tiering.local_retention(wanted.retention));
+    let conflicts = [
+        (
+            "remote.storage.enable",
+            "false",
+            is_new && wanted.tiering.is_enabled && wanted.cleanup.compact,
+        ),
+        (
+            "local.retention.ms",
+            "-2",
+            total.age.is_some() && local.age.is_none_or(|it| Some(it) > total.age),
+        ),
+        (
+            "local.retention.bytes",
+            "-2",
+            total.bytes.is_some() && local.bytes.is_none_or(|it| Some(it) > total.bytes),
+        ),
+    ];
+    let conflicts = conflicts.into_iter().filter(|it| it.2);
+    configs.extend(conflicts.map(|(name, value, _)| (name.to_owned(), value.to_owned())));
 }

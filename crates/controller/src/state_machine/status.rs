@@ -69,6 +69,12 @@ impl StatusSources<'_> {
             controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
             full_controllers: Vec::new(),
+            troubled_mirrors: (pending.cluster().mirrors())
+                .map(|it| {
+                    (it.name.clone(), hawser_model::mirroring::complaints(it, pending.cluster()))
+                })
+                .filter(|(_, complaints)| !complaints.is_empty())
+                .collect(),
             metadata_wait: None,
             other_topic_defaults: Vec::new(),
             uploads: (self.progress.uploads.iter())

@@ -1,7 +1,8 @@
 //! Committing, fetching and deleting offsets.
 
-use hawser_model::PartitionId;
+use hawser_format::FeatureLevel;
 use hawser_model::metadata::Cluster;
+use hawser_model::{Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 
 use super::group::Group;
@@ -12,6 +13,7 @@ use crate::{Context, Entry};
 
 /// The group's id and the topic's name are in every record, so a small request could write a huge batch.
 const MAX_COMMIT_BYTES: usize = 16 << 20;
+const LEFT_AT_SINCE: FeatureLevel = FeatureLevel::new(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position<'a> {
@@ -27,7 +29,11 @@ impl Groups {
         // An offset whose topic has been deleted while the request waited is of no use to anyone.
         let offsets = Vec::from_iter(commit.offsets.iter().filter_map(|(partition, committed)| {
             let key = TopicPartition::of(*partition, context.cluster)?;
-            Some((key, Stored { topic: partition.topic, committed: committed.clone(), is_copied }))
+            let left_at = self.left_at(context, commit.group, *partition).filter(|_| !is_copied);
+            Some((
+                key,
+                Stored { topic: partition.topic, committed: committed.clone(), is_copied, left_at },
+            ))
         }));
         let names = offsets.iter().map(|(key, _)| commit.group.len() + key.topic.len());
         if names.sum::<usize>() > MAX_COMMIT_BYTES {
@@ -86,6 +92,31 @@ impl Groups {
             committed: offsets.get(&key).filter(is_current).map(|offset| &offset.committed),
             pending: offsets.pending(&key).any(|offset| is_current(&offset)),
         }
+    }
+
+    /// See [`Stored::left_at`].
+    fn left_at(&self, context: &Context, group: &str, partition: PartitionId) -> Option<Offset> {
+        context
+            .cluster
+            .topic(partition.topic)?
+            .mirrored()
+            .filter(|_| context.cluster.feature_level() >= LEFT_AT_SINCE)?;
+        self.stored(context, group, partition)?.last_copied()
+    }
+
+    /// The group's offset, unless that is of an earlier topic of the same name.
+    pub(super) fn stored(
+        &self,
+        context: &Context,
+        group: &str,
+        partition: PartitionId,
+    ) -> Option<&Stored> {
+        let stored = self
+            .groups
+            .get(group)?
+            .offsets()?
+            .get(&TopicPartition::of(partition, context.cluster)?);
+        stored.filter(|it| it.topic == partition.topic)
     }
 
     /// The partitions for which a group has an offset, in order. Some of their topics may have been

@@ -2,18 +2,15 @@
 //!
 //! # Invariant
 //!
-//! A copied offset replaces only another copied one, and never while a member here reads its topic. So a
-//! group that has moved to this cluster is not taken back to where it left the other.
+//! A mirror replaces and deletes only offsets that it has copied. So a group that has committed in this cluster is not
+//! taken back to where it left the other.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hawser_model::PartitionId;
+use hawser_model::{Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 
 use super::Groups;
-use super::group::Group;
-use super::key::TopicPartition;
 use super::offsets::{Commit, Committed, Committer};
 use crate::Context;
 
@@ -21,44 +18,73 @@ use crate::Context;
 /// than at its source.
 const RENEWAL: Duration = Duration::from_secs(3600);
 
+/// A group, the partitions whose offsets are a mirror's, and those in which it goes its own way, each with the last
+/// offset that was copied.
+type Holding = (String, Vec<PartitionId>, Vec<(PartitionId, Option<Offset>)>);
+
 impl Groups {
-    /// Returns the partitions in which the group goes its own way here.
     pub fn copy_offsets(
         &mut self,
         context: &mut Context,
         group: &str,
-        offsets: Vec<(PartitionId, Committed)>,
-    ) -> Result<Vec<PartitionId>, ErrorCode> {
-        let read = match self.groups.get(group).is_some_and(|it| it.membership().count() > 0) {
-            true => self.with_group(context, group, |group, scope| group.topics_read(scope))?,
-            false => BTreeSet::new(),
+        mut offsets: Vec<(PartitionId, Committed)>,
+        mut gone: Vec<PartitionId>,
+    ) -> Result<(), ErrorCode> {
+        let is_own = |partition| {
+            self.position(group, partition, context.cluster).pending
+                || self.stored(context, group, partition).is_some_and(|it| !it.is_copied)
         };
-        let known = self.groups.get(group);
-        let (mut own, mut changed) = (Vec::new(), Vec::new());
-        for (partition, new) in offsets {
-            let key = TopicPartition::of(partition, context.cluster);
-            let here = known.and_then(Group::offsets).zip(key);
-            let old = here.as_ref().and_then(|(offsets, key)| offsets.get(key));
-            let old = old.filter(|it| it.topic == partition.topic);
-            let is_pending =
-                here.as_ref().is_some_and(|(it, key)| it.pending(key).next().is_some());
-            if read.contains(&partition.topic) || is_pending || old.is_some_and(|it| !it.is_copied)
-            {
-                own.push(partition);
-            } else if old.map(|it| &it.committed).is_none_or(|old| {
-                (old.offset, &old.metadata) != (new.offset, &new.metadata)
-                    || new.at - old.at > RENEWAL
-            }) {
-                changed.push((partition, new));
-            }
-        }
-        if !changed.is_empty() {
-            let (by, offsets) = (Committer::Mirror, changed);
+        gone.retain(|&it| !is_own(it));
+        offsets.retain(|(partition, new)| {
+            let old = self.stored(context, group, *partition).map(|it| &it.committed);
+            !is_own(*partition)
+                && old.is_none_or(|old| {
+                    (old.offset, &old.metadata) != (new.offset, &new.metadata)
+                        || new.at - old.at > RENEWAL
+                })
+        });
+        if !offsets.is_empty() {
+            let by = Committer::Mirror;
             self.commit(
                 context,
                 Commit { group, member: "", instance: None, generation: -1, by, offsets },
             )?;
         }
-        Ok(own)
+        // That spares the topics that a member here reads.
+        if gone.is_empty() { Ok(()) } else { self.delete_offsets(context, group, &gone).map(drop) }
+    }
+
+    /// Of each group with an offset in one of these partitions.
+    pub fn holdings(
+        &mut self,
+        context: &mut Context,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> Vec<Holding> {
+        let all = Vec::from_iter(self.groups.iter().filter_map(|(name, group)| {
+            let partitions = Vec::from_iter(self.partitions_read(name).filter(|it| is_wanted(*it)));
+            (!partitions.is_empty())
+                .then(|| (name.to_string(), group.membership().count() > 0, partitions))
+        }));
+        let holding = |(group, has_members, partitions): (String, bool, Vec<PartitionId>)| {
+            let read = has_members
+                .then(|| self.with_group(context, &group, |it, scope| it.topics_read(scope)));
+            let (mut copied, mut own) = (Vec::new(), Vec::new());
+            for (id, stored) in partitions
+                .into_iter()
+                .filter_map(|it| Some((it, self.stored(context, &group, it)?)))
+            {
+                let is_read = matches!(&read, Some(Ok(topics)) if topics.contains(&id.topic));
+                if is_read
+                    || !stored.is_copied
+                    || self.position(&group, id, context.cluster).pending
+                {
+                    own.push((id, stored.last_copied()));
+                } else {
+                    copied.push(id);
+                }
+            }
+            (group, copied, own)
+        };
+        all.into_iter().map(holding).collect()
     }
 }

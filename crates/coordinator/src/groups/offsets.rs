@@ -10,7 +10,9 @@ mod record;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity, Timestamp, TopicId};
+use hawser_model::{
+    LeaderEpoch, Offset, PartitionId, ProducerId, ProducerIdentity, Timestamp, TopicId,
+};
 use hawser_protocol::batch::Outcome;
 
 use super::key::TopicPartition;
@@ -60,6 +62,8 @@ pub struct Stored {
     pub committed: Committed,
     /// Whether a mirror has written it, and no client.
     pub is_copied: bool,
+    /// For a client's offset in a mirror's copy: the last that the mirror wrote, where the group left the source.
+    pub left_at: Option<Offset>,
 }
 
 /// The offsets are under the same keys as their records, so one replaces another exactly when
@@ -97,6 +101,10 @@ impl Commit<'_> {
 }
 
 impl Stored {
+    pub fn last_copied(&self) -> Option<Offset> {
+        if self.is_copied { Offset::from_wire(self.committed.offset) } else { self.left_at }
+    }
+
     pub fn bytes(&self, key: &TopicPartition) -> usize {
         OFFSET_BYTES + key.topic.len() + self.committed.metadata.len()
     }

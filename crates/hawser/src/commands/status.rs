@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Refresh the status every second
     #[arg(long, short)]
     watch: bool,
-    /// Return only once the cluster is healthy, or after this long, such as 10m
+    /// Return only once the cluster is healthy, whatever its mirrors do, or after this long, such as 10m
     #[arg(long, value_name = "TIME", conflicts_with = "watch")]
     wait: Option<humantime::Duration>,
     /// Ask at this HTTP address of a broker, if no Kafka port is open
@@ -49,7 +49,9 @@ pub fn run(Arguments { target, disks, watch, wait, http }: &Arguments) -> Result
     if !watch {
         let status = once_healthy(ask, wait.map_or(Duration::ZERO, Duration::from))?;
         target.print(&status, |status| describe(status, *disks));
-        return Ok(ExitCode::from(health(&status) as u8));
+        // A rolling restart must not depend on another site.
+        let health = if wait.is_some() { health(&status) } else { health_with_mirrors(&status) };
+        return Ok(ExitCode::from(health as u8));
     }
     loop {
         match ask() {
@@ -108,6 +110,18 @@ fn health(status: &Status) -> Health {
     }
 }
 
+fn health_with_mirrors(status: &Status) -> Health {
+    match health(status) {
+        Health::Healthy if !status.troubled_mirrors.is_empty() => Health::Degraded,
+        own => own,
+    }
+}
+
+fn mirrors(status: &Status) -> String {
+    let rows = status.troubled_mirrors.iter().map(|(name, it)| [name.clone(), it.join("; ")]);
+    table(["MIRROR", "TROUBLE (see hawser mirror status)"], rows)
+}
+
 fn needs_attention(disk: DiskState) -> bool {
     !matches!(disk, DiskState::Online | DiskState::Replaced)
 }
@@ -118,6 +132,7 @@ fn describe(status: &Status, all_disks: bool) -> String {
         disks(status, all_disks),
         under_replicated(status),
         transaction::table(&status.transactions.listed),
+        mirrors(status),
         moves(status),
         uploads(status),
         skipped_offsets(status),
@@ -129,7 +144,7 @@ fn describe(status: &Status, all_disks: bool) -> String {
 
 fn summary(status: &Status) -> String {
     let totals = status.totals;
-    let verdict = match health(status) {
+    let verdict = match health_with_mirrors(status) {
         Health::Healthy if status.is_provisional => {
             "Healthy so far, but gaps are still being checked"
         }

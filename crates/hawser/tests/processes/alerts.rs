@@ -30,6 +30,8 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserControllerMissing", &[("hawser_cluster_controllers_missing{}", "1x60")]),
     ("HawserDiskOffline", &[("hawser_disk_online{}", "0x60")]),
     ("HawserUploadsBehind", &[("hawser_tier_upload_overdue_seconds{}", "0+60x60")]),
+    ("HawserMirrorInTrouble", &[("hawser_mirror_troubles{}", "1x60")]),
+    ("HawserMirrorBehind", &[("hawser_mirror_lag_seconds{}", "0+60x60")]),
     ("HawserMoveStalled", &[("hawser_cluster_moves_stalled{}", "1x60")]),
     (
         "HawserDiskFilling",

@@ -3,9 +3,13 @@
 mod access;
 mod comparisons;
 mod crossings;
+mod differences;
 mod hazards;
 mod losses;
 mod markers;
+mod ownership;
+mod promotions;
+mod reversals;
 
 use std::ops::Range;
 

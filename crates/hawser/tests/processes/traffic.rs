@@ -139,6 +139,10 @@ fn the_console_shows_a_mirrors_lag_over_all_brokers() -> Result<()> {
     browser.expect("[data-card=mirrors] tbody", &["old running 6 0 "])?;
     say(&copy, "mirror pause old")?;
     browser.expect("[data-card=mirrors] tbody", &["old paused"])?;
+    say(&copy, "mirror resume old").and(source.finish())?;
+    browser.expect("[data-card=mirrors] tbody", &["trouble reaching the source", "unknown"])?;
+    browser.open(&format!("http://{}/#/", copy.node(1001).http))?;
+    browser.expect("body", &["1 mirror in trouble"])?;
     assert_eq!(browser.crashes, [Value::Null; 0]);
-    source.finish().and(copy.finish())
+    copy.finish()
 }

@@ -133,16 +133,22 @@ fn the_alerts_the_dashboard_and_the_guides_name_only_metrics_that_exist() -> Res
     }
     let authority = hawser_harness::Authority::new()?;
     let with_tls = one_broker().set("tls.certificate", authority.issue("node")?).start()?;
+    let copy = one_broker().start()?;
+    say(&copy, &format!("mirror create old --from {}", cluster.bootstrap()))?;
     let scraped = wait_until("every metric to be seen", || {
-        for metrics in
-            cluster.nodes().iter().chain(with_tls.nodes()).filter_map(|node| node.metrics().ok())
+        for metrics in cluster
+            .nodes()
+            .iter()
+            .chain(with_tls.nodes())
+            .chain(copy.nodes())
+            .filter_map(|node| node.metrics().ok())
         {
             missing.retain(|name| metrics.sum(name).is_none());
         }
         missing.is_empty()
     });
     assert!(scraped.is_ok(), "no node has {missing:?}");
-    cluster.finish().and(with_tls.finish())
+    cluster.finish().and(with_tls.finish()).and(copy.finish())
 }
 
 #[test]

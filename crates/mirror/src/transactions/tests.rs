@@ -124,7 +124,10 @@ fn a_transaction_that_may_have_committed_a_purged_tombstone_waits_for_a_comparis
     let gone = ["_ _ a a+", "_ _ a a-", "_ _ .", "_ . _ a+"].map(|it| (it, true));
     for (source, waits) in gone.into_iter().chain([("a _ a+", false)]) {
         for most in 1..5 {
-            let (mut open, end) = (locate(&read("a", Offset::ZERO, 1).0), Offset::new(1));
+            let (mut open, end) = (
+                locate(&read("a", Offset::ZERO, 1).0),
+                Offset::new(1 + u64::from(source.starts_with("_ ."))),
+            );
             let (batches, log) = read(source, end, most);
             assert_eq!(open.admit(batches, log).map(|it| it.len()), Ok(0));
             let (batches, log) = read(source, Offset::ZERO, 9);

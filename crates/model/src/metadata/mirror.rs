@@ -3,8 +3,8 @@
 //! # Invariant
 //!
 //! A topic has its [`Origin`] from the decision that creates it, and is read-only until one later
-//! decision promotes it. Nothing makes a writable topic read-only, so no log has a client's record
-//! before a copied one.
+//! decision promotes it. A reversal closes writable topics, but with an id that no source's topic
+//! has. So no log has a client's record before a copied one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{Loss, ManifestName, Permits, TopicFolder};
-use crate::{MetadataLogId, Offset, SettingValue, TopicId, TopicSetting};
+use crate::{MetadataLogId, NodeId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -23,8 +23,25 @@ pub struct Mirror {
     pub source_cluster: String,
     pub selection: Selection,
     pub state: MirrorState,
-    /// Whichever of these the source drops is removed here too.
     pub permits: Permits,
+    #[serde(default)]
+    pub findings: Findings,
+}
+
+/// What is known of a copy's shortcomings. It is stored, since it matters most when the source is gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// Why each of these topics was not being copied, when the source last answered.
+    pub faults: BTreeMap<String, String>,
+    /// What each broker has failed at for a while. Only the broker knows why, since that may name anything of the source's.
+    pub troubles: BTreeMap<NodeId, Vec<String>>,
+    /// What the promotion said may be missing, once it has said so.
+    pub missing: Option<Vec<String>>,
+}
+
+impl Findings {
+    pub const MOST_FAULTS: usize = 500;
+    pub const MOST_MISSING_BYTES: usize = 256 << 10;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +128,17 @@ pub struct Selection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceTopicId(pub (u64, u64));
 
+impl SourceTopicId {
+    /// Marks the topics that one run of a reversal has closed to writes.
+    pub fn of_closure(run: u64) -> Self {
+        Self((0, run))
+    }
+
+    pub fn is_closure(self) -> bool {
+        self.0.0 == 0
+    }
+}
+
 /// A restore knows its source by the folder of its objects.
 impl From<TopicFolder> for SourceTopicId {
     fn from(TopicFolder { cluster, topic, generation }: TopicFolder) -> Self {
@@ -171,6 +199,10 @@ impl Mirror {
         let texts = [&self.name, &self.source_cluster, topics, excluded_topics, groups].into_iter();
         let texts =
             texts.chain(bootstrap).chain(login.iter().flat_map(|it| [&it.mechanism, &it.user]));
+        let Findings { faults, troubles, missing } = &self.findings;
+        let texts = texts.chain(troubles.values().flatten());
+        let texts =
+            texts.chain(faults.keys()).chain(faults.values()).chain(missing.iter().flatten());
         let identity = tls.iter().flat_map(|it| &it.identity).flat_map(|(chain, key)| [chain, key]);
         let secrets =
             login.iter().map(|it| &it.password).chain(tls.iter().map(|it| &it.authorities));
@@ -240,7 +272,11 @@ impl fmt::Display for Halt {
 hawser_format::schema! {
     struct Mirror {
         0 name: String, 1 source: Source, 2 source_cluster: String, 3 selection: Selection,
-        4 state: MirrorState, 5 permits: Permits,
+        4 state: MirrorState, 5 permits: Permits, 6 findings: Findings [since 5],
+    }
+    struct Findings {
+        0 faults: BTreeMap<String, String>, 1 troubles: BTreeMap<NodeId, Vec<String>>,
+        2 missing: Option<Vec<String>>,
     }
     enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
     struct Source {

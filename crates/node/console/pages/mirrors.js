@@ -1,7 +1,7 @@
 // Each mirror, and how far it is behind its source.
 
 import { h } from "../dom.js";
-import { count, duration, groupBy, most, number, sum } from "../format.js";
+import { duration, groupBy, most, number, sum } from "../format.js";
 import { answered, badge, card, empty, table } from "../parts/common.js";
 
 export const needs = () => ["mirror-lags"];
@@ -21,6 +21,7 @@ function total([name, shares]) {
   return {
     name,
     state: shares[0].state,
+    complaints: shares[0].complaints ?? [],
     seconds: most(shares, (it) => it.lag.seconds),
     ...Object.fromEntries(counts.map((key) => [key, sum(shares, (it) => it.lag[key])])),
   };
@@ -28,16 +29,21 @@ function total([name, shares]) {
 
 function mirrorTable(mirrors) {
   if (mirrors.length === 0) return empty("No mirror is copying. Try: hawser mirror create --help");
-  const remarks = ({ halted, unmeasured, uncompared }) => [
-    halted > 0 && badge("bad", `${count(halted, "partition")} halted: see hawser mirror status`),
+  const remarks = ({ complaints, unmeasured, uncompared }) => [
+    complaints.map((it) => badge("bad", `${it}: see hawser mirror status`)),
     unmeasured > 0 && badge("warn", `${number(unmeasured)} not measured`),
     uncompared > 0 && badge("idle", `${number(uncompared)} to be compared`),
   ];
-  const ifMeasured = (show) => (it) => (it.measured > 0 ? show(it) : "–");
+  const ifMeasured = (show) => (it) => {
+    const isKnown = it.unmeasured + it.halted + it.complaints.length === 0;
+    if (isKnown) return it.measured > 0 ? show(it) : "–";
+    return it.records > 0 ? `at least ${show(it)}` : "unknown";
+  };
+  const tone = (it) => (it.state === "running" && it.complaints.length === 0 ? "good" : "idle");
   return table(
     mirrors,
     ["Mirror", (it) => h("b", it.name)],
-    ["State", (it) => [badge(it.state === "running" ? "good" : "idle", it.state), remarks(it)]],
+    ["State", (it) => [badge(tone(it), it.state), remarks(it)]],
     ["Partitions", (it) => number(it.measured + it.unmeasured), "number"],
     ["Lag in records", ifMeasured((it) => number(it.records)), "number"],
     ["Lag in time", ifMeasured((it) => duration(it.seconds)), "number"],

@@ -5,6 +5,8 @@
 //! Nothing is asked of a broker of another cluster, whatever an address has come to lead to. A connection
 //! that has failed is dropped, so no late response is taken for another.
 
+mod digests;
+mod groups;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -12,7 +14,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hawser_mirror::survey::{Catalog, catalog_of};
+use hawser_mirror::survey::{Catalog, ListedTopic, catalog_of};
 use hawser_model::NodeId;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::Call;
@@ -103,6 +105,33 @@ impl Remote {
             self.lister.iter().chain(self.addresses.values()).any(|it| it == address)
         });
         Ok(catalog_of(metadata))
+    }
+
+    /// Lists topics, and says why that may be out of date unless every broker lists the same. A broker that Kafka has
+    /// deposed goes on listing itself as a leader, and serving its old log. The others do not list it.
+    pub fn agreed_catalog(
+        &mut self,
+        takes: impl Fn(&str, &ListedTopic) -> bool,
+    ) -> Result<(Catalog, Option<String>)> {
+        let taken =
+            |all: Catalog| Catalog::from_iter(all.into_iter().filter(|(name, it)| takes(name, it)));
+        let mut is_first = true;
+        loop {
+            let catalog = taken(self.catalog(None)?);
+            let requests = self.addresses.keys().map(|it| (*it, metadata_request(None))).collect();
+            let mut answers = self.call_each(&requests, METADATA_VERSION);
+            let fewer = answers.iter().find(|(_, it)| it.brokers.len() < self.addresses.len());
+            if let Some((broker, _)) = fewer.filter(|_| std::mem::take(&mut is_first)) {
+                self.lister = self.addresses.get(broker).cloned();
+                continue;
+            }
+            let doubt = self.addresses.keys().find_map(|broker| match answers.remove(broker) {
+                Some(it) => (taken(catalog_of(it)) != catalog)
+                    .then(|| format!("broker {broker} lists others")),
+                None => Some(format!("broker {broker} does not answer")),
+            });
+            return Ok((catalog, doubt));
+        }
     }
 
     /// The next listing is to come from another broker, since this one may have been cut off from its cluster.

@@ -9,8 +9,10 @@ use axum::{Extension, Json, Router};
 use hawser_access::Operation::{Alter, Describe};
 use hawser_access::audit::Author;
 use hawser_access::{Resource, Rights};
+use hawser_mirror::history::{Digests, Wanted};
 use hawser_mirror::progress::Report;
 use hawser_mirror::survey::Survey;
+use hawser_model::metadata::Source;
 
 use super::{Addressee, Http, Node, Refusal, forbid, refuse};
 use crate::api::{self, MirrorPlan, NewMirror};
@@ -20,7 +22,9 @@ pub fn routes() -> Router<Arc<Http>> {
     Router::new()
         .route(api::MIRRORS, get(reports))
         .route(&api::meant_for(api::MIRRORS, "{boot}"), get(reports))
-        .route(&api::meant_for(api::MIRROR_SOURCE, "{boot}"), get(survey_source))
+        .route(&api::meant_for(api::MIRROR_SOURCE, "{boot}"), get(survey_source::<false>))
+        .route(&api::meant_for(api::MIRROR_SOURCE_IN_FULL, "{boot}"), get(survey_source::<true>))
+        .route(&api::meant_for(api::MIRROR_DIGESTS, "{boot}"), post(digests))
         .route(&api::meant_for(api::NEW_MIRROR, "{boot}"), post(create))
         .route(&api::meant_for(api::MIRROR_COMPARISON, "{boot}"), post(compare))
 }
@@ -53,25 +57,28 @@ async fn reports(
 ) -> Result<Json<Vec<Report>>, Refusal> {
     let mut reports = answer(mirrors(&node, addressee)?.reports().await)?;
     for it in reports.iter_mut() {
-        if !may_see(&rights, it.topics.keys(), it.moved.keys()) {
-            (it.topics, it.equal, it.moved) = Default::default();
+        if !may_see(&rights, it.topics.keys().chain(it.forks.keys()), it.moved.keys()) {
+            (it.topics, it.equal, it.moved, it.forks, it.closed) = Default::default();
         }
         // They may name anything of the source's.
-        it.troubles.retain(|_| rights.allows(Alter, Resource::Cluster));
+        if !rights.allows(Alter, Resource::Cluster) {
+            it.troubles.clear();
+            it.about.iter_mut().for_each(|it| it.findings = Default::default());
+        }
     }
     Ok(reports)
 }
 
-async fn survey_source(
+async fn survey_source<const IS_FULL: bool>(
     State(node): Node,
     Path((name, boot)): Path<(String, String)>,
     Extension(rights): Extension<Rights>,
     Extension(author): Extension<Author>,
 ) -> Result<Json<Survey>, Refusal> {
-    let survey = answer(mirrors(&node, Some(Path(boot)))?.survey_source(name).await)?;
+    let survey = answer(mirrors(&node, Some(Path(boot)))?.survey_source(name, IS_FULL).await)?;
     let needed =
         "this takes Alter on the cluster, or Describe on each of the mirror's topics and groups";
-    may_see(&rights, survey.topics.keys(), survey.groups.keys())
+    may_see(&rights, survey.topics.keys(), survey.groups.keys().chain(&survey.pending))
         .then_some(survey)
         .ok_or_else(|| forbid(author.is_denied(needed)))
 }
@@ -86,6 +93,19 @@ async fn create(
         author.asks_to(format_args!("create the mirror {:?}", new.name));
     }
     answer(mirrors(&node, addressee)?.create(new).await)
+}
+
+async fn digests(
+    State(node): Node,
+    addressee: Addressee,
+    Extension(rights): Extension<Rights>,
+    Extension(author): Extension<Author>,
+    Json((source, wanted)): Json<(Source, Vec<Wanted>)>,
+) -> Result<Json<Vec<Option<Digests>>>, Refusal> {
+    if !rights.are_unlimited() {
+        return Err(forbid(author.is_denied("only a super user may reverse a failover")));
+    }
+    answer(mirrors(&node, addressee)?.digests(source, wanted).await)
 }
 
 async fn compare(

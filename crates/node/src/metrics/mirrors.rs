@@ -9,12 +9,24 @@ use prometheus_client::metrics::MetricType;
 
 type Series = (&'static str, &'static str, fn(&Lags) -> f64);
 
-const SERIES: [Series; 5] = [
+const SERIES: [Series; 6] = [
+    (
+        "mirror_troubles",
+        "Kinds of trouble that keep the mirror from copying, such as a source that does not answer, a halted \
+         partition or a topic that is not copied. Every broker gives the same. `hawser mirror status` says more.",
+        |it| it.complaints as f64,
+    ),
     (
         "mirror_lag_records",
         "Offsets that the source had at its last answer and the copy lacks, summed over the partitions \
-         that this broker leads. A forced promotion would lose them.",
-        |it| it.records as f64,
+         that this broker leads. A forced promotion would lose them. It is NaN in place of 0 while some lag is unknown.",
+        |it| {
+            if it.records == 0 && it.unmeasured + it.complaints > 0 {
+                f64::NAN
+            } else {
+                it.records as f64
+            }
+        },
     ),
     (
         "mirror_lag_seconds",
@@ -24,7 +36,7 @@ const SERIES: [Series; 5] = [
     ),
     (
         "mirror_partitions_unmeasured",
-        "Partitions of this broker about which the source has not answered yet, so that their lag is \
+        "Partitions of this broker about which the source has not answered lately, so that their lag is \
          unknown. If it stays above 0, `hawser mirror status` says why.",
         |it| it.unmeasured as f64,
     ),

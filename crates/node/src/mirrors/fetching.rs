@@ -144,6 +144,9 @@ impl Fetching<'_> {
             if now() >= next_report {
                 next_report = now() + REPORT_EVERY;
                 self.worker.lag_by_partition.lock().extend(self.fetcher.lags());
+                if self.fetcher.is_fetching_all() {
+                    self.worker.note(&activity, Ok(()));
+                }
                 self.worker.note("recording a halt", self.report_halts());
             }
         }

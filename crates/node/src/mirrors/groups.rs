@@ -1,13 +1,14 @@
-//! Copies the offsets of the groups that this broker coordinates.
+//! Copies the offsets of the groups that this broker coordinates, and deletes those that the source has deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use hawser_broker::partition_for;
-use hawser_mirror::calls::{Answer, Call, CopiedOffset};
+use hawser_mirror::calls::{Answer, Call, GroupChange, Holding};
 use hawser_mirror::groups;
-use hawser_mirror::topics::Selector;
+use hawser_mirror::progress::Moved;
+use hawser_mirror::topics::{Selector, copy_of};
 use hawser_model::metadata::{Cluster, Topic};
 use hawser_model::{Map, NodeId, Offset, PartitionId};
 use hawser_protocol::peer::status_query::{self, Question};
@@ -19,9 +20,8 @@ use crate::client::{Remote, check};
 /// Keeps one call short, since the broker serves it in one step.
 const OFFSETS_AT_ONCE: usize = 2000;
 
-type Offsets = Vec<(String, Vec<CopiedOffset>)>;
-
 pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
+    let (mirror, mut missed) = (&worker.mirror.name, BTreeSet::new());
     repeat(worker, "copying groups' offsets", |cluster| {
         let shards = cluster.topic_named(Topic::GROUPS).map(|it| &it.partitions);
         // Without that topic, any broker that finds a group has it created.
@@ -31,31 +31,92 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
                 leader.is_some_and(|it| it.node == worker.home.id)
             })
         };
+        let (mut held, listed) = holdings(worker, cluster);
+        held.retain(|group, _| selector.takes_group(group));
+        *worker.moved.lock() = moved(cluster, &held);
+        held.retain(|_, it| !it.copied.is_empty());
         source.doubt_listing();
-        let (found, failure) = source.group_offsets(|it| is_own(it) && selector.takes_group(it))?;
-        let names =
+        let (mut found, failure) =
+            source.group_offsets(|it| is_own(it) && selector.takes_group(it))?;
+        let unlisted = Vec::from_iter(held.keys().filter(|it| !found.contains_key(*it)).cloned());
+        let (named, other_failure) = source.named_group_offsets(&unlisted)?;
+        found.extend(named);
+
+        let name_of = |id: &PartitionId| cluster.topic(id.topic).map(|it| it.name.as_str());
+        let mut names =
             BTreeSet::from_iter(found.values().flat_map(|it| it.keys().map(String::as_str)));
+        held.values()
+            .flat_map(|it| &it.copied)
+            .filter_map(name_of)
+            .for_each(|it| _ = names.insert(it));
         let catalog = source.catalog(Some(&Vec::from_iter(names)))?;
-        let in_copies =
-            |(group, all)| (group, groups::in_copies(cluster, &worker.mirror.name, &catalog, all));
-        let mut offsets = Offsets::from_iter(found.into_iter().map(in_copies));
-        let ends = high_watermarks(worker, cluster, &offsets);
-        offsets.retain_mut(|(_, offsets)| {
-            groups::clamp(offsets, &ends);
-            !offsets.is_empty()
+        let is_copied = |name: &str| {
+            catalog.get(name).is_some_and(|it| copy_of(cluster, mirror, name, it).is_some())
+        };
+        // Offsets also go with their topic, whose copy is to keep them. A second broker will have heard of that.
+        let missed_before = std::mem::take(&mut missed);
+        let mut changes = Vec::from_iter(found.into_iter().map(|(group, all)| {
+            let mut gone = held.remove(&group).map(|it| it.copied).unwrap_or_default();
+            gone.retain(|id| {
+                name_of(id).is_some_and(|name| {
+                    is_copied(name) && all.get(name).is_none_or(|it| !it.contains_key(&id.index))
+                })
+            });
+            missed.extend(gone.iter().map(|id| (group.clone(), *id)));
+            gone.retain(|id| missed_before.contains(&(group.clone(), *id)));
+            GroupChange { group, offsets: groups::in_copies(cluster, mirror, &catalog, all), gone }
+        }));
+        let ends = high_watermarks(worker, cluster, &changes);
+        changes.retain_mut(|it| {
+            groups::clamp(&mut it.offsets, &ends);
+            !it.offsets.is_empty() || !it.gone.is_empty()
         });
-        store(worker, cluster, offsets).and(failure.map_or(Ok(()), Err))
+        store(worker, cluster, changes)
+            .and(listed)
+            .and(failure.or(other_failure).map_or(Ok(()), Err))
     });
+}
+
+/// Those of as many groups as could be asked, and why some could not.
+fn holdings(worker: &Worker, cluster: &Cluster) -> (BTreeMap<String, Holding>, Result<()>) {
+    let shards = cluster.topic_named(Topic::GROUPS).into_iter().flat_map(Topic::partitions);
+    let (mut held, mut outcome) = (BTreeMap::new(), Ok(()));
+    for (id, _) in
+        shards.filter(|(_, it)| it.leading_replica().is_some_and(|it| it.node == worker.home.id))
+    {
+        let call = Call::ListOffsets { mirror: worker.mirror.name.clone(), shard: id.index };
+        if let Ok((Answer::Holdings(found), _)) = worker.home.call(call).blocking_recv() {
+            outcome = outcome.and(found.map(|it| held.extend(it)).or_else(check));
+        }
+    }
+    (held, outcome)
+}
+
+fn moved(cluster: &Cluster, held: &BTreeMap<String, Holding>) -> Moved {
+    let mut moved = Moved::new();
+    for (group, Holding { own, .. }) in held {
+        for (topic, (id, left_at)) in
+            own.iter().filter_map(|it| Some((cluster.topic(it.0.topic)?, it)))
+        {
+            moved
+                .entry(group.clone())
+                .or_default()
+                .entry(topic.name.clone())
+                .or_default()
+                .insert(id.index, *left_at);
+        }
+    }
+    moved
 }
 
 /// A deposed leader may give a low one, which only holds an offset back until the next look.
 fn high_watermarks(
     worker: &Worker,
     cluster: &Cluster,
-    offsets: &Offsets,
+    changes: &[GroupChange],
 ) -> Map<PartitionId, Offset> {
     let mut led = BTreeMap::<NodeId, BTreeSet<_>>::new();
-    for id in offsets.iter().flat_map(|(_, it)| it).map(|it| it.partition) {
+    for id in changes.iter().flat_map(|it| &it.offsets).map(|it| it.partition) {
         if let Some(leader) = cluster.partition(id).and_then(|it| it.leading_replica()) {
             led.entry(leader.node).or_default().insert(id);
         }
@@ -71,31 +132,24 @@ fn high_watermarks(
     extents.map(|it| (it.partition, it.end)).collect()
 }
 
-fn store(worker: &Worker, cluster: &Cluster, offsets: Offsets) -> Result<()> {
-    let (mut moved, mut outcome) = (BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new(), Ok(()));
-    let mut rest = offsets.into_iter().peekable();
+fn store(worker: &Worker, cluster: &Cluster, changes: Vec<GroupChange>) -> Result<()> {
+    let (mut rest, mut outcome) = (changes.into_iter().peekable(), Ok(()));
     while rest.peek().is_some() {
         let mut count = 0;
-        let call = Offsets::from_iter(std::iter::from_fn(|| {
-            rest.next_if(|_| count < OFFSETS_AT_ONCE).inspect(|(_, it)| count += it.len())
+        let call = Vec::from_iter(std::iter::from_fn(|| {
+            rest.next_if(|_| count < OFFSETS_AT_ONCE)
+                .inspect(|it| count += it.offsets.len() + it.gone.len())
         }));
-        let names = Vec::from_iter(call.iter().map(|(group, _)| group.clone()));
+        let names = Vec::from_iter(call.iter().map(|it| it.group.clone()));
         let Ok((Answer::Groups(answers), _)) =
             worker.home.call(Call::CopyOffsets(call)).blocking_recv()
         else {
             bail!("this broker has stopped")
         };
         for (group, answer) in names.into_iter().zip(answers) {
-            let stored = check(*answer.as_ref().err().unwrap_or(&0));
-            outcome = outcome.and(stored.with_context(|| format!("group {group}")));
-            for id in answer.unwrap_or_default() {
-                let topic =
-                    cluster.topic(id.topic).context("the topic has been deleted")?.name.clone();
-                moved.entry(group.clone()).or_default().entry(topic).or_default().insert(id.index);
-            }
+            outcome = outcome.and(check(answer).with_context(|| format!("group {group}")));
         }
     }
-    *worker.moved.lock() = moved;
     // The first call has only had that topic created.
     if cluster.topic_named(Topic::GROUPS).is_none() { Ok(()) } else { outcome }
 }

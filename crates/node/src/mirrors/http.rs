@@ -9,10 +9,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hawser_access::Rights;
+use hawser_mirror::calls::{Answer, Call};
+use hawser_mirror::history::{Digests, Wanted};
 use hawser_mirror::progress::{About, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
-use hawser_model::metadata::{Cluster, Mirror, MirrorState, Topic};
+use hawser_model::Offset;
+use hawser_model::metadata::{Cluster, Mirror, MirrorState, Source, Topic};
+use hawser_model::mirroring;
 use hawser_protocol::peer::admin::{MirrorChange, Request};
 
 use super::topics::describe;
@@ -42,6 +46,8 @@ impl Mirrors {
             selection: it.selection.clone(),
             bans: it.permits.bans.iter().map(|(acl, _)| acl.clone()).collect(),
             closing: hawser_mirror::bans::closing(&it.permits, &copies),
+            surplus: mirroring::surplus(it, cluster),
+            findings: it.findings.clone(),
         });
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))
@@ -49,18 +55,68 @@ impl Mirrors {
         let known =
             worker.map(|it| (it.lags(), it.equal(cluster), it.troubles(), it.moved.lock().clone()));
         let (lag, equal, troubles, moved) = known.unwrap_or_default();
-        Report { name: name.to_owned(), about, topics, lag, equal, troubles, moved }
+        let origins = cluster.topics().filter_map(|it| Some((&it.name, it.origin.as_ref()?)));
+        let promoted =
+            origins.filter(|(_, it)| it.mirror == name && it.is_promoted && copies.is_empty());
+        let forks = promoted.map(|(topic, it)| (topic.clone(), it.forks.clone())).collect();
+        let closed = self.closed_ends(cluster, name);
+        Report { name: name.to_owned(), about, topics, lag, equal, troubles, moved, forks, closed }
     }
 
-    pub async fn survey_source(self: &Arc<Self>, name: String) -> Result<Survey> {
+    /// See [`Report::closed`].
+    fn closed_ends(
+        &self,
+        cluster: &Cluster,
+        name: &str,
+    ) -> BTreeMap<String, BTreeMap<u32, Offset>> {
+        let closed =
+            topics::led(cluster, name, self.home.id).filter(|(_, (id, _), _)| id.is_closure());
+        let (names, led): (Vec<_>, Vec<_>) =
+            closed.map(|(it, (_, index), led)| ((&it.name, index), led)).unzip();
+        let mut ends = BTreeMap::<_, BTreeMap<_, _>>::new();
+        if !led.is_empty()
+            && let Ok((Answer::Logs(logs), _)) = self.home.call(Call::Peek(led)).blocking_recv()
+        {
+            for ((topic, index), log) in names.into_iter().zip(logs) {
+                ends.entry(topic.clone()).or_default().extend(log.map(|it| (index, it.end)));
+            }
+        }
+        ends
+    }
+
+    /// The caller must be a super user.
+    pub async fn digests(
+        self: &Arc<Self>,
+        source: Source,
+        wanted: Vec<Wanted>,
+    ) -> Result<Vec<Option<Digests>>> {
+        self.ask_source(move |_, _| {
+            Remote::find(source.bootstrap.clone(), credentials(&source)?)?.digests(&wanted)
+        })
+        .await
+    }
+
+    pub async fn survey_source(self: &Arc<Self>, name: String, is_full: bool) -> Result<Survey> {
         self.ask_source(move |_, cluster| {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
             let (mut source, selector) = reach(mirror)?;
-            let survey = source.survey(
-                |topic, it| selector.covers((cluster, &name), topic, it),
-                |it| selector.takes_group(it),
-            )?;
+            let takes_topic = |topic: &str, it: &_| selector.covers((cluster, &name), topic, it);
+            let takes_group = |it: &str| selector.takes_group(it);
+            let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
+            // Before the offsets, so that those include whatever has ceased to be pending.
+            let pending =
+                source.check_sight_of_groups(&mirror.selection.groups).and_then(
+                    |()| match is_full {
+                        true => source.pending_groups(&catalog, takes_group),
+                        false => Ok(BTreeSet::new()),
+                    },
+                );
+            let mut survey = Survey { doubt, ..source.survey(takes_topic, takes_group)? };
+            match pending {
+                Ok(pending) => survey.pending = pending,
+                Err(why) => _ = survey.groups_failure.get_or_insert(format!("{why:#}")),
+            }
             let configs = super::topics::check_configs(&mut source, cluster, &name);
             let settings_problem =
                 match configs.and_then(|()| permits::uncopied(&mut source, cluster, &name)) {
@@ -96,8 +152,9 @@ impl Mirrors {
                 own.is_none_or(|it| !remote.cluster().ends_with(&it)),
                 "--from leads to this very cluster"
             );
-            let mut plan = plan(&mut remote, &selector, cluster, &name)?;
-            let (_, remarks) = permits::read(&mut remote, &selection)?;
+            let mut plan = plan(&mut remote, &selector, cluster, (&name, &selection.groups))?;
+            let (permits, remarks) = permits::read(&mut remote, &selection)?;
+            plan.surplus = mirroring::surplus_of(&permits, cluster, &selection);
             plan.remarks.extend(remarks.into_iter().map(|it| (it, Vec::new())));
             if !is_plan {
                 let (source_cluster, state) = (remote.cluster().to_owned(), MirrorState::Running);
@@ -108,6 +165,7 @@ impl Mirrors {
                     selection,
                     state,
                     permits: Default::default(),
+                    findings: Default::default(),
                 };
                 for outcome in mirrors.home.change(&name, MirrorChange::Create(mirror.into()))? {
                     outcome.map_err(|why| anyhow::anyhow!(why.message))?;
@@ -140,7 +198,7 @@ fn plan(
     source: &mut Remote,
     selector: &Selector,
     cluster: &Cluster,
-    mirror: &str,
+    (mirror, pattern): (&str, &str),
 ) -> Result<MirrorPlan> {
     let mut catalog = source.catalog(None)?;
     catalog.retain(|name, it| selector.covers((cluster, mirror), name, it));
@@ -167,7 +225,7 @@ fn plan(
         is_free
     });
     let mut topics = BTreeMap::new();
-    for described in describe(source, cluster, &catalog)? {
+    for (_, described) in describe(source, cluster, &catalog)? {
         match described {
             Ok((topic, remarks)) => {
                 remarks.into_iter().for_each(|it| remark(it, Some(&topic.name)));
@@ -176,6 +234,7 @@ fn plan(
             Err(why) => remark(format!("{why:#}, so it is not copied"), None),
         }
     }
+    let failure = failure.or_else(|| source.check_sight_of_groups(pattern).err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));
     let groups =
         groups.into_iter().filter(|(_, it)| it.keys().any(|name| topics.contains_key(name)));

@@ -16,6 +16,7 @@ use hawser_model::metadata::{
     Cluster, Entity, EntityName, Operation, Permission, Permits, Quota, QuotaKind, ResourceKind,
     Selection,
 };
+use hawser_model::mirroring;
 use hawser_protocol::kafka::messages::DescribeClientQuotasRequest;
 use hawser_protocol::peer::admin::MirrorChange;
 
@@ -29,6 +30,7 @@ const DESCRIBE_CLIENT_QUOTAS_VERSION: i16 = 1;
 pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
     let name = &worker.mirror.name;
     repeat(worker, "following the source's ACLs and quotas", |cluster| {
+        source.doubt_listing();
         if topics::steward(cluster) == Some(worker.home.id)
             && let Some(permits) = uncopied(&mut source, cluster, name)?
         {
@@ -46,9 +48,8 @@ pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<
     permits.acls.retain(|it| !bans::is_left_behind(cluster, it));
     let copies = Vec::from_iter(topics::copies(cluster, &mirror.name).map(|(it, _)| &*it.name));
     permits.bans = bans::after(&mirror.permits, &permits, &copies, clock::now().wall);
-    let is_copied = permits == mirror.permits
-        && permits.acls.iter().all(|it| cluster.access().has(it))
-        && permits.quotas.iter().all(|it| cluster.quotas().has(it));
+    let (followed, records) = mirroring::follow(mirror, cluster, permits.clone());
+    let is_copied = followed == mirror.permits && records.is_empty();
     Ok((!is_copied).then_some(permits))
 }
 

@@ -1,14 +1,18 @@
-//! Tells the controller of the source's new topics, new partitions and changed configs.
+//! Tells the controller of the source's new topics, new partitions and changed configs, and of the topics that
+//! cannot be copied.
+
+use std::collections::BTreeMap;
 
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use hawser_mirror::progress::NO_TOPIC;
 use hawser_mirror::survey::Catalog;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{Cluster, Findings};
 use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
 
 use super::worker::Worker;
@@ -37,45 +41,76 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         }
         source.doubt_listing();
         let mut catalog = source.catalog(None)?;
-        // The status names those that are in the way.
-        catalog.retain(|topic, it| {
-            selector.covers((cluster, name), topic, it)
-                && (cluster.topic_named(topic).is_none()
-                    || topics::copy_of(cluster, name, topic, it).is_some())
-        });
-        let (mut outcome, mut changed) = (Ok(()), Vec::new());
-        for described in describe(&mut source, cluster, &catalog)? {
-            match described {
-                Ok((topic, _)) => {
-                    changed.extend(Some(topic).filter(|it| topics::differs(cluster, it)))
-                }
-                Err(why) => outcome = outcome.and(Err(why)),
-            }
+        catalog.retain(|topic, it| selector.covers((cluster, name), topic, it));
+        let copies = topics::copies(cluster, name).map(|(it, _)| it);
+        let local = copies.chain(catalog.keys().filter_map(|it| cluster.topic_named(it)));
+        let mut faults = Faults::from_iter(local.filter_map(|topic| {
+            let origin = topic.mirrored().filter(|it| it.mirror == *name);
+            let why = topics::fault(origin, catalog.get(&topic.name).map(|it| it.id))?;
+            Some((topic.name.clone(), why.to_owned()))
+        }));
+        catalog.retain(|topic, _| !faults.contains_key(topic));
+        follow_each(worker, &mut source, cluster, &catalog, &mut faults)?;
+        let faults = Faults::from_iter(faults.into_iter().take(Findings::MOST_FAULTS));
+        let is_recorded = cluster.mirror(name).is_none_or(|it| it.findings.faults == faults);
+        let first = faults.first_key_value().map(|(topic, why)| anyhow!("{topic}: {why}"));
+        let change = MirrorChange::Fault(faults);
+        if !cluster.feature_level().admits(&change) {
+            first.map_or(Ok(()), Err)?;
+        } else if !is_recorded {
+            worker.home.change(name, change)?;
         }
-        if changed.is_empty() {
-            return outcome;
-        }
-        // Configs are described by a topic's name, which may meanwhile have become another's.
-        let names = Vec::from_iter(changed.iter().map(|it| &*it.name));
-        let again = source.catalog(Some(&names))?;
-        changed.retain(|topic| again.get(&topic.name).is_some_and(|it| it.id == topic.id));
-        let starts = source.starts(&again);
-        for SourceTopic { name, partitions, trimmed, .. } in &mut changed {
-            let start = |index: &u32| starts.get(name)?.get(&index.cast_signed()).copied();
-            trimmed.extend((0..*partitions).filter(|it| start(it) != Some(Offset::ZERO)));
-        }
-        let names = Vec::from_iter(changed.iter().map(|it| it.name.clone()));
-        let answers = worker.home.change(name, MirrorChange::Follow(changed))?;
-        let refused = names.iter().zip(answers).find_map(|(name, it)| Some((name, it.err()?)));
-        outcome.and(refused.map_or(Ok(()), |(name, why)| Err(anyhow!("{name}: {}", why.message))))
+        anyhow::ensure!(
+            !catalog.is_empty() || topics::copies(cluster, name).next().is_some(),
+            NO_TOPIC
+        );
+        source.check_sight_of_groups(&worker.mirror.selection.groups)
     });
+}
+
+/// See [`Findings::faults`].
+type Faults = BTreeMap<String, String>;
+
+fn follow_each(
+    worker: &Worker,
+    source: &mut Remote,
+    cluster: &Cluster,
+    catalog: &Catalog,
+    faults: &mut Faults,
+) -> Result<()> {
+    let mut changed = Vec::new();
+    for (name, described) in describe(source, cluster, catalog)? {
+        match described {
+            Ok((topic, _)) => changed.extend(Some(topic).filter(|it| topics::differs(cluster, it))),
+            Err(why) => _ = faults.insert(name, format!("not copied: {why:#}")),
+        }
+    }
+    if changed.is_empty() {
+        return Ok(());
+    }
+    // Configs are described by a topic's name, which may meanwhile have become another's.
+    let names = Vec::from_iter(changed.iter().map(|it| &*it.name));
+    let again = source.catalog(Some(&names))?;
+    changed.retain(|topic| again.get(&topic.name).is_some_and(|it| it.id == topic.id));
+    let starts = source.starts(&again);
+    for SourceTopic { name, partitions, trimmed, .. } in &mut changed {
+        let start = |index: &u32| starts.get(name)?.get(&index.cast_signed()).copied();
+        trimmed.extend((0..*partitions).filter(|it| start(it) != Some(Offset::ZERO)));
+    }
+    let names = Vec::from_iter(changed.iter().map(|it| it.name.clone()));
+    let answers = worker.home.change(&worker.mirror.name, MirrorChange::Follow(changed))?;
+    let refused = names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it.err()?)));
+    faults.extend(refused.map(|(name, why)| {
+        (name, format!("this cluster refuses its partitions or configs: {}", why.message))
+    }));
+    Ok(())
 }
 
 /// Fails if a copy lacks a config of its source, perhaps since the controller refuses it.
 pub fn check_configs(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<()> {
     let mut catalog = source.catalog(None)?;
     catalog.retain(|topic, it| topics::copy_of(cluster, mirror, topic, it).is_some());
-    for described in describe(source, cluster, &catalog)? {
+    for (_, described) in describe(source, cluster, &catalog)? {
         let (topic, _) = described?;
         anyhow::ensure!(
             !topics::differs(cluster, &topic),
@@ -93,13 +128,13 @@ pub fn describe(
     source: &mut Remote,
     cluster: &Cluster,
     catalog: &Catalog,
-) -> Result<Vec<Result<Described>>> {
+) -> Result<Vec<(String, Result<Described>)>> {
     let described = source.topic_configs(&Vec::from_iter(catalog.keys().map(String::as_str)))?;
     let described = described.into_iter().filter_map(|result| {
         let (name, listed) = catalog.get_key_value(result.resource_name.as_str())?;
         let allowed =
             check(result.error_code).with_context(|| format!("cannot read the configs of {name}"));
-        Some(allowed.map(|()| {
+        let described = allowed.map(|()| {
             let topics::Configs { copied, remarks } =
                 topics::configs(cluster, name, &result.configs);
             let partitions = listed.leaders.len() as u32;
@@ -113,7 +148,8 @@ pub fn describe(
                 },
                 remarks,
             )
-        }))
+        });
+        Some((name.clone(), described))
     });
     Ok(described.collect())
 }

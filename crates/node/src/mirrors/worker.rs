@@ -1,16 +1,17 @@
 //! What the threads of one mirror on this broker share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use hawser_mirror::fetcher::{Key, Lag, Task};
-use hawser_mirror::progress::Lags;
+use hawser_mirror::progress::{Lags, Moved};
 use hawser_mirror::topics::{self, Selector};
 use hawser_mirror::trust::Trust;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState};
 use hawser_model::{Instant, Map, PartitionId, Timestamp};
+use hawser_protocol::peer::admin::MirrorChange;
 use parking_lot::{Condvar, Mutex};
 
 use super::{Home, credentials};
@@ -19,6 +20,12 @@ use crate::{clock, threads};
 
 /// Every thread tries again sooner, even after a timeout, so a trouble that lasts is always listed.
 const TROUBLE_LASTS: Duration = Duration::from_secs(15);
+
+/// No failover takes so long, so a trouble that does is recorded in the metadata.
+const TROUBLE_COUNTS_AFTER: Duration = Duration::from_secs(10);
+const RECORD_EVERY: Duration = Duration::from_secs(1);
+/// An older lag is unknown.
+const LAG_LASTS: Duration = Duration::from_secs(5);
 
 pub type Tasks = Arc<BTreeMap<Key, Task>>;
 /// By the address of their leader at the source.
@@ -38,9 +45,9 @@ pub struct Worker {
     pub listings: Mutex<u64>,
     pub trust: Mutex<Trust>,
     pub lag_by_partition: Mutex<Map<PartitionId, Lag>>,
-    pub moved: Mutex<BTreeMap<String, BTreeMap<String, BTreeSet<u32>>>>,
-    /// The last of each activity, and when it was met.
-    troubles: Mutex<BTreeMap<String, (String, Instant)>>,
+    pub moved: Mutex<Moved>,
+    /// The last of each activity, and when it has first and last failed.
+    troubles: Mutex<BTreeMap<String, (String, Instant, Instant)>>,
 }
 
 /// The monotonic clock, as a time from which an age can be subtracted.
@@ -116,10 +123,10 @@ impl Worker {
         let (mut troubles, now) = (self.troubles.lock(), clock::instant());
         let Err(why) = outcome else { return drop(troubles.remove(activity)) };
         let why = format!("{why:#}");
-        if troubles
-            .insert(activity.to_owned(), (why.clone(), now))
-            .is_none_or(|(_, at)| now - at > TROUBLE_LASTS)
-        {
+        let lasting = troubles.get(activity).filter(|(.., at)| now - *at <= TROUBLE_LASTS);
+        let since = lasting.map(|(_, since, _)| *since);
+        troubles.insert(activity.to_owned(), (why.clone(), since.unwrap_or(now), now));
+        if since.is_none() {
             tracing::warn!(
                 mirror = self.mirror.name,
                 why,
@@ -130,10 +137,34 @@ impl Worker {
 
     pub fn troubles(&self) -> Vec<String> {
         let (troubles, now) = (self.troubles.lock(), clock::instant());
-        let recent = troubles.iter().filter(|(_, (_, at))| now - *at <= TROUBLE_LASTS);
+        let recent = troubles.iter().filter(|(_, (.., at))| now - *at <= TROUBLE_LASTS);
         recent
-            .map(|(activity, (why, _))| format!("broker {}, {activity}: {why}", self.home.id))
+            .map(|(activity, (why, ..))| format!("broker {}, {activity}: {why}", self.home.id))
             .collect()
+    }
+
+    /// Keeps this broker's [troubles](hawser_model::metadata::Findings::troubles) in the metadata.
+    pub fn record_troubles(&self) {
+        let (name, broker) = (&self.mirror.name, self.home.id);
+        while let Some(cluster) = self.cluster() {
+            let lacks = self.lag_by_partition.lock().values().any(|it| it.starts_later);
+            let lacks = lacks.then(|| anyhow::anyhow!("it has records again that it had deleted"));
+            self.note("following the source's log starts", lacks.map_or(Ok(()), Err));
+            let (mut lasting, now) = (self.troubles.lock().clone(), clock::instant());
+            lasting.retain(|_, (_, since, at)| {
+                *at - *since >= TROUBLE_COUNTS_AFTER && now - *at <= TROUBLE_LASTS
+            });
+            let recorded = cluster.mirror(name).and_then(|it| it.findings.troubles.get(&broker));
+            let is_recorded = recorded.into_iter().flatten().eq(lasting.keys());
+            let change =
+                MirrorChange::Trouble { broker, activities: lasting.into_keys().collect() };
+            if !is_recorded && cluster.feature_level().admits(&change) {
+                // The next round asks again.
+                _ = self.home.change(name, change);
+            }
+            drop(cluster);
+            std::thread::sleep(RECORD_EVERY);
+        }
     }
 
     /// See [`hawser_mirror::progress::Report::equal`].
@@ -149,6 +180,9 @@ impl Worker {
         let Some(cluster) = self.cluster() else { return Lags::default() };
         let (known, mut lags) = (self.lag_by_partition.lock().clone(), Lags::default());
         let trust = self.trust.lock();
+        lags.complaints = cluster
+            .mirror(&self.mirror.name)
+            .map_or(0, |it| hawser_model::mirroring::complaints(it, &cluster).len() as u64);
         lags.comparison_steps = trust.comparison_steps;
         lags.unwatched_seconds = trust.seen_at().map_or(0.0, |at| (now() - at).as_secs_f64());
         for (_, _, led) in topics::led(&cluster, &self.mirror.name, self.home.id) {
@@ -157,7 +191,11 @@ impl Worker {
                 lags.unmeasured += 1;
                 continue;
             };
-            lags.measured += 1;
+            *if now() - lag.measured_at > LAG_LASTS {
+                &mut lags.unmeasured
+            } else {
+                &mut lags.measured
+            } += 1;
             lags.records = lags.records.saturating_add(lag.records);
             lags.seconds = lags.seconds.max((now() - lag.caught_up_at).as_secs_f64());
         }

@@ -19,7 +19,7 @@ use crate::kafka::ErrorCode;
 pub use configs::{ActiveController, SettingsChange};
 pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
 pub use metadata_wait::{MetadataWait, Recovery};
-pub use mirror::{CutOver, MirrorChange, SourceTopic};
+pub use mirror::{CutOver, Judged, MirrorChange, SourceTopic};
 pub use operation::{Operation, Place, Plan, PlannedMove, Resume};
 pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
 pub use status::{
@@ -103,9 +103,9 @@ impl Request {
     /// Whether it may take a right away, now or in an earlier try. It is then answered only once every
     /// change of users and ACLs is in force, which can take longer than a lease.
     pub fn may_revoke(&self) -> bool {
-        use MirrorChange::{Create, Follow, Halt, Pause, Resume};
+        use MirrorChange::{Delete, Discard, Permit, Promote};
         match self {
-            Self::Mirror(_, it) => !matches!(it, Create(_) | Follow(_) | Halt(_) | Pause | Resume),
+            Self::Mirror(_, it) => matches!(it, Delete | Discard { .. } | Permit(_) | Promote(_)),
             other => matches!(other, Self::ChangeAccess(_)),
         }
     }

@@ -1,6 +1,7 @@
 //! Live applications move to Hawser through a mirror, from Apache Kafka and from another Hawser, while brokers
 //! die on both sides.
 
+mod compaction;
 mod flink;
 mod way_back;
 

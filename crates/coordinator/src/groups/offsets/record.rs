@@ -3,7 +3,7 @@
 //! It is written in version 3, as Kafka 4.0 does. Later releases write version 4, which has a field
 //! for the topic's id, but which older releases of Burrow and kminion cannot read.
 
-use hawser_model::{LeaderEpoch, Timestamp, TopicId};
+use hawser_model::{LeaderEpoch, Offset, Timestamp, TopicId};
 
 use super::{Committed, Stored};
 use crate::record::{Record, Schema, Unreadable};
@@ -17,10 +17,13 @@ const EXPIRING: Schema = Schema { version: 1, ..USUAL };
 struct OffsetExtras {
     topic: TopicId,
     is_copied: bool,
+    left_at: Option<Offset>,
 }
 
 hawser_format::schema! {
-    struct OffsetExtras { 0 topic: TopicId, 10 is_copied: bool [optional] }
+    struct OffsetExtras {
+        0 topic: TopicId, 10 is_copied: bool [optional], 11 left_at: Option<Offset> [since 5],
+    }
 }
 
 impl Stored {
@@ -38,7 +41,11 @@ impl Stored {
                 to.i64((at + retention).get());
             }
         });
-        record.with_extras(&OffsetExtras { topic: self.topic, is_copied: self.is_copied })
+        record.with_extras(&OffsetExtras {
+            topic: self.topic,
+            is_copied: self.is_copied,
+            left_at: self.left_at,
+        })
     }
 
     pub fn read(record: &Record) -> Result<Self, Unreadable> {
@@ -51,7 +58,7 @@ impl Stored {
             let retention = if expires { Some(Timestamp::new(from.i64()?) - at) } else { None };
             Some(Committed { offset, leader_epoch, metadata, at: record.stamp_of(at), retention })
         })?;
-        let OffsetExtras { topic, is_copied } = record.read_extras()?;
-        Ok(Self { topic, committed, is_copied })
+        let OffsetExtras { topic, is_copied, left_at } = record.read_extras()?;
+        Ok(Self { topic, committed, is_copied, left_at })
     }
 }

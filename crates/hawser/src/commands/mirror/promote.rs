@@ -4,8 +4,10 @@
 //!
 //! Unless it is forced, a promotion is asked for only once the source has stood still for a while, with no
 //! transaction open, and the copy has been seen to equal it. The promotion itself is one decision of the
-//! controller's, so this command may be killed and run again at any moment.
+//! controller's, which refuses it if the mirror has changed since, and keeps what it says is missing. So this command
+//! may be killed and run again at any moment.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -16,7 +18,7 @@ use hawser_model::Offset;
 use hawser_model::metadata::{Acl, MirrorState};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
-use hawser_protocol::peer::admin::{CutOver, MirrorChange};
+use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange};
 use serde::Serialize;
 
 use super::bans::{self, Choice};
@@ -31,7 +33,12 @@ pub const QUIET: Duration = Duration::from_millis(1500);
 const SETTLING: Duration = Duration::from_secs(3);
 /// A failover waits no longer for a source that hangs.
 const FORCED_PATIENCE: Duration = Duration::from_secs(3);
+/// For how long a look at the source after the promotion is tried again.
+const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(15);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
+
+/// An offset for each partition, by topic.
+type Forks = BTreeMap<String, Vec<Offset>>;
 
 #[derive(Default, Serialize)]
 struct Promotion {
@@ -41,6 +48,10 @@ struct Promotion {
     aborted: Vec<Aborted>,
     lifted_bans: Vec<Acl>,
     kept_bans: Vec<Acl>,
+    /// ACLs that hold here, and not at the source.
+    surplus_acls: Vec<Acl>,
+    /// They go on from the offsets that they have here, and not from the source's.
+    groups_moved: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -58,7 +69,9 @@ pub fn when_caught_up(
 ) -> Result<ExitCode> {
     let (began, reports) = (Instant::now(), status::reports(target, name)?);
     if state_of(&reports) == Some(MirrorState::Promoted) {
-        return Ok(print(target, name, &Promotion::default()));
+        let missing =
+            concluded(&reports).unwrap_or_else(|| look_back(target, name, &reports[0].forks, None));
+        return print_unforced(target, name, &Promotion { missing, ..Promotion::default() });
     }
     ensure_running(name, &reports)?;
     let mut quiet = None;
@@ -87,17 +100,58 @@ pub fn when_caught_up(
         std::thread::sleep(rest.unwrap_or(ASK_AGAIN_AFTER));
     };
     let lifted = choice.lifted(&look.reports[0], false)?;
-    let mut promotion = promote(target, name, &look.reports, &look.source, &[], lifted)?;
-    // Nothing here can fence the source, so this is the last chance to notice a client that is still there.
-    if let Ok(after) = status::survey_source(target, name) {
-        let written = progress::written(&look.source, &after).into_iter();
-        promotion.missing.extend(
-            written.map(|it| format!("{it} was written at the source during the promotion")),
-        );
-    }
-    print(target, name, &promotion);
-    ensure!(promotion.missing.is_empty(), "the source has writes that were not copied");
+    let forks = progress::forks(&look.copy, &look.reports[0], |_| None);
+    let cut_over = CutOver { forks: forks.clone(), lifted, ..CutOver::default() };
+    let promoted = promote(target, name, &look.reports, &look.copy, cut_over)?;
+    let (missing, groups_moved) =
+        (look_back(target, name, &forks, Some(&look.source)), look.progress.groups_moved);
+    print_unforced(target, name, &Promotion { missing, groups_moved, ..promoted })
+}
+
+fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<ExitCode> {
+    print(target, name, promotion);
+    ensure!(promotion.missing.is_empty(), "the source may have writes that were not copied");
     Ok(ExitCode::SUCCESS)
+}
+
+/// What an earlier run has found to be missing, if it came so far.
+fn concluded(reports: &[Report]) -> Option<Vec<String>> {
+    reports[0].about.as_ref()?.findings.missing.clone()
+}
+
+/// Nothing here can fence the source, so this is the last chance to notice a client that is still there.
+fn look_back(target: &Target, name: &str, forks: &Forks, before: Option<&Survey>) -> Vec<String> {
+    let look = || {
+        let after = status::survey_source_in_full(target, name)?;
+        after.unknowns().next().map_or(Ok(()), |why| Err(anyhow::Error::msg(why)))?;
+        ensure!(
+            after.topics.values().all(|it| !it.ends.contains(&None)),
+            "one of its leaders does not answer"
+        );
+        let written =
+            before.map(|it| progress::written(it, &after)).unwrap_or_default().into_iter();
+        let written = written.chain(after.pending.iter().map(|it| format!("group {it}")));
+        let written =
+            written.map(|it| format!("{it} was written at the source during the promotion"));
+        Ok(Vec::from_iter(written.chain(beyond(forks, &after))))
+    };
+    let began = Instant::now();
+    loop {
+        match look() {
+            Ok(missing) => {
+                // If this is not recorded, another run looks again.
+                _ = change(target, name, MirrorChange::Conclude(missing.clone()));
+                return missing;
+            }
+            Err(why) if began.elapsed() > LAST_LOOK_PATIENCE => {
+                let unknown = format!(
+                    "whatever the source took during the promotion; run this again to find out ({why:#})"
+                );
+                return [unknown].into_iter().chain(from_on(forks)).collect();
+            }
+            Err(_) => std::thread::sleep(ASK_AGAIN_AFTER),
+        }
+    }
 }
 
 enum Hindrance {
@@ -116,15 +170,17 @@ fn look_again(
         None => (status::survey_source(target, name).map_err(Hindrance::Failure)?, Instant::now()),
     };
     let quiet_for = since.elapsed();
-    let look = Look::since(target, name, &before).map_err(Hindrance::Failure)?;
+    let survey =
+        if quiet_for < QUIET { status::survey_source } else { status::survey_source_in_full };
+    let look = Look::since(target, name, &before, survey).map_err(Hindrance::Failure)?;
     let written = progress::written(&before, &look.source);
     if !written.is_empty() {
         return Err(Hindrance::Written(written));
     }
     // A survey with holes in it proves nothing about the partitions that it lacks.
-    *quiet = (before == look.source).then_some((before, since));
-    let is_ready = look.progress.caught_up && look.progress.open_transactions.is_empty();
-    let is_ready = is_ready && look.progress.is_vouched_for(&look.reports, quiet_for);
+    *quiet = look.source.repeats(&before).then_some((before, since));
+    let is_ready =
+        look.progress.is_settled() && look.progress.is_vouched_for(&look.reports, quiet_for);
     Ok((look, is_ready && quiet_for >= QUIET && quiet.is_some()))
 }
 
@@ -132,7 +188,11 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
     let running = status::reports(target, name)?;
     let lifted = choice.lifted(&running[0], true)?;
     match state_of(&running) {
-        Some(MirrorState::Promoted) => return Ok(print(target, name, &Promotion::default())),
+        Some(MirrorState::Promoted) => {
+            let missing =
+                concluded(&running).unwrap_or_else(|| from_on(&running[0].forks).collect());
+            return Ok(print(target, name, &Promotion { missing, ..Promotion::default() }));
+        }
         // So that what is listed below is what the promotion finds.
         Some(_) => change(target, name, MirrorChange::Pause)?,
         None => {}
@@ -141,73 +201,114 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
     let source = status::survey_source_within(target, name, FORCED_PATIENCE);
     let copy =
         status::survey_copy(target, &reports, source.as_ref().unwrap_or(&Survey::default()))?;
+    let copies = copy.topics.iter().filter(|(name, _)| reports[0].topics.contains_key(*name));
+    let ends = Forks::from_iter(copies.map(|(name, it)| {
+        (
+            name.clone(),
+            it.ends.iter().map(|it| it.map_or(Offset::ZERO, |it| it.high_watermark)).collect(),
+        )
+    }));
     let mut missing = match &source {
-        Ok(source) => lacking(&Surveys { before: source, copy: &copy, after: source }, &reports),
-        Err(why) => beyond_ends(&copy, &reports, why),
+        Ok(source) => {
+            lacking(&Surveys { before: source, copy: &copy, after: source }, &reports, &ends)
+        }
+        Err(why) => last_known(&running, &reports, why),
     };
-    missing.extend(progress::uncompared(&running));
+    missing.extend(from_on(&ends).chain(progress::uncompared(&running)));
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
-    let promoted = promote(target, name, &reports, &copy, &aborted, lifted)?;
-    let promotion = Promotion { missing, aborted, ..promoted };
-    Ok(print(target, name, &promotion))
+    let forks = progress::forks(&copy, &reports[0], |partition| {
+        let open = aborted.iter().filter(|it| it.partition == partition);
+        Offset::from_wire(open.map(|it| it.first_offset).min()?)
+    });
+    let named = aborted.iter().map(|Aborted { partition, producer_id, first_offset }| {
+        format!("{partition}: the transaction of producer {producer_id} from offset {first_offset} on, which was open and is aborted")
+    });
+    let cut_over = CutOver {
+        forks,
+        lifted,
+        missing: Some(named.chain(missing.clone()).collect()),
+        judged: None,
+    };
+    let promoted = promote(target, name, &reports, &copy, cut_over)?;
+    Ok(print(target, name, &Promotion { missing, aborted, ..promoted }))
 }
 
 fn promote(
     target: &Target,
     name: &str,
     reports: &[Report],
-    copied: &Survey,
-    aborted: &[Aborted],
-    lifted: Vec<Acl>,
+    copy: &Survey,
+    cut_over: CutOver,
 ) -> Result<Promotion> {
-    let first_open = |partition: &str| {
-        let open = aborted.iter().filter(|it| it.partition == partition);
-        Offset::from_wire(open.map(|it| it.first_offset).min()?)
-    };
-    let forks = progress::forks(copied, &reports[0], first_open);
     let (lifted_bans, kept_bans) =
-        bans::to_be_named(&reports[0]).into_iter().partition(|it| lifted.contains(it));
-    change(target, name, MirrorChange::Promote(CutOver { forks, lifted }))?;
+        bans::to_be_named(&reports[0]).into_iter().partition(|it| cut_over.lifted.contains(it));
+    let halts = reports[0]
+        .topics
+        .iter()
+        .filter_map(|(name, it)| Some((copy.topics.get(name)?.id, it.halts.len() as u32)));
+    let judged = Judged {
+        is_running: state_of(reports) == Some(MirrorState::Running),
+        halts: halts.collect(),
+    };
+    change(target, name, MirrorChange::Promote(CutOver { judged: Some(judged), ..cut_over }))?;
     // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
     _ = status::reports(target, name);
     let topics = reports[0].topics.keys().cloned().collect();
-    Ok(Promotion { topics, lifted_bans, kept_bans, ..Promotion::default() })
+    let surplus_acls = reports[0].about.iter().flat_map(|it| it.surplus.clone()).collect();
+    Ok(Promotion { topics, lifted_bans, kept_bans, surplus_acls, ..Promotion::default() })
 }
 
-fn lacking(surveys: &Surveys, reports: &[Report]) -> Vec<String> {
-    let Progress { topics, groups_behind, faults, problems, .. } = Progress::of(surveys, reports);
-    let behind = topics.iter().filter(|it| it.lag_records > 0);
-    let behind = behind.map(|it| {
-        format!("{}: the last {} of the source", it.name, show::count(it.lag_records, "offset"))
-    });
-    let groups = (!groups_behind.is_empty())
-        .then(|| format!("the latest offsets of {}", some_of(&groups_behind)));
-    behind.chain(groups).chain(faults).chain(problems).collect()
-}
-
-fn beyond_ends(copy: &Survey, reports: &[Report], why: &anyhow::Error) -> Vec<String> {
-    let seconds = reports.iter().map(|it| it.lag.seconds).fold(0.0, f64::max);
-    let known = reports.iter().all(|it| it.lag.unmeasured == 0 && it.about.is_some());
-    let when = if known {
-        format!(", which last had everything {seconds:.0} s ago")
-    } else {
-        String::new()
-    };
-    let ends = copy.topics.iter().map(|(name, topic)| {
-        let ends = topic
-            .ends
-            .iter()
-            .map(|it| it.map_or("?".to_owned(), |it| it.high_watermark.to_string()));
+fn from_on(forks: &Forks) -> impl Iterator<Item = String> {
+    forks.iter().map(|(name, offsets)| {
         format!(
             "{name}: whatever the source has from these offsets on, by partition: {}",
-            show::list(ends)
+            show::list(offsets)
         )
+    })
+}
+
+/// The ranges that the source has beyond the forks. A topic without forks is missing as a whole.
+fn beyond(forks: &Forks, source: &Survey) -> Vec<String> {
+    let lines = source.topics.iter().filter_map(|(name, topic)| {
+        let ranges = Vec::from_iter(topic.ends.iter().enumerate().filter_map(|(index, end)| {
+            let from = forks.get(name).and_then(|it| it.get(index).copied()).unwrap_or_default();
+            let until = end.map(|it| it.high_watermark).filter(|it| *it > from)?;
+            Some(format!("{from} to {until} of partition {index}"))
+        }));
+        (!ranges.is_empty()).then(|| format!("{name}: the source's offsets {}", ranges.join(", ")))
     });
+    lines.collect()
+}
+
+fn lacking(surveys: &Surveys, reports: &[Report], ends: &Forks) -> Vec<String> {
+    let Progress { groups_behind, groups_split, faults, problems, .. } =
+        Progress::of(surveys, reports);
+    let groups = [groups_behind, groups_split].concat();
+    let groups =
+        (!groups.is_empty()).then(|| format!("the latest offsets of {}", groups.join(", ")));
+    let mut ends = ends.clone();
+    ends.retain(|name, _| {
+        surveys.after.topics.get(name).is_some_and(|it| it.id == reports[0].topics[name].source_id)
+    });
+    faults.into_iter().chain(beyond(&ends, surveys.after)).chain(groups).chain(problems).collect()
+}
+
+/// What this cluster knows without the source.
+fn last_known(running: &[Report], reports: &[Report], why: &anyhow::Error) -> Vec<String> {
+    let seconds = running.iter().map(|it| it.lag.seconds).fold(0.0, f64::max);
+    let is_known = running.iter().all(|it| it.lag.unmeasured == 0 && it.about.is_some());
+    let when = format!(
+        ", which last had everything {}{seconds:.0} s ago",
+        if is_known { "" } else { "at least " }
+    );
+    let faults = reports[0].about.iter().flat_map(|it| &it.findings.faults);
+    let faults = faults.map(|(name, why)| format!("{name}, perhaps as a whole: {why}"));
     let halts = reports[0].topics.iter().flat_map(|(name, origin)| {
         origin.halts.iter().map(move |(index, halt)| format!("{name}-{index}: {halt}"))
     });
-    let unknown = format!("whatever was written or committed after the copy{when} ({why:#})");
-    [unknown].into_iter().chain(ends).chain(halts).collect()
+    let unknown =
+        format!("whatever was created, written or committed after the copy{when} ({why:#})");
+    [unknown].into_iter().chain(faults).chain(halts).collect()
 }
 
 fn open_transactions(
@@ -261,11 +362,19 @@ fn add_open_transactions(
 }
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
-    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
         for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
             lines.extend((!bans.is_empty()).then(|| format!("\nThese changes of the source's ACLs {fate}:\n{}", bans::list(bans))));
+        }
+        if !surplus_acls.is_empty() {
+            lines.push("\nThese ACLs hold here, and not at the source:".to_owned());
+            lines.extend(surplus_acls.iter().map(|it| format!("- {it}")));
+        }
+        if !groups_moved.is_empty() {
+            let groups = hawser_model::text::escape_line(&some_of(groups_moved)).to_string();
+            lines.push(format!("\nThese groups have members or commits here, and go on from where they are here: {groups}"));
         }
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());

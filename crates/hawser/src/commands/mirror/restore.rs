@@ -108,6 +108,7 @@ fn begin(
         selection: Default::default(),
         state: MirrorState::Running,
         permits: Default::default(),
+        findings: Default::default(),
     };
     let configs = lift_retention(stored.configs, set);
     let restore = Restore { mirror, source_id: stored.id, topic: name, configs };

@@ -3,23 +3,33 @@
 //! # Invariant
 //!
 //! It deletes only topics of which the other cluster has a promoted copy, and only by the id that this copy names.
-//! Unless the operator accepts the loss, none of them has an offset beyond its fork. It may be killed and run again.
+//! It first closes them to writes, and deletes none unless each log still ends where it was compared. It may be killed
+//! and run again.
 
 use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use hawser_mirror::history::{Digests, SharedHistory, Wanted};
 use hawser_mirror::progress;
+use hawser_mirror::survey::Survey;
 use hawser_model::Offset;
-use hawser_model::metadata::MirrorState;
-use hawser_node::api::{MirrorPlan, NewMirror};
-use hawser_protocol::peer::admin::{MirrorChange, Request};
+use hawser_model::metadata::{MirrorState, Permits, Quota};
+use hawser_model::mirroring;
+use hawser_model::text::escape_line;
+use hawser_node::api::{self, MirrorPlan, NewMirror};
+use hawser_protocol::peer::admin::MirrorChange;
 use serde::Serialize;
 
 use super::promote::QUIET;
-use super::{change, create, some_of, status};
-use crate::commands::topic;
-use crate::remote::{self, Target};
+use super::status::{self, ASK_AGAIN_AFTER};
+use super::{change, create, some_of};
+use crate::remote::Target;
 use crate::show;
+
+const COMPARED_AT_ONCE: usize = 256;
+/// For how long a leader at either site is asked again.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[group(id = "reversal")]
@@ -35,6 +45,9 @@ pub struct Arguments {
 struct Reversal {
     topics: Vec<String>,
     lost: Vec<Lost>,
+    /// The rights and quotas that the other cluster lacks: those that go, and those that other topics may need.
+    revoked: Vec<String>,
+    not_revoked: Vec<String>,
     is_done: bool,
 }
 
@@ -50,10 +63,10 @@ struct Lost {
 
 pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Result<()> {
     let new = mirror.new_mirror(target)?;
-    let MirrorPlan { promoted, .. } =
-        create::submit(target, &NewMirror { is_plan: true, ..new.clone() })?;
+    let plan = create::submit(target, &NewMirror { is_plan: true, ..new.clone() })?;
     let survey = || {
-        let is_replaced = |name: &str, id| promoted.get(name).is_some_and(|it| it.source_id == id);
+        let is_replaced =
+            |name: &str, id| plan.promoted.get(name).is_some_and(|it| it.source_id == id);
         target.remote()?.survey(|name, it| is_replaced(name, it.id), |_| false)
     };
     let before = survey()?;
@@ -62,6 +75,7 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
         "--from has no promoted copy of any topic of this cluster; run this at the site that was failed \
          over from, or see `hawser mirror list` if that has been done"
     );
+    let earlier = earlier_mirror(target, &new)?;
     sleep(QUIET);
     let own = survey()?;
     let written = progress::written(&before, &own);
@@ -71,28 +85,15 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
         some_of(&written)
     );
 
-    let mut lost = Vec::new();
-    for (name, topic) in &own.topics {
-        for (partition, end) in (0..).zip(&topic.ends) {
-            let from = promoted[name].forks.get(partition as usize).copied().unwrap_or_default();
-            let until = end.map(|it| it.high_watermark);
-            if until.is_none_or(|it| it > from) {
-                lost.push(Lost { topic: name.clone(), partition, from, until });
-            }
-        }
-    }
+    let lost = find_lost(target, &new, &plan, &own)?;
+    let [revoked, not_revoked] = divide(target, plan.surplus, &own)?;
     let is_done = !new.is_plan && (accept_loss || lost.is_empty());
     if is_done {
-        // The mirror comes first, so that nothing is deleted unless it can be copied again.
-        forget_if_spent(target, &new)?;
-        create::submit(target, &new)?;
-        for (name, surveyed) in &own.topics {
-            let listed = target.topic(name)?;
-            ensure!(surveyed.id == listed.topic_id.into(), "{name} has just been created anew");
-            topic::change(target, &Request::DeleteTopics(vec![remote::id_of(&listed)]))?;
-        }
+        replace(target, &new, earlier, &own, revoked.clone())?;
     }
-    let reversal = Reversal { topics: own.topics.into_keys().collect(), lost, is_done };
+    let [revoked, not_revoked] = [revoked, not_revoked].map(lines_of);
+    let reversal =
+        Reversal { topics: own.topics.into_keys().collect(), lost, revoked, not_revoked, is_done };
     target.print(&reversal, |it| describe(it, &new.name));
     ensure!(
         is_done || new.is_plan,
@@ -102,17 +103,148 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
 }
 
 /// An interrupted run may have left a mirror of that name, and so may an earlier failover to this site.
-fn forget_if_spent(target: &Target, new: &NewMirror) -> Result<()> {
+fn earlier_mirror(target: &Target, new: &NewMirror) -> Result<Option<MirrorState>> {
     let reports = status::reports(target, &new.name).unwrap_or_default();
-    match reports.first().and_then(|it| it.about.as_ref()) {
-        Some(it) if it.state == MirrorState::Promoted || it.from == new.source.bootstrap => {
-            change(target, &new.name, MirrorChange::Delete)
-        }
-        _ => Ok(()),
-    }
+    let Some(it) = reports.first().and_then(|it| it.about.as_ref()) else { return Ok(None) };
+    ensure!(
+        it.state == MirrorState::Promoted
+            || (&it.from, &it.selection) == (&new.source.bootstrap, &new.selection),
+        "there is a mirror '{}' already, with other options; choose another name",
+        new.name
+    );
+    Ok(Some(it.state))
 }
 
-fn describe(Reversal { topics, lost, is_done }: &Reversal, name: &str) -> String {
+/// Compares each partition up to its fork. Whatever cannot be compared counts as lost.
+fn find_lost(
+    target: &Target,
+    new: &NewMirror,
+    plan: &MirrorPlan,
+    own: &Survey,
+) -> Result<Vec<Lost>> {
+    let mut all = Vec::new();
+    for (name, topic) in &own.topics {
+        for (partition, end) in (0..).zip(&topic.ends) {
+            let fork =
+                plan.promoted[name].forks.get(partition as usize).copied().unwrap_or_default();
+            let (from, until) =
+                (own.start(name, partition).unwrap_or_default(), end.map(|it| it.high_watermark));
+            let history = SharedHistory::new(from..fork.min(until.unwrap_or_default()));
+            all.push((Lost { topic: name.clone(), partition, from, until }, history));
+        }
+    }
+    let (mut here, mut advanced_at) = (target.remote()?, Instant::now());
+    while all.iter().any(|(_, it)| it.wants().is_some()) && advanced_at.elapsed() < PATIENCE {
+        let mut open = Vec::from_iter(all.iter_mut().filter_map(|(it, history)| {
+            Some((
+                Wanted { topic: it.topic.clone(), index: it.partition, from: history.wants()? },
+                history,
+            ))
+        }));
+        for open in open.chunks_mut(COMPARED_AT_ONCE) {
+            let wanted = Vec::from_iter(open.iter().map(|(it, _)| it.clone()));
+            let theirs: Result<Vec<Option<Digests>>> = target
+                .any_http_port()
+                .and_then(|port| target.post(&port, api::MIRROR_DIGESTS, &(&new.source, &wanted)));
+            let found =
+                here.digests(&wanted).into_iter().flatten().zip(theirs.into_iter().flatten());
+            for ((wanted, history), (ours, theirs)) in open.iter_mut().zip(found) {
+                ours.zip(theirs).inspect(|(ours, theirs)| history.take(ours, theirs));
+                if history.wants() != Some(wanted.from) {
+                    advanced_at = Instant::now();
+                }
+            }
+        }
+        sleep(advanced_at.elapsed().min(ASK_AGAIN_AFTER));
+    }
+    let lost = all.into_iter().map(|(it, history)| Lost { from: history.end(), ..it });
+    Ok(lost.filter(|it| it.until.is_none_or(|until| until > it.from)).collect())
+}
+
+/// Into those that serve only the topics that are replaced, and the rest.
+fn divide(target: &Target, mut surplus: Permits, own: &Survey) -> Result<[Permits; 2]> {
+    let all = target.remote()?.catalog(None)?;
+    let names = all.iter().filter(|(_, it)| !it.is_internal).map(|(name, _)| name.as_str());
+    let (replaced, others): (Vec<_>, Vec<_>) = names.partition(|it| own.topics.contains_key(*it));
+    let acls =
+        surplus.acls.extract_if(.., |it| mirroring::serves_only(it, &replaced, &others)).collect();
+    let quotas = surplus.quotas.extract_if(.., |_| others.is_empty()).collect();
+    surplus.acls.retain(|acl| replaced.iter().any(|it| mirroring::may_serve(acl, it)));
+    Ok([Permits { acls, quotas, ..Permits::default() }, surplus])
+}
+
+fn lines_of(Permits { acls, quotas, .. }: Permits) -> Vec<String> {
+    let quota = |it: &Quota| {
+        let whose = it
+            .entity
+            .parts()
+            .map(|(kind, name)| format!("{kind} {}", escape_line(name.unwrap_or("*"))));
+        format!("the quota {} of {}", it.measure.key(), show::list(whose))
+    };
+    acls.iter().map(ToString::to_string).chain(quotas.iter().map(quota)).collect()
+}
+
+fn replace(
+    target: &Target,
+    new: &NewMirror,
+    earlier: Option<MirrorState>,
+    own: &Survey,
+    revoked: Permits,
+) -> Result<()> {
+    let (name, run) = (&new.name, rand::random());
+    change(
+        target,
+        name,
+        MirrorChange::Close { run, topics: own.topics.values().map(|it| it.id).collect() },
+    )?;
+    // The mirror comes before the deletion, so that nothing is deleted unless it can be copied again.
+    let prepared = check_ends(target, name, own).and_then(|()| match earlier {
+        Some(MirrorState::Running | MirrorState::Paused) => Ok(()),
+        Some(MirrorState::Promoted) => change(target, name, MirrorChange::Delete)
+            .and_then(|()| create::submit(target, new).map(drop)),
+        None => create::submit(target, new).map(drop),
+    });
+    if let Err(why) = prepared {
+        let reopened = change(target, name, MirrorChange::Reopen { run });
+        reopened.with_context(|| {
+            format!("{why:#}, and the topics are left read-only; run this again")
+        })?;
+        return Err(why.context("nothing was deleted"));
+    }
+    change(target, name, MirrorChange::Discard { run, revoked })
+}
+
+/// Has each leader confirm that its log is closed, and ends where it did.
+fn check_ends(target: &Target, name: &str, own: &Survey) -> Result<()> {
+    let (began, mut reports) = (Instant::now(), Vec::<progress::Report>::new());
+    for (topic, surveyed) in &own.topics {
+        // One whose end is not known has been listed as lost, however far it goes.
+        for (index, end) in
+            (0..).zip(&surveyed.ends).filter_map(|(index, it)| Some((index, (*it)?)))
+        {
+            loop {
+                match reports.iter().filter_map(|it| it.closed.get(topic)?.get(&index)).max() {
+                    Some(now) if *now == end.high_watermark => break,
+                    Some(_) => bail!(
+                        "{topic}-{index} has just been written; stop its clients, and run this again"
+                    ),
+                    None => ensure!(
+                        began.elapsed() < PATIENCE,
+                        "the leader of {topic}-{index} does not answer"
+                    ),
+                }
+                sleep(ASK_AGAIN_AFTER);
+                reports = status::reports(target, name).unwrap_or_default();
+            }
+        }
+    }
+    Ok(())
+}
+
+fn describe(
+    Reversal { topics, lost, revoked, not_revoked, is_done }: &Reversal,
+    name: &str,
+) -> String {
     let (verb, fate) = if *is_done { ("are", "are gone") } else { ("would be", "would be lost") };
     let mut lines = vec![format!(
         "These topics {verb} deleted here, with their configs and their groups' offsets, and copied from the other cluster: {}",
@@ -125,10 +257,19 @@ fn describe(Reversal { topics, lost, is_done }: &Reversal, name: &str) -> String
     lines.push(match lost.is_empty() {
         true => "It has got all that was written to them here.".to_owned(),
         false => format!(
-            "It never got, or has aborted, records at these offsets, which {fate}:\n{}",
+            "It never got, has aborted, or cannot be shown to have got, records at these offsets, which {fate}:\n{}",
             show::table(["TOPIC", "PARTITION", "FROM", "UNTIL"], lost.iter().map(row))
         ),
     });
+    for (fate, all) in [
+        (format!("{verb} removed here"), revoked),
+        ("stay, since other topics may need them".to_owned(), not_revoked),
+    ] {
+        lines.extend(
+            (!all.is_empty()).then(|| format!("The other cluster lacks these, which {fate}:")),
+        );
+        lines.extend(all.iter().map(|it| format!("- {it}")));
+    }
     lines.push(match is_done {
         true => format!("`hawser mirror status {name}` shows how far it has come."),
         false => "Nothing has changed.".to_owned(),

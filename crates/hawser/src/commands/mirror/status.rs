@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use hawser_mirror::progress::{Progress, Report, Surveys};
 use hawser_mirror::survey::Survey;
+use hawser_mirror::topics::Selector;
 use hawser_model::metadata::MirrorState;
 use hawser_node::api;
 use serde::Serialize;
@@ -40,6 +41,7 @@ pub struct Look {
     pub progress: Progress,
     /// The source, as it was last seen.
     pub source: Survey,
+    pub copy: Survey,
 }
 
 /// What each broker that answers knows of the mirror.
@@ -80,28 +82,43 @@ pub fn survey_source(target: &Target, name: &str) -> Result<Survey> {
 }
 
 pub fn survey_source_within(target: &Target, name: &str, timeout: Duration) -> Result<Survey> {
-    let path = api::MIRROR_SOURCE.replace("{name}", name);
+    ask_source(target, api::MIRROR_SOURCE, name, timeout)
+}
+
+pub fn survey_source_in_full(target: &Target, name: &str) -> Result<Survey> {
+    ask_source(target, api::MIRROR_SOURCE_IN_FULL, name, PATIENCE)
+}
+
+fn ask_source(target: &Target, path: &str, name: &str, timeout: Duration) -> Result<Survey> {
+    let path = path.replace("{name}", name);
     let (port, began) = (target.any_http_port()?, Instant::now());
     let answer = target.get(&port, &path, timeout);
     ensure!(answer.is_ok() || began.elapsed() < timeout, "the source was silent for {timeout:?}");
     answer.context("cannot ask the source")
 }
 
-/// Surveys this cluster, for the topics and groups that `source` has.
+/// Surveys this cluster, for the mirror's topics and groups, and the topics that `source` has.
 pub fn survey_copy(target: &Target, reports: &[Report], source: &Survey) -> Result<Survey> {
     let is_wanted =
         |name: &str| source.topics.contains_key(name) || reports[0].topics.contains_key(name);
-    target.remote()?.survey(|name, _| is_wanted(name), |name| source.groups.contains_key(name))
+    let selector = reports[0].about.as_ref().and_then(|it| Selector::new(&it.selection).ok());
+    let takes_group = |name: &str| selector.as_ref().is_some_and(|it| it.takes_group(name));
+    target.remote()?.survey(|name, _| is_wanted(name), takes_group)
 }
 
 impl Look {
     /// Whether the copy has all that the source had `before`.
-    pub fn since(target: &Target, name: &str, before: &Survey) -> Result<Self> {
+    pub fn since(
+        target: &Target,
+        name: &str,
+        before: &Survey,
+        survey: fn(&Target, &str) -> Result<Survey>,
+    ) -> Result<Self> {
         // The reports come second, so that they list every topic that the mirror had created by then.
         let copy = survey_copy(target, &reports(target, name)?, before)?;
-        let (reports, source) = (reports(target, name)?, survey_source(target, name)?);
+        let (reports, source) = (reports(target, name)?, survey(target, name)?);
         let progress = Progress::of(&Surveys { before, copy: &copy, after: &source }, &reports);
-        Ok(Self { reports, progress, source })
+        Ok(Self { reports, progress, source, copy })
     }
 
     pub fn describe(&self, name: &str) -> String {
@@ -119,7 +136,7 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
                 Some(known) => known,
                 None => (survey_source(target, name)?, Instant::now()),
             };
-            let look = Look::since(target, name, &survey)?;
+            let look = Look::since(target, name, &survey, survey_source)?;
             before = Some((survey, at));
             anyhow::Ok(look)
         };
@@ -196,7 +213,12 @@ fn status<'a>(mirror: &'a str, reports: &'a [Report], progress: &'a Progress) ->
         troubles
             .extend(origin.halts.iter().map(|(index, halt)| format!("{topic}-{index}: {halt}")));
     }
-    troubles.retain(|_| !progress.caught_up);
+    let findings = reports[0].about.iter().map(|it| &it.findings);
+    let faults = findings.clone().flat_map(|it| &it.faults);
+    troubles.extend(faults.map(|(topic, why)| format!("{topic}: {why}")));
+    troubles.retain(|it| !progress.caught_up && !progress.faults.contains(it));
+    let missing = findings.flat_map(|it| it.missing.iter().flatten());
+    troubles.extend(missing.map(|it| format!("may be missing: {it}")));
     let lag_seconds = reports.iter().map(|it| it.lag.seconds).fold(0.0, f64::max);
     Status {
         mirror,
@@ -237,6 +259,10 @@ fn describe(
         (
             "Groups that are left alone, since they have members or commits here",
             &progress.groups_moved,
+        ),
+        (
+            "Groups that have gone on at both sites, and hold up the promotion until they are deleted at the one that is wrong",
+            &progress.groups_split,
         ),
         ("Partitions with an open transaction", &progress.open_transactions),
     ];

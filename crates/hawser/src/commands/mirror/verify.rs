@@ -10,8 +10,9 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hawser_mirror::progress::Report;
+use hawser_mirror::progress::{Report, partition_fault};
 use hawser_mirror::survey::Survey;
+use hawser_mirror::topics::fault;
 use hawser_model::metadata::MirrorState;
 use hawser_node::api;
 
@@ -60,6 +61,7 @@ fn compare(
     for id in brokers.ids() {
         target.post::<()>(&brokers.http_port(id)?, api::MIRROR_COMPARISON, &names)?;
     }
+    let copy = target.remote()?.survey(|name, _| topics.contains_key(name), |_| false)?;
     let source = status::survey_source_within(target, mirror, LONGEST_STALL).ok();
     let (mut read, mut read_at) = (0, Instant::now());
     loop {
@@ -69,7 +71,7 @@ fn compare(
             "the mirror '{mirror}' is not running"
         );
         topics.retain(|topic, partitions| {
-            !findings.judge(topic, *partitions, &reports, source.as_ref())
+            !findings.judge(topic, *partitions, &reports, (&copy, source.as_ref()))
         });
         if topics.is_empty() {
             return Ok(());
@@ -90,20 +92,31 @@ impl Findings {
         topic: &str,
         partitions: usize,
         reports: &[Report],
-        source: Option<&Survey>,
+        (copy, source): (&Survey, Option<&Survey>),
     ) -> bool {
         let Some(origin) = reports[0].topics.get(topic) else {
             self.fail(topic, "its mirror does not show it to this user");
             return true;
         };
-        let halts = origin.halts.iter();
-        self.differences
-            .extend(halts.map(|(index, it)| (format!("{topic}-{index}"), it.to_string())));
+        let faults = Vec::from_iter((0..partitions as u32).filter_map(|index| {
+            let fault = partition_fault(
+                copy,
+                source.unwrap_or(&Survey::default()),
+                (topic, origin),
+                index,
+            )?;
+            Some((format!("{topic}-{index}"), fault))
+        }));
+        let is_sound = faults.is_empty();
+        self.differences.extend(faults);
         let equal: usize = reports.iter().filter_map(|it| it.equal.get(topic)).sum();
-        match source.and_then(|it| it.lacks(topic, origin.source_id)) {
+        match source.and_then(|it| fault(Some(origin), it.topics.get(topic).map(|it| it.id))) {
             Some(why) => self.fail(topic, why),
             None if equal + origin.halts.len() < partitions => return false,
-            None => self.equal += usize::from(origin.halts.is_empty()),
+            None if is_sound && source.is_none() => {
+                self.fail(topic, "the source did not say where its logs start")
+            }
+            None => self.equal += usize::from(is_sound),
         }
         true
     }

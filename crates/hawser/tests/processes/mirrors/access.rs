@@ -118,11 +118,11 @@ fn acls_and_quotas_follow_the_source_on_request_until_the_promotion() -> Result<
     copy.finish().and(source.finish()).and(open.finish())
 }
 
-fn administer(site: &Locked, words: &str) -> Result<String> {
+pub(super) fn administer(site: &Locked, words: &str) -> Result<String> {
     run(site.hawser("admin", words).env("HAWSER_FROM_PASSWORD", password("admin")))
 }
 
-fn follow_acls(source: &Locked, copy: &Locked, topic: &str) -> Result<()> {
+pub(super) fn follow_acls(source: &Locked, copy: &Locked, topic: &str) -> Result<()> {
     let from = source.cluster.bootstrap();
     administer(source, &format!("topic create {topic} --partitions 1"))?;
     administer(
@@ -135,7 +135,7 @@ fn follow_acls(source: &Locked, copy: &Locked, topic: &str) -> Result<()> {
 const WRITERS: [&str; 3] = ["truck", "van", "thief"];
 
 /// A mirror `scans` of that topic, to which the [`WRITERS`] may write.
-fn pair_with_writers() -> Result<(Locked, Locked)> {
+pub(super) fn pair_with_writers() -> Result<(Locked, Locked)> {
     let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
     for user in WRITERS {
         administer(&source, &format!("acl add {user} write --topic scans"))?;
@@ -144,7 +144,7 @@ fn pair_with_writers() -> Result<(Locked, Locked)> {
     follow_acls(&source, &copy, "scans").map(|()| (source, copy))
 }
 
-fn who_writes(site: &Locked) -> [bool; 3] {
+pub(super) fn who_writes(site: &Locked) -> [bool; 3] {
     WRITERS.map(|user| feed(&mut site.hawser(user, "produce scans"), "1\n").is_ok())
 }
 

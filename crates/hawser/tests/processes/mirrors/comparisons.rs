@@ -61,6 +61,7 @@ fn verify_compares_the_other_topics_of_a_source_that_has_deleted_or_stopped_serv
     })?;
     feed(&mut source.hawser("admin", "user set reader"), password("reader"))?;
     at_source("acl add reader read,describe-configs --topic *")?;
+    at_source("acl add reader describe --group *")?;
     let create =
         format!("mirror create old --from {} --from-user reader", source.cluster.bootstrap());
     run(command(&copy, &create).env("HAWSER_FROM_PASSWORD", password("reader")))?;

@@ -1,9 +1,9 @@
-//! Asks a cluster for its end offsets, its groups' offsets and its topics' configs.
+//! Asks a cluster for where its logs start and end, and for its topics' configs.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use hawser_mirror::survey::{Catalog, End, GroupOffsets, ListedTopic, Survey, SurveyedTopic};
+use hawser_mirror::survey::{Catalog, End, ListedTopic, Survey, SurveyedTopic};
 use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::messages::describe_acls_response::DescribeAclsResource;
@@ -14,22 +14,18 @@ use hawser_protocol::kafka::messages::describe_configs_response::{
 use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
-use hawser_protocol::kafka::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use hawser_protocol::kafka::messages::{
-    BrokerId, DescribeConfigsRequest, ListGroupsRequest, ListOffsetsRequest, OffsetFetchRequest,
-    TopicName,
+    BrokerId, DescribeConfigsRequest, ListOffsetsRequest, TopicName,
 };
 
 use super::Remote;
 use crate::client::{Resource, all_acls, check};
 
-const LIST_GROUPS_VERSION: i16 = 4;
-const OFFSET_FETCH_VERSION: i16 = 8;
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
-/// How many groups or topics one request asks about.
+/// How many topics one request asks about.
 const NAMES_AT_ONCE: usize = 200;
 
 /// By topic and partition, for those whose leader has answered.
@@ -50,65 +46,7 @@ impl Remote {
             !topics.is_empty()
         });
         let groups_failure = failure.map(|why| format!("{why:#}"));
-        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure, settings_problem: None })
-    }
-
-    /// The offsets of as many groups as could be asked, and the first reason why some could not.
-    pub fn group_offsets(
-        &mut self,
-        takes_group: impl Fn(&str) -> bool,
-    ) -> Result<(BTreeMap<String, GroupOffsets>, Option<anyhow::Error>)> {
-        let shards = self.catalog(Some(&[Topic::GROUPS]))?.remove(Topic::GROUPS);
-        let (mut groups, mut failure) = (BTreeMap::new(), None);
-        if shards.is_some_and(|it| it.leaders.contains(&None)) {
-            failure = Some(anyhow::anyhow!("a partition of {} has no leader", Topic::GROUPS));
-        }
-        for broker in Vec::from_iter(self.addresses().keys().copied()) {
-            let outcome = self.add_groups_of(broker, &takes_group, &mut groups);
-            failure = failure.or(outcome.with_context(|| format!("broker {broker}")).err());
-        }
-        Ok((groups, failure))
-    }
-
-    fn add_groups_of(
-        &mut self,
-        broker: NodeId,
-        takes_group: impl Fn(&str) -> bool,
-        groups: &mut BTreeMap<String, GroupOffsets>,
-    ) -> Result<()> {
-        let listed = self.call(broker, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
-        let mut outcome = check(listed.error_code);
-        // A share group has no offsets of this kind.
-        let listed = listed.groups.into_iter().filter(|it| it.protocol_type.as_str() != "share");
-        let names = Vec::from_iter(listed.map(|it| it.group_id).filter(|it| takes_group(it)));
-        for names in names.chunks(NAMES_AT_ONCE) {
-            let asked = OffsetFetchRequestGroup::default().with_topics(None);
-            let asked = names.iter().map(|name| asked.clone().with_group_id(name.clone()));
-            let request = OffsetFetchRequest::default().with_groups(asked.collect());
-            for group in self.call(broker, &request, OFFSET_FETCH_VERSION)?.groups {
-                let (name, mut offsets) = (group.group_id.to_string(), GroupOffsets::new());
-                let mut found = check(group.error_code);
-                for (topic, it) in group
-                    .topics
-                    .iter()
-                    .flat_map(|it| it.partitions.iter().map(move |row| (it, row)))
-                {
-                    found = found.and(check(it.error_code));
-                    let metadata = it.metadata.as_deref().unwrap_or_default().to_owned();
-                    let offset =
-                        Offset::from_wire(it.committed_offset).filter(|_| it.error_code == 0);
-                    if let Some((index, offset)) = it.partition_index.try_into().ok().zip(offset) {
-                        offsets
-                            .entry(topic.name.to_string())
-                            .or_default()
-                            .insert(index, (offset, metadata));
-                    }
-                }
-                outcome = outcome.and(found.with_context(|| format!("group {name}")));
-                groups.extend((!offsets.is_empty()).then_some((name, offsets)));
-            }
-        }
-        outcome
+        Ok(Survey { topics: self.ends(&catalog), groups, groups_failure, ..Survey::default() })
     }
 
     pub fn starts(&mut self, catalog: &Catalog) -> Offsets {
@@ -154,6 +92,7 @@ impl Remote {
     }
 
     fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
+        let starts = self.starts(catalog);
         let found: [_; 2] = self.offsets(catalog, LATEST);
         let surveyed = catalog.iter().map(|(name, topic)| {
             let end = |index| {
@@ -165,7 +104,9 @@ impl Remote {
                 })
             };
             let ends = (0..).take(topic.leaders.len()).map(end).collect();
-            (name.clone(), SurveyedTopic { id: topic.id, ends })
+            let start = |index| starts.get(name)?.get(&index).copied();
+            let starts = (0..).take(topic.leaders.len()).map(start).collect();
+            (name.clone(), SurveyedTopic { id: topic.id, ends, starts })
         });
         surveyed.collect()
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Acl, Halt, Mirror, Permits, SourceTopicId};
-use hawser_model::{LeaderEpoch, Offset, PartitionId};
+use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,37 @@ pub enum MirrorChange {
     Halt(Vec<(PartitionId, (LeaderEpoch, Halt))>),
     /// From a broker: the source has these ACLs and quotas now.
     Permit(Permits),
+    /// From a broker: see [`hawser_model::metadata::Findings::faults`].
+    Fault(BTreeMap<String, String>),
+    /// From that broker: see [`hawser_model::metadata::Findings::troubles`].
+    Trouble {
+        broker: NodeId,
+        activities: Vec<String>,
+    },
+    /// The look at the source after the promotion has found this to be missing.
+    Conclude(Vec<String>),
+    /// That run of a reversal makes the topics with these ids read-only.
+    Close {
+        run: u64,
+        topics: Vec<SourceTopicId>,
+    },
+    /// It gives up, and makes those that it has closed writable again.
+    Reopen {
+        run: u64,
+    },
+    /// It deletes them, together with those rights and quotas, so that the mirror copies them afresh.
+    Discard {
+        run: u64,
+        revoked: Permits,
+    },
+}
+
+/// What a promotion has judged. It is refused if any of this has changed since.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Judged {
+    pub is_running: bool,
+    /// How many partitions have halted, by the id that each copy has here. The forks count its partitions.
+    pub halts: Vec<(SourceTopicId, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +61,9 @@ pub struct CutOver {
     pub forks: BTreeMap<String, Vec<Offset>>,
     /// Those of [`Permits::bans`] that are to be undone here.
     pub lifted: Vec<Acl>,
+    pub judged: Option<Judged>,
+    /// See [`hawser_model::metadata::Findings::missing`].
+    pub missing: Option<Vec<String>>,
 }
 
 /// What a topic's copy is to be like.
@@ -49,8 +83,16 @@ hawser_format::schema! {
         3 Promote(cut_over: CutOver), 4 Delete,
         5 Follow(topics: Vec<SourceTopic>),
         6 Halt(halts: Vec<(PartitionId, (LeaderEpoch, Halt))>), 7 Permit(permits: Permits),
+        20 Fault(faults: BTreeMap<String, String>) [since 5], 21 Conclude(missing: Vec<String>) [since 5],
+        22 Close { 0 run: u64, 1 topics: Vec<SourceTopicId> } [since 5],
+        23 Reopen { 0 run: u64 } [since 5], 24 Discard { 0 run: u64, 1 revoked: Permits } [since 5],
+        25 Trouble { 0 broker: NodeId, 1 activities: Vec<String> } [since 5],
     }
-    struct CutOver { 0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl> }
+    struct CutOver {
+        0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl>,
+        2 judged: Option<Judged> [since 5, ignorable], 3 missing: Option<Vec<String>> [since 5, ignorable],
+    }
+    struct Judged { 0 is_running: bool, 1 halts: Vec<(SourceTopicId, u32)> }
     struct SourceTopic {
         0 name: String, 1 id: SourceTopicId, 2 partitions: u32, 3 configs: BTreeMap<String, String>,
         4 trimmed: BTreeSet<u32>,

@@ -17,6 +17,9 @@ pub struct Status {
     /// The controllers whose disks are too full for the metadata to grow.
     #[serde(default)]
     pub full_controllers: Vec<NodeId>,
+    /// Each mirror that has [complaints](hawser_model::mirroring::complaints).
+    #[serde(default)]
+    pub troubled_mirrors: Vec<(String, Vec<String>)>,
     /// The controllers whose files give other topic defaults than the cluster has.
     #[serde(default)]
     pub other_topic_defaults: Vec<NodeId>,
@@ -246,6 +249,7 @@ hawser_format::schema! {
         30 metadata_wait: Option<MetadataWait>,
         50 transactions: TransactionStatus,
         60 full_controllers: Vec<NodeId> [optional],
+        65 troubled_mirrors: Vec<(String, Vec<String>)> [since 5, ignorable],
         70 removals: Vec<Removal> [optional],
         75 uploads: Vec<(NodeId, UploadLag)> [optional],
     }

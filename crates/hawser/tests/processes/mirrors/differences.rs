@@ -1,0 +1,168 @@
+//! A copy must lack what its source has removed, and what cannot be seen holds up a promotion.
+
+use anyhow::{Result, ensure};
+use hawser_harness::{PATIENCE, retry_for, run, wait_until};
+use hawser_protocol::kafka::messages::txn_offset_commit_request::{
+    TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
+};
+use hawser_protocol::kafka::messages::{
+    GroupId, TopicName, TransactionalId, TxnOffsetCommitRequest,
+};
+
+use super::access::administer;
+use super::hazards::copy_nodes;
+use super::{catch_up, delete_before, mirror_of, pair, position, write};
+use crate::client::{Connection, open_a_transaction_in};
+use crate::security::{Locked, password};
+use crate::shell::{command, feed, say};
+use crate::{complaint_of, one_broker};
+
+#[test]
+fn a_group_that_the_source_has_deleted_begins_afresh_after_the_promotion() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "group reset billing --topic scans --to 7")?;
+    catch_up(&copy)?;
+
+    say(&source, "group delete billing")?;
+    say(&copy, "mirror promote old")?;
+
+    assert_eq!(position(&copy, "billing")?, "0");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_groups_first_offset_holds_up_the_promotion_while_it_is_pending() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "topic create __private --partitions 1")?;
+    say(&source, "group reset other --topic scans --to 1")?;
+    let mut broker = Connection::to(source.bootstrap())?;
+    let producer = open_a_transaction_in(&mut broker, ("biller", "__private"), "bill")?;
+    let rows = vec![TxnOffsetCommitRequestPartition::default().with_committed_offset(7)];
+    let topic = TxnOffsetCommitRequestTopic::default()
+        .with_name(TopicName("scans".into()))
+        .with_partitions(rows);
+    let commit = TxnOffsetCommitRequest::default()
+        .with_transactional_id(TransactionalId("biller".into()))
+        .with_group_id(GroupId("billing".into()))
+        .with_producer_id(producer.to_wire().into())
+        .with_topics(vec![topic]);
+    wait_until("the offset", || {
+        broker.call(&commit, 5).is_ok_and(|it| it.topics[0].partitions[0].error_code == 0)
+    })?;
+
+    retry_for(PATIENCE, || {
+        let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+        ensure!(complaint.contains("the offsets of group billing"), "{complaint}");
+        Ok(())
+    })?;
+    copy.finish().and(source.finish())
+}
+
+/// The group has left the source at offset 2.
+fn go_on_at_both_sites(here: u32, there: u32) -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "group reset billing --topic scans --to 2")?;
+    catch_up(&copy)?;
+    say(&copy, &format!("group reset billing --to {here}"))?;
+    say(&source, &format!("group reset billing --to {there}"))?;
+    catch_up(&copy)?;
+
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+    assert!(complaint.contains("gone on at both sites"), "{complaint}");
+
+    say(&copy, "group delete billing").and_then(|_| say(&copy, "mirror promote old"))?;
+    assert_eq!(position(&copy, "billing")?, there.to_string());
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_group_that_has_moved_here_and_back_holds_up_the_promotion() -> Result<()> {
+    go_on_at_both_sites(3, 9)
+}
+
+#[test]
+fn so_does_one_that_was_only_tried_out_here() -> Result<()> {
+    go_on_at_both_sites(9, 3)
+}
+
+#[test]
+fn groups_that_may_be_hidden_hold_up_the_promotion_unless_the_mirror_names_its_own() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);
+    feed(&mut source.hawser("admin", "user set reader"), password("reader"))?;
+    for words in [
+        "topic create scans --partitions 1",
+        "group reset billing --topic scans --to 0",
+        "group reset hidden --topic scans --to 0",
+        "acl add reader read,describe-configs --topic *",
+        "acl add reader describe --group billing",
+    ] {
+        administer(&source, words)?;
+    }
+    let create = |groups: &str| {
+        let from = source.cluster.bootstrap();
+        let words = format!("mirror create old --from {from} --from-user reader --groups {groups}");
+        run(command(&copy, &words).env("HAWSER_FROM_PASSWORD", password("reader")))
+    };
+
+    create(".*")?;
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+    assert!(complaint.contains("may hide groups"), "{complaint}");
+
+    say(&copy, "mirror delete old").and_then(|_| create("billing"))?;
+    say(&copy, "mirror promote old")?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn records_that_a_restore_brings_back_to_the_source_are_missed() -> Result<()> {
+    let (mut source, copy) = pair()?;
+    let backup = tempfile::tempdir()?;
+    source.down().and_then(|()| copy_nodes(&source, source.dir(), backup.path()))?;
+    source.up()?;
+    wait_until("the deletion", || delete_before(&source, 8).is_ok_and(|it| it.is_none()))?;
+    wait_until("its copy", || super::values(&copy).is_ok_and(|it| it == "8\n9\n"))?;
+
+    source.down().and_then(|()| copy_nodes(&source, backup.path(), source.dir()))?;
+    source.up().and_then(|()| write(&source, 10..11))?;
+
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old"));
+    assert!(complaint.contains("the copy lacks its offsets 0 to 8"), "{complaint}");
+    assert_eq!(command(&copy, "verify").output()?.status.code(), Some(2));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_default_that_both_clusters_change_reaches_the_copy() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1")?;
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old")?;
+    for site in [&source, &copy] {
+        say(site, "config set topic.retention.ms=77777777777")?;
+    }
+
+    say(&copy, "mirror resume old").and_then(|_| say(&copy, "mirror promote old"))?;
+
+    assert!(say(&copy, "topic settings scans --all")?.contains("77777777777"));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_cluster_that_tiers_by_default_copies_compacted_and_short_lived_topics() -> Result<()> {
+    let (source, store) = (one_broker().start()?, tempfile::tempdir()?);
+    let copy = one_broker()
+        .set("tiering.url", format!("file://{}", store.path().display()))
+        .set("topic.remote.storage.enable", "true")
+        .set("topic.local.retention.ms", "86400000")
+        .start()?;
+    for topic in ["table --set cleanup.policy=compact", "short --set retention.ms=3600000", "plain"]
+    {
+        say(&source, &format!("topic create {topic} --partitions 1"))?;
+    }
+
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    catch_up(&copy)?;
+    say(&source, "topic settings plain --set retention.ms=3600000")?;
+    say(&copy, "mirror promote old")?;
+    copy.finish().and(source.finish())
+}

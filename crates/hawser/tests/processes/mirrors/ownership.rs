@@ -1,0 +1,82 @@
+//! Which rights and quotas a mirror may take away.
+
+use anyhow::Result;
+
+use super::access::{administer, follow_acls, pair_with_writers, who_writes};
+use crate::one_broker;
+use crate::security::Locked;
+
+fn from(site: &Locked) -> String {
+    format!("--from {} --from-user admin --acls --quotas", site.cluster.bootstrap())
+}
+
+#[test]
+fn deleting_a_mirror_leaves_the_clusters_own_rights_and_quotas_as_they_were() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    for (site, topic, rate) in [(&source, "bills-us", 1000), (&copy, "bills-eu", 2000)] {
+        administer(site, &format!("topic create {topic} --partitions 1"))?;
+        administer(site, "acl add billing read --topic bills- --group billing- --prefixed")?;
+        administer(
+            site,
+            &format!(
+                "quota set --for-user billing producer_byte_rate={rate} consumer_byte_rate=5000"
+            ),
+        )?;
+    }
+    let permits = || anyhow::Ok([administer(&copy, "acl list")?, administer(&copy, "quota list")?]);
+    let before = permits()?;
+
+    administer(&copy, &format!("mirror create trial {}", from(&source)))?;
+    administer(&copy, "mirror status trial --wait 60s")?;
+    administer(&copy, "mirror delete trial")?;
+
+    assert_eq!(permits()?, before);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_later_mirror_leaves_a_promoted_topics_rights_and_the_denials_that_limit_them() -> Result<()> {
+    let (source, copy) = pair_with_writers()?;
+    let auditor =
+        ["auditor read --topic *", "clerk read --topic bills", "auditor read --topic bills --deny"];
+    auditor[..2]
+        .iter()
+        .try_for_each(|it| administer(&source, &format!("acl add {it}")).map(drop))?;
+    administer(&copy, "mirror promote scans")?;
+    administer(&copy, "acl remove thief write --topic scans")?;
+    administer(&source, &format!("acl add {}", auditor[2]))?;
+    follow_acls(&source, &copy, "bills")?;
+
+    for acl in auditor.into_iter().chain(["truck write --topic scans"]) {
+        administer(&source, &format!("acl remove {acl}"))?;
+    }
+    let said = administer(&copy, "mirror promote bills")?;
+
+    assert_eq!(who_writes(&copy), [true, true, false]);
+    let left = administer(&copy, "acl list")?;
+    assert!(
+        left.contains("Deny") && !left.contains("clerk") && said.contains("auditor"),
+        "{left}{said}"
+    );
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn what_was_revoked_during_a_failover_does_not_come_back_with_the_first_site() -> Result<()> {
+    let (first, second) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    let right = "contractor read --topic scans --group audit";
+    administer(&first, "topic create scans --partitions 1")?;
+    administer(&first, &format!("acl add {right}"))?;
+    administer(&first, "quota set --for-user contractor consumer_byte_rate=1000")?;
+    administer(&second, &format!("mirror create first {}", from(&first)))?;
+    administer(&second, "mirror promote first")?;
+    administer(&second, &format!("acl remove {right}"))?;
+    administer(&second, "quota unset --for-user contractor consumer_byte_rate")?;
+
+    let said = administer(&first, &format!("mirror reverse second {}", from(&second)))?;
+    administer(&first, "mirror promote second")?;
+
+    let left = administer(&first, "acl list")? + &administer(&first, "quota list")?;
+    assert!(said.contains("contractor") && !left.contains("contractor"), "{said}{left}");
+    first.finish().and(second.finish())
+}

@@ -1,0 +1,94 @@
+//! The way back deletes nothing that it has not listed, and leaves no group behind.
+
+use anyhow::Result;
+use hawser_harness::{Cluster, wait_until};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::client::produce_request;
+use serde_json::json;
+
+use super::hazards::copy_nodes;
+use super::{catch_up, pair, values, write};
+use crate::client::Connection;
+use crate::complaint_of;
+use crate::shell::{ask, command, say};
+
+fn reversal_from(second: &Cluster) -> String {
+    format!("mirror reverse old --from {}", second.bootstrap())
+}
+
+#[test]
+fn a_reversal_lists_what_a_restored_site_has_taken_below_the_fork() -> Result<()> {
+    let (mut first, second) = pair()?;
+    let backup = tempfile::tempdir()?;
+    first.down().and_then(|()| copy_nodes(&first, first.dir(), backup.path()))?;
+    first.up().and_then(|()| write(&first, 10..30))?;
+    say(&second, "mirror promote old")?;
+    first.down().and_then(|()| copy_nodes(&first, backup.path(), first.dir()))?;
+    first.up().and_then(|()| write(&first, 100..105))?;
+
+    let plan = ask(&first, &format!("{} --plan", reversal_from(&second)))?;
+
+    assert_eq!(
+        plan["lost"],
+        json!([{ "topic": "scans", "partition": 0, "from": 10, "until": 15 }])
+    );
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_write_during_a_reversal_is_refused_or_kept() -> Result<()> {
+    let (first, second) = pair()?;
+    for number in 0..20 {
+        say(&first, &format!("topic create bills-{number} --partitions 1"))?;
+    }
+    say(&second, "mirror promote old")?;
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(b"late")).finish();
+    let mut broker = Connection::to(first.bootstrap())?;
+
+    let mut reversal = command(&first, &reversal_from(&second)).spawn()?;
+    while reversal.try_wait()?.is_none() && !say(&first, "mirror list")?.contains("old") {}
+    let answer = broker.call(&produce_request("scans", [(0, &batch)]), 9)?;
+    let is_done = reversal.wait()?.success();
+
+    if answer.responses[0].partition_responses[0].error_code == 0 {
+        assert!(!is_done && values(&first)?.contains("late"));
+        write(&first, 0..1)?;
+    } else {
+        assert!(is_done);
+    }
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_reversal_does_not_replace_a_running_mirror_with_other_patterns() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&first, "topic create bills --partitions 1")?;
+    say(&second, "mirror promote old")?;
+    say(&first, &format!("{} --topics scans --groups routing", reversal_from(&second)))?;
+
+    let again = format!("{} --topics bills --groups billing", reversal_from(&second));
+
+    assert!(complaint_of(&mut command(&first, &again)).contains("choose another name"));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_dead_member_does_not_cost_its_group_the_offsets() -> Result<()> {
+    let (first, second) = pair()?;
+    let mut member = hawser_stock::kcat()?;
+    member.args(["-q", "-b", first.bootstrap(), "-Xsession.timeout.ms=300000"]);
+    let mut member = member.args(["-G", "billing", "scans"]).spawn()?;
+    let describe = || say(&first, "group describe billing");
+    let joined = wait_until("the member", || describe().is_ok_and(|it| it.contains("Stable")));
+    member.kill().and_then(|()| member.wait())?;
+    joined.and_then(|()| say(&second, "mirror promote old"))?;
+    write(&second, 10..9000)?;
+    say(&second, "group reset billing --topic scans --to 7777")?;
+
+    say(&first, &reversal_from(&second)).and_then(|_| catch_up(&first))?;
+    say(&first, "mirror promote old")?;
+
+    assert!(describe()?.contains(" 7777 "), "{}", describe()?);
+    first.finish().and(second.finish())
+}

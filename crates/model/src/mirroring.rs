@@ -1,0 +1,212 @@
+//! A mirror within its cluster: which rights and quotas it may change there, and how it fares.
+//!
+//! # Invariant
+//!
+//! Deleting a mirror removes only what it has added. Its source can also take away a right that this cluster had before,
+//! but only one that serves nothing except the mirror's copies. No denial goes while a right that it limits outlasts the
+//! source's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::metadata::{
+    AccessChange, Acl, Cluster, Mirror, MirrorState, Permission, Permits, Quota, Record,
+    ResourceKind, Selection,
+};
+
+/// Whether an application of that topic may need this. Any group or transactional id may be its own.
+pub fn may_serve(acl: &Acl, topic: &str) -> bool {
+    acl.pattern.kind != ResourceKind::Topic || acl.pattern.covers(topic)
+}
+
+/// Whether this is a right for the applications of some `copies`, and for those of none of the `others`.
+pub fn serves_only(acl: &Acl, copies: &[&str], others: &[&str]) -> bool {
+    let serves = |topics: &[&str]| topics.iter().any(|it| may_serve(acl, it));
+    is_right(acl) && acl.pattern.kind != ResourceKind::Cluster && serves(copies) && !serves(others)
+}
+
+/// The rights and quotas of the selected kinds that a cluster has, and that are not among these.
+pub fn surplus_of(permits: &Permits, cluster: &Cluster, selection: &Selection) -> Permits {
+    let acls = cluster
+        .access()
+        .acls()
+        .filter(|it| selection.acls && is_right(it) && !permits.acls.contains(it));
+    let known = BTreeSet::from_iter(permits.quotas.iter().map(lifted));
+    let quotas = quotas_of(cluster).filter(|it| selection.quotas && !known.contains(&lifted(it)));
+    Permits { acls: acls.collect(), quotas: quotas.collect(), ..Permits::default() }
+}
+
+/// Makes whatever the applications of these topics may need this cluster's own.
+pub fn let_go_of(permits: &mut Permits, topics: &[String]) {
+    let needed = permits.acls.iter().filter(|acl| topics.iter().any(|it| may_serve(acl, it)));
+    permits.own_acls.extend(needed.cloned());
+    permits.own_quotas.clone_from(&permits.quotas);
+}
+
+/// As they can be stored at the cluster's feature level.
+pub fn fit_for(permits: Permits, cluster: &Cluster) -> Permits {
+    let (own_acls, own_quotas) = Default::default();
+    if cluster.feature_level().admits(&permits) {
+        permits
+    } else {
+        Permits { own_acls, own_quotas, ..permits }
+    }
+}
+
+fn has_added(permits: &Permits, acl: &Acl) -> bool {
+    permits.acls.contains(acl) && !permits.own_acls.contains(acl)
+}
+
+/// What keeps a mirror from copying, for the status, the console and the metrics. It names no topic or group.
+pub fn complaints(mirror: &Mirror, cluster: &Cluster) -> Vec<String> {
+    if mirror.state == MirrorState::Promoted {
+        return Vec::new();
+    }
+    let copies =
+        cluster.topics().filter_map(|it| it.mirrored()).filter(|it| it.mirror == mirror.name);
+    let counts = [
+        (copies.map(|it| it.halts.len()).sum(), "partitions have halted"),
+        (mirror.findings.faults.len(), "topics are not being copied"),
+    ];
+    let counts = counts
+        .into_iter()
+        .filter(|it| it.0 > 0)
+        .map(|(count, what)| format!("{count} of its {what}"));
+    let troubles = mirror
+        .findings
+        .troubles
+        .iter()
+        .filter(|(id, _)| cluster.broker(**id).is_some_and(|it| it.is_up()));
+    let troubles = BTreeSet::from_iter(troubles.flat_map(|(_, it)| it));
+    counts.chain(troubles.into_iter().map(|it| format!("it has trouble {it}"))).collect()
+}
+
+/// A mirror's permits once the source has those that were `seen`, and what that changes in the cluster.
+pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits, Vec<Record>) {
+    let (mut copies, mut others) = (Vec::new(), Vec::new());
+    for topic in cluster.topics().filter(|it| !it.is_internal()) {
+        let is_copy = topic.mirrored().is_some_and(|it| it.mirror == mirror.name);
+        if is_copy { &mut copies } else { &mut others }.push(&*topic.name);
+    }
+    let mut records =
+        follow_acls(mirror, cluster, &mut seen, |it| serves_only(it, &copies, &others));
+    records.extend(follow_quotas(mirror, cluster, &mut seen, !others.is_empty()));
+    (fit_for(seen, cluster), records)
+}
+
+/// What a mirror's deletion changes. Nothing would follow the source's revocations any more, so the rights that it has added
+/// go, unless the applications of a promoted topic may need them.
+pub fn withdraw(mirror: &Mirror, cluster: &Cluster) -> Vec<Record> {
+    let promoted = Vec::from_iter(
+        cluster.topics().filter(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted)),
+    );
+    let revoked = mirror.permits.acls.iter().filter(|acl| {
+        is_right(acl)
+            && has_added(&mirror.permits, acl)
+            && !neighbours(mirror, cluster).any(|it| it.acls.contains(acl))
+            && !promoted.iter().any(|it| may_serve(acl, &it.name))
+    });
+    let revoked = revoked.map(|it| Record::Access(AccessChange::RemoveAcl(it.clone()).into()));
+    revoked.chain(follow_quotas(mirror, cluster, &mut Permits::default(), true)).collect()
+}
+
+/// The ACLs that hold here and not at the source, though the source had them, or they grant rights on a copy.
+pub fn surplus(mirror: &Mirror, cluster: &Cluster) -> Vec<Acl> {
+    let copies = Vec::from_iter(
+        cluster.topics().filter(|it| it.mirrored().is_some_and(|it| it.mirror == mirror.name)),
+    );
+    let opens_a_copy = |acl: &Acl| {
+        is_right(acl)
+            && acl.pattern.kind == ResourceKind::Topic
+            && copies.iter().any(|it| acl.pattern.covers(&it.name))
+    };
+    let surplus = cluster
+        .access()
+        .acls()
+        .filter(|it| mirror.selection.acls && !mirror.permits.acls.contains(it));
+    surplus.filter(|it| mirror.permits.own_acls.contains(it) || opens_a_copy(it)).collect()
+}
+
+/// Those of the other mirrors that still follow a source.
+fn neighbours<'a>(mirror: &Mirror, cluster: &'a Cluster) -> impl Iterator<Item = &'a Permits> {
+    cluster
+        .mirrors()
+        .filter(|it| it.name != mirror.name && it.state != MirrorState::Promoted)
+        .map(|it| &it.permits)
+}
+
+fn follow_acls(
+    mirror: &Mirror,
+    cluster: &Cluster,
+    seen: &mut Permits,
+    is_the_sources: impl Fn(&Acl) -> bool,
+) -> Vec<Record> {
+    let (old, is_here) = (&mirror.permits, |it: &&Acl| cluster.access().has(it));
+    let found = seen
+        .acls
+        .difference(&old.acls)
+        .filter(|acl| !neighbours(mirror, cluster).any(|it| has_added(it, acl)));
+    let mut own = BTreeSet::from_iter(found.chain(&old.own_acls).filter(is_here).cloned());
+    let dropped = old.acls.union(&own).filter(|it| is_here(it) && !seen.acls.contains(it)).cloned();
+    let (staying, mut revoked): (Vec<_>, Vec<_>) = dropped.partition(|acl| {
+        !is_the_sources(acl)
+            && (own.contains(acl) || neighbours(mirror, cluster).any(|it| it.acls.contains(acl)))
+    });
+    let is_needed = |acl: &mut Acl| {
+        !is_right(acl) && staying.iter().any(|it| is_right(it) && Permits::overlap(it, acl))
+    };
+    own.extend(revoked.extract_if(.., is_needed));
+    revoked.iter().for_each(|it| _ = own.remove(it));
+    seen.own_acls = own;
+    let added = seen.acls.iter().filter(|it| !is_here(it)).cloned().map(AccessChange::AddAcl);
+    revoked
+        .into_iter()
+        .map(AccessChange::RemoveAcl)
+        .chain(added)
+        .map(|it| Record::Access(it.into()))
+        .collect()
+}
+
+/// A quota that the source drops is lifted, unless it `restores` this cluster's own.
+fn follow_quotas(
+    mirror: &Mirror,
+    cluster: &Cluster,
+    seen: &mut Permits,
+    restores: bool,
+) -> Vec<Record> {
+    let by_subject =
+        |all: &BTreeSet<Quota>| BTreeMap::from_iter(all.iter().map(|it| (lifted(it), it.clone())));
+    let [old, new, mut own] =
+        [&mirror.permits.quotas, &seen.quotas, &mirror.permits.own_quotas].map(by_subject);
+    let shared =
+        BTreeMap::from_iter(neighbours(mirror, cluster).flat_map(|it| by_subject(&it.quotas)));
+    let found = quotas_of(cluster).filter(|it| !shared.contains_key(&lifted(it)));
+    let found = found
+        .chain(neighbours(mirror, cluster).flat_map(|it| it.own_quotas.clone()))
+        .map(|it| (lifted(&it), it));
+    own.extend(found.filter(|(it, _)| new.contains_key(it) && !old.contains_key(it)));
+    let dropped = old.into_keys().filter(|it| !new.contains_key(it) && !shared.contains_key(it));
+    let dropped = dropped.map(|it| own.get(&it).filter(|_| restores).cloned().unwrap_or(it));
+    let changed = dropped.chain(new.values().filter(|it| !cluster.quotas().has(it)).cloned());
+    let records = changed.map(|it| Record::Quota(it.into())).collect();
+    seen.own_quotas = own.into_values().filter(|it| new.contains_key(&lifted(it))).collect();
+    records
+}
+
+fn is_right(acl: &Acl) -> bool {
+    acl.rule.permission == Permission::Allow
+}
+
+/// Without its rate, a quota names what it limits.
+fn lifted(quota: &Quota) -> Quota {
+    Quota { per_second: None, ..quota.clone() }
+}
+
+fn quotas_of(cluster: &Cluster) -> impl Iterator<Item = Quota> {
+    cluster.quotas().iter().flat_map(|(entity, rates)| {
+        rates.iter().map(|(&measure, &rate)| Quota {
+            entity: entity.clone(),
+            measure,
+            per_second: Some(rate),
+        })
+    })
+}

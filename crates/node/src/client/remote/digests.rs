@@ -1,0 +1,39 @@
+//! Reads records for [`hawser_mirror::history`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use hawser_mirror::excerpts;
+use hawser_mirror::history::{Digests, Wanted};
+
+use super::Remote;
+
+/// Shared by the partitions of one call.
+const READ_BYTES: usize = 32 << 20;
+const MOST_RECORDS: usize = 200_000;
+
+impl Remote {
+    /// `None` for a partition that cannot be read now.
+    pub fn digests(&mut self, wanted: &[Wanted]) -> Result<Vec<Option<Digests>>> {
+        let names = BTreeSet::from_iter(wanted.iter().map(|it| &*it.topic));
+        let catalog = self.catalog(Some(&Vec::from_iter(names)))?;
+        let starts = self.starts(&catalog);
+        let rows = Vec::from_iter(wanted.iter().map(|it| {
+            let (topic, start) =
+                (catalog.get(&it.topic)?, starts.get(&it.topic)?.get(&it.index.cast_signed())?);
+            let (leader, epoch) = (*topic.leaders.get(it.index as usize)?)?;
+            Some((leader, ((topic.id, it.index), epoch, it.from.max(*start))))
+        }));
+        let shares = wanted.len().max(1);
+        let requests = BTreeMap::from_iter(self.addresses().keys().filter_map(|broker| {
+            let led =
+                rows.iter().flatten().filter(|(leader, _)| leader == broker).map(|(_, row)| *row);
+            Some((*broker, excerpts::request(led, (READ_BYTES / shares) as u32)?))
+        }));
+        let answers = self.call_each(&requests, Self::FETCH_VERSION).into_values();
+        let found = BTreeMap::from_iter(answers.flat_map(|it| excerpts::of(it, self.cluster())));
+        let digests =
+            |(_, (key, _, from))| Digests::of(from, found.get(&key)?, MOST_RECORDS / shares);
+        Ok(rows.into_iter().map(|it| it.and_then(digests)).collect())
+    }
+}

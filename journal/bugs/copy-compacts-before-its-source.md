@@ -1,0 +1,13 @@
+# A copy compacted away records that its source kept
+
+Fixed. A tester set a topic from compact to delete before Kafka had compacted it, and again while the broker that follows configs was cut off. The promoted topic had 10 of 1,000 records.
+
+**Cause.** The copy compacted by its own configs and at its own pace.
+
+**Fix.** The leader samples the source's log for holes, and its compaction goal stops at the highest that it has seen. See [the design](../mirror-difference.md).
+
+**Cost.** A read of 32 KiB for each compacted partition, every 0.5 to 16 s. A copy may keep one more record of each key than its source.
+
+**Left.** Below that hole, the copy purges a tombstone after `delete.retention.ms`, even if the source has not come to it.
+
+**Tests.** `a_copy_is_not_compacted_before_its_source_is`, `a_copy_is_compacted_after_its_source_and_goes_on_though_kafka_drops_keyless_records`.
