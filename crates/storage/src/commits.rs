@@ -48,10 +48,16 @@ const LONG_GROUP_COMMIT: Duration = Duration::from_millis(64);
 const MOST_GROUP_COMMIT_BYTES: u64 = 16 << 20;
 /// Writes wait rather than let a checkpoint be later than this, since recovery replays those files.
 const MOST_FILES_AWAITING_CHECKPOINT: usize = 3;
+/// Sealing a file holds writes up for six fsyncs. So for this many times as long as that took, they go
+/// ahead of sealing the next for its age. A slow device would otherwise do little else.
+const REST_PER_SEALING: u32 = 10;
+/// Bounds that rest, since sealing also seems slow if the disk hung meanwhile.
+const LONGEST_REST: Duration = Duration::from_secs(30);
 
 pub struct Commits {
     open: OpenFile,
     opened_at: Instant,
+    sealing_rests_until: Instant,
     next_file: JournalId,
     /// Freed journal files and outlines that can be reused, each with the time when it was freed.
     /// Each keeps its index meanwhile, or a read of the batches around it would rebuild that.
@@ -126,6 +132,7 @@ impl Commits {
         Self {
             open,
             opened_at: now,
+            sealing_rests_until: now,
             next_file,
             spares: VecDeque::new(),
             checkpointed,
@@ -301,7 +308,8 @@ impl Commits {
         }
         let least = Size::least(options);
         let is_old = (self.has_changes || self.open.is_oversized(options))
-            && now - self.opened_at >= options.journal_file_age;
+            && now - self.opened_at >= options.journal_file_age
+            && (self.waiting.is_empty() || now >= self.sealing_rests_until);
         let is_due = is_old || head > BLOCK && self.is_nearly_used_up(catalog);
         let is_first_try = self.space == Space::Enough;
         if self.may_seal(catalog) {
@@ -367,6 +375,7 @@ impl Commits {
                 catalog.continue_in(next);
                 self.next_file = next.next();
                 self.opened_at = began_at;
+                self.sealing_rests_until = began_at + (took * REST_PER_SEALING).min(LONGEST_REST);
                 self.has_changes = false;
             }
             Kind::Commit(group) => {

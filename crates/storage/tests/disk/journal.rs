@@ -237,3 +237,25 @@ fn a_close_counts_only_while_it_is_the_last_write() {
     rig.append(0..1);
     assert_eq!(rig.restart().closed_by, None);
 }
+
+#[test]
+fn on_a_slow_device_writes_get_most_turns_and_old_files_are_still_sealed() {
+    const OPERATION: Duration = Duration::from_millis(100);
+    let journal_file_age = Duration::from_millis(500);
+    let mut rig = Rig::with(Options { journal_file_age, ..Options::default() });
+    rig.memory.set_time_per_operation(OPERATION);
+    let (mut written, mut seals) = (0, 0);
+    for _ in 0..100 {
+        if rig.is_all_durable() {
+            let (batches, committed) = (batches(written..written + 1), Offset::new(written));
+            rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+            written += 1;
+        }
+        let before = rig.memory.operations();
+        assert!(rig.work(WorkQueue::Journal));
+        rig.now.instant = rig.now.instant + OPERATION * (rig.memory.operations() - before) as u32;
+        seals += u32::from(!rig.is_all_durable());
+        while rig.work(WorkQueue::Maintenance) {}
+    }
+    assert!((1..10).contains(&seals), "{seals} of 100 turns went to sealing");
+}
