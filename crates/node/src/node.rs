@@ -48,9 +48,7 @@ const HELPER_THREADS: usize = 32;
 /// Runs a node until it is told to stop, or cannot go on. Call it once, from the main thread.
 pub fn run(config: &Config) -> Result<()> {
     let open_files = process::prepare(&config.process);
-    if config.authenticates_clients() {
-        process::keep_files_private();
-    }
+    process::keep_files_private(config);
     let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());
     let Config { cluster, id, roles, .. } = config;
     tracing::info!(version, pid, cluster, %id, ?roles, open_files, "starting");

@@ -11,6 +11,8 @@ use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process,
 use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{self, SignalKind};
 
+use crate::config::Config;
+
 use crate::config::ProcessSettings;
 use crate::lifecycle::{Lifecycle, State};
 use crate::{log, open_files};
@@ -24,10 +26,12 @@ pub fn prepare(settings: &ProcessSettings) -> u64 {
     raise_open_file_limit()
 }
 
-/// Makes new files readable by their owner alone: data that ACLs guard must not be open to every
-/// user of the machine.
-pub fn keep_files_private() {
-    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+/// With logins, makes new files readable by their owner alone: data that ACLs guard must not be open to
+/// every user of the machine.
+pub fn keep_files_private(config: &Config) {
+    if config.authenticates_clients() {
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    }
 }
 
 /// A panic is a bug of ours, and the other threads must not carry on with what it left behind.

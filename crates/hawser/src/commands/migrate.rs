@@ -29,6 +29,7 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.settings.read()?;
+    hawser_node::keep_files_private(&config);
     let owner = &Owner { cluster: config.cluster.clone(), node: config.id };
 
     let mut folders = Vec::new();
