@@ -112,6 +112,12 @@ impl Consumer {
             member.renew(scope);
             member.watch_revocation(scope);
         }
+        // A member is ahead of its group only if a record of the group's epoch was lost.
+        let reached = self.members.values().map(|member| member.profile.epoch).max();
+        if let Some(reached) = reached.filter(|epoch| *epoch > self.revision.epoch) {
+            self.revision.epoch = reached;
+            self.advance(scope);
+        }
     }
 
     pub fn wake(&mut self, scope: &mut Scope) {

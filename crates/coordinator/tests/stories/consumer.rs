@@ -390,3 +390,21 @@ fn a_groups_own_configs_set_its_members_heartbeats_and_sessions() {
     stage.pass(101 * SECOND);
     assert_eq!(stage.call_in(member), Err(UnknownMemberId));
 }
+
+#[test]
+fn a_group_whose_own_record_was_lost_goes_on_above_its_members_epochs() {
+    let mut stage = stage_with(4);
+    let mut members = ["first", "second", "third"].map(Member::new);
+    stage.settle(&mut members);
+    let epoch = members[0].epoch;
+    for entry in &mut stage.log {
+        if let hawser_coordinator::Entry::Records(records) = entry {
+            records.retain(|record| !record.key.starts_with(&3_i16.to_be_bytes()));
+        }
+    }
+
+    stage.fail_over();
+
+    assert_eq!(stage.settle(&mut members).iter().sum::<usize>(), 4);
+    assert!(members.iter().all(|member| member.epoch > epoch));
+}
