@@ -274,7 +274,7 @@ fn reassign(
     check_brokers(mover.pending, brokers, |broker| present(broker).is_some())?;
     if !may_resize && brokers.len() != target.len() {
         let why = format!(
-            "this would change {} replicas to {}; allow that (--change-replicas) if it is meant",
+            "this would change {} replicas to {}; allow that (--change-replication-factor) if it is meant",
             target.len(),
             brokers.len()
         );

@@ -56,7 +56,7 @@ fn a_replica_is_moved_and_then_a_broker_is_drained_and_removed() -> Result<()> {
     for (words, complaint) in [
         ("move scans 0 --to 1,2,9", "there is no broker 9"),
         ("move scans 0 --to 1,2,2", "named twice"),
-        ("move scans 0 --to 1,2", "--change-replicas"),
+        ("move scans 0 --to 1,2", "--change-replication-factor"),
         ("move scans 0 --broker 1 --disk disk-7", "name one of broker 1's disks"),
         ("move scans 0 --cancel", "is not being moved"),
         ("remove-broker 4", "drain it, then stop it"),
