@@ -39,7 +39,7 @@ pub struct CommitWaits {
     waits: VecDeque<Wait>,
     /// A lower bound on the deadlines of all the waits.
     first_deadline: Option<Instant>,
-    /// Since when the replica has been unable to commit: under min ISR, cut off, or not the leader.
+    /// Since when the replica has been unable to commit: under min ISR, cut off, on a hung disk, or not the leader.
     cannot_commit_since: Option<Instant>,
     /// The last offset and the leader epoch of the latest batch whose wait timed out.
     overdue: Option<(Offset, Option<LeaderEpoch>)>,
@@ -107,6 +107,7 @@ impl CommitWaits {
     pub fn settle(
         &mut self,
         replica: &LocalReplica,
+        disk_hangs: bool,
         now: Instant,
         mut end: impl FnMut(Waiter, Result<(), InDoubt>, Duration),
     ) {
@@ -119,7 +120,7 @@ impl CommitWaits {
 
         let doubt = match &replica.role {
             Role::Leader(leader) if !leader.meets_min_isr() => Some(InDoubt::UnderMinIsr),
-            Role::Leader(leader) if !leader.is_cut_off() => None,
+            Role::Leader(leader) if !leader.is_cut_off() && !disk_hangs => None,
             _ => Some(InDoubt::Unknown),
         };
         self.cannot_commit_since = doubt.map(|_| self.cannot_commit_since.unwrap_or(now));
@@ -155,7 +156,7 @@ mod tests {
         waits.add(log, last, Instant::default(), SECOND, waiter(1));
         let ended = times.map(|time| {
             let end = |waiter, result, _| out.wake(waiter, Outcome::Committed(result));
-            waits.settle(&replica, Instant::default() + time, end);
+            waits.settle(&replica, false, Instant::default() + time, end);
             woken(&mut out)
         });
         (ended, waits.has_overdue_batch(&replica.log))

@@ -98,6 +98,11 @@ impl Disks {
         self.disks.iter().filter_map(|(&slot, disk)| Some((slot, disk.working()?)))
     }
 
+    /// The disks whose [writes hang](Disk::are_writes_hung).
+    pub fn hung(&self) -> impl Iterator<Item = DiskSlot> {
+        self.disks.iter().filter(|(_, disk)| disk.are_writes_hung()).map(|(&slot, _)| slot)
+    }
+
     /// The ticket that each working disk's next write will have, by ascending slot.
     pub fn next_tickets(&mut self) -> impl Iterator<Item = (DiskSlot, Ticket)> {
         let working = self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some());

@@ -110,7 +110,7 @@ impl ReplicaManager {
         self.set_aside.len()
     }
 
-    /// Whether a leader can take a batch of this size: its disk must have the space, and no
+    /// Whether a leader can take a batch of this size: its disk must not hang, must have the space, and no
     /// batch whose request has timed out may still be waiting to commit.
     pub fn takes_records(
         &self,
@@ -118,7 +118,7 @@ impl ReplicaManager {
         bytes: usize,
     ) -> Result<(), ErrorCode> {
         let disk = self.disks.get(hosted.slot);
-        if disk.is_full() || !disk.draw_credit(bytes) {
+        if disk.is_full() || disk.are_writes_hung() || !disk.draw_credit(bytes) {
             Err(ErrorCode::KafkaStorageError)
         } else if hosted.waits.has_overdue_batch(log) {
             // Clients take this error to mean "not written", and retry after a pause.

@@ -38,9 +38,11 @@ pub enum Health {
     Gone,
     /// The broker is fenced, or has restarted and not opened the disk yet.
     Away,
-    /// The disk is stalled, starved or full, or the broker is stopping. The replica leads only if
+    /// The disk is stalled or starved, or the broker is stopping. The replica leads only if
     /// no other can.
     Degraded,
+    /// The disk is full, but still serves reads.
+    Full,
     Healthy,
 }
 

@@ -394,6 +394,9 @@ pub enum Completion {
     /// Writes are waiting for maintenance, which has just made progress. This shows that the disk
     /// does not hang.
     CatchingUp,
+    /// Maintenance has ended a tick, and the next is due after this time. So a disk that hangs is noticed
+    /// even if nothing is asked of it.
+    Ticked(std::time::Duration),
     /// The journal has reserved space, or begun a file, for a group commit that is still to come.
     Prepared,
     /// The broker may have this many bytes of batches on their way to the disk. It has no credit

@@ -325,6 +325,7 @@ impl Maintenance {
     fn tick(&mut self, space: Space, has_index: bool, pacer: &Pacer, cx: &mut Context) {
         let tick = cx.catalog.options.tick;
         self.next_tick = cx.now.instant + tick;
+        cx.out.push(Completion::Ticked(tick));
         self.resting.clear();
         self.checkpointer.is_wanted |= has_index;
         self.free_space.review(cx);

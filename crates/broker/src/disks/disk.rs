@@ -29,6 +29,8 @@ const TIMEOUTS_PER_READ: u32 = 2;
 /// completing writes is given this many timeouts, after which the read must be hung and not merely
 /// slow.
 const TIMEOUTS_PER_READ_WHILE_WRITING: u32 = 10;
+/// No client waits for maintenance, and one job of it can take seconds.
+const TIMEOUTS_PER_MAINTENANCE: u32 = 25;
 /// A disk with fewer bytes of records than this to fsync is never swamped, however long it takes.
 const HARMLESS_UNSYNCED_BYTES: usize = 32 << 20;
 
@@ -45,6 +47,11 @@ pub struct Disk {
     health: Health,
     /// Saves of the metadata have their own thread. With one debt, either could hide that the other hangs.
     save_health: Health,
+    /// The time since the disk last ended a tick of its maintenance.
+    quiet_for: Duration,
+    /// The time between those ticks.
+    tick_period: Duration,
+    are_writes_hung: bool,
     /// When the disk last had to wait for a file descriptor or for memory, if that was recent.
     last_shortage: Option<Instant>,
     /// The committed position of each replica that was dropped from this disk, which is reported to
@@ -159,10 +166,9 @@ impl Disk {
         let state = match self.stage {
             Stage::Opening | Stage::Attaching(_) => return None,
             Stage::Failed { .. } => DiskState::Failed,
-            Stage::Working if self.is_full => DiskState::Full,
             Stage::Working if self.is_starved() => DiskState::Starved,
             Stage::Working if self.health.is_stalled() => DiskState::Stalled,
-            Stage::Working if self.credit.is_used_up() => DiskState::Full,
+            Stage::Working if self.is_full || self.credit.is_used_up() => DiskState::Full,
             Stage::Working => DiskState::Online,
         };
         let &Self { disk_session, position, total_bytes, free_bytes, .. } = self;
@@ -245,6 +251,12 @@ impl Disk {
         &mut self.reads
     }
 
+    /// Whether the disk is stalled and completes no step of a write at all. Requests that waited for it
+    /// would fill the admission window, which the broker's other disks share.
+    pub fn are_writes_hung(&self) -> bool {
+        self.are_writes_hung
+    }
+
     pub fn are_reads_hung(&self, view: &View) -> bool {
         let timeout = view.config.settings.stall_timeout;
         let long = TIMEOUTS_PER_READ_WHILE_WRITING * timeout;
@@ -281,6 +293,9 @@ impl Disk {
             }
             Completion::Searching => self.reads.note_progress(),
             Completion::Durable { position, .. } => self.position = position,
+            Completion::Ticked(period) => {
+                (self.tick_period, self.quiet_for) = (period, Duration::ZERO)
+            }
             Completion::Prepared | Completion::CatchingUp => {
                 let now = env.view.now();
                 self.health.prepared(self.writes.backlog(now), now);
@@ -317,19 +332,26 @@ impl Disk {
         Some(completion)
     }
 
-    /// Watches for a stall, `elapsed` later on the overload detector's clock. A full disk is not
-    /// watched, since it waits for free space.
+    /// Watches for a stall, `elapsed` later on the overload detector's clock. A full disk's writes are not
+    /// watched, since they may wait for free space.
     pub fn tick(&mut self, env: &mut Env, elapsed: Duration) {
         self.reads.tick(elapsed);
-        if self.working().is_none() || self.is_full {
+        if self.working().is_none() {
             return;
         }
         let (now, timeout) = (env.view.now(), env.view.config.settings.stall_timeout);
         self.last_shortage.take_if(|at| now - *at > SHORTAGE_AFTERMATH);
         let (backlog, reads_hang) = (self.writes.backlog(now), self.are_reads_hung(env.view));
-        let writes_hang = self.health.spend(elapsed, backlog, timeout);
-        let saves_hang = self.save_health.spend(elapsed, self.copy().backlog(now), timeout);
-        if self.health.update(writes_hang || saves_hang || reads_hang, now) {
+        let writes_hang = !self.is_full && self.health.spend(elapsed, backlog, timeout);
+        let saves_hang =
+            !self.is_full && self.save_health.spend(elapsed, self.copy().backlog(now), timeout);
+        self.quiet_for += elapsed;
+        let maintenance_hangs =
+            self.quiet_for.saturating_sub(self.tick_period) > TIMEOUTS_PER_MAINTENANCE * timeout;
+        self.are_writes_hung = writes_hang
+            && backlog > 2 * timeout
+            && !self.health.has_written_within(2 * timeout, now);
+        if self.health.update(writes_hang || saves_hang || reads_hang || maintenance_hangs, now) {
             let status = match self.health.is_stalled() {
                 true if self.is_starved() => "is waiting for file descriptors or memory",
                 true => "has stalled",
@@ -342,6 +364,7 @@ impl Disk {
                 ?backlog,
                 reads_hang,
                 saves_hang,
+                maintenance_hangs,
                 "a disk {status}"
             );
             env.controller.request_heartbeat();

@@ -108,6 +108,7 @@ impl ReplicaManager {
             | Completion::ReadHeaders { .. }
             | Completion::ReadPage { .. }
             | Completion::Searching
+            | Completion::Ticked(_)
             | Completion::CatchingUp
             | Completion::Prepared
             | Completion::Metadata(_)

@@ -40,6 +40,7 @@ struct Settling<'a> {
     overload_time: Instant,
     /// The ticket of each disk's next write, by ascending slot.
     tickets: Vec<(DiskSlot, Ticket)>,
+    hung_disks: Vec<DiskSlot>,
     are_followers_read: bool,
     has_ticked: bool,
 }
@@ -88,6 +89,7 @@ impl ReplicaManager {
             now,
             overload_time: self.overload_detector.time(),
             tickets: self.disks.next_tickets().collect(),
+            hung_disks: self.disks.hung().collect(),
             are_followers_read: self.replicas.are_followers_read(now.instant),
             has_ticked,
         };
@@ -137,7 +139,8 @@ impl Settling<'_> {
             needs_watching |= hosted.replica.log.is_save_due();
         }
         if !hosted.waits.is_empty() {
-            hosted.waits.settle(&hosted.replica, self.now.instant, |waiter, result, waited| {
+            let (disk_hangs, now) = (self.hung_disks.contains(&hosted.slot), self.now.instant);
+            hosted.waits.settle(&hosted.replica, disk_hangs, now, |waiter, result, waited| {
                 out.ended_waits.push((waiter, result, waited))
             });
         }

@@ -203,6 +203,7 @@ impl PendingImage {
             (_, None | Some(DiskState::Failed | DiskState::Replaced)) => Health::Gone,
             (BrokerState::Fenced, _) | (_, Some(DiskState::Absent)) => Health::Away,
             (BrokerState::Live, Some(DiskState::Online)) => Health::Healthy,
+            (BrokerState::Live, Some(DiskState::Full)) => Health::Full,
             _ => Health::Degraded,
         }
     }

@@ -90,8 +90,9 @@ impl Rig {
         Self::with(Options { sort_delay, ..options })
     }
 
+    /// At the level of a new disk, since a rise would add a block to the layouts that tests count on.
     pub fn with(options: Options) -> Self {
-        Self::at_level(FeatureLevel::NEWEST, options)
+        Self::at_level(FeatureLevel::OLDEST, options)
     }
 
     pub fn at_level(level: FeatureLevel, options: Options) -> Self {
@@ -154,7 +155,10 @@ impl Rig {
     pub fn work(&mut self, work_queue: WorkQueue) -> bool {
         let now = ClusterNow::exactly(self.now.instant, self.now.wall);
         self.submit(Command::SetTime(ClusterNow { adjustments: self.adjustments, ..now }));
-        self.disk.as_ref().unwrap().work(work_queue, self.now, &mut self.heard)
+        let mut heard = Vec::new();
+        let has_worked = self.disk.as_ref().unwrap().work(work_queue, self.now, &mut heard);
+        self.heard.extend(heard.into_iter().filter(|it| !matches!(it, Completion::Ticked(_))));
+        has_worked
     }
 
     /// Does all the work that there is, without time passing.

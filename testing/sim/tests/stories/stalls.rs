@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use hawser_model::metadata::DiskState;
+
 use crate::stage::*;
 
 const PARTITIONS: [[NodeId; 3]; 3] = [[A, B, C], [B, C, A], [C, A, B]];
@@ -113,4 +115,76 @@ fn a_broker_loses_only_the_controllers() {
             [it.from, it.to].contains(&A) && it.message.as_ref().is_some_and(is_control)
         });
     });
+}
+
+#[test]
+fn writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move() {
+    let mut sim = Sim::with(Setup { disks_per_broker: 1, ..Setup::default() });
+    let logs = sim.create_partition([A]);
+    sim.write(&Parcel::plain(logs, "before"));
+    sim.drive(DISK).pace = Pace::Hung;
+    let since = sim.now();
+
+    assert_eq!(sim.write_at(A, &Parcel::plain(logs, "caught")), Err(ErrorCode::RequestTimedOut));
+    assert_eq!(sim.write_at(A, &Parcel::plain(logs, "later")), Err(ErrorCode::KafkaStorageError));
+
+    assert!(sim.now() - since < ON_SILENCE, "they kept their share of the admission window");
+    sim.drive(DISK).pace = Pace::Normal;
+    sim.write(&Parcel::plain(logs, "after"));
+    assert_eq!(sim.consume(logs), ["before", "caught", "after"]);
+}
+
+fn state_of_disk(sim: &mut Sim) -> DiskState {
+    status(sim, B).brokers.iter().find(|it| it.id == A).unwrap().disks[0].state
+}
+
+#[test]
+fn a_disk_that_hangs_with_nothing_to_write_is_noticed() {
+    let (mut sim, scans, mut truck) =
+        three_replicas_in(Setup { disks_per_broker: 1, ..Setup::default() });
+    sim.write(&truck.pack("only"));
+    sim.run_for(seconds(60));
+    assert_eq!(state_of_disk(&mut sim), DiskState::Online);
+
+    sim.drive(DISK).pace = Pace::WorkQueueHung(hawser_storage::WorkQueue::Maintenance);
+    sim.run_for(seconds(35));
+
+    assert_eq!(state_of_disk(&mut sim), DiskState::Stalled);
+    assert_ne!(sim.leader(scans), Some(A));
+}
+
+#[test]
+fn a_full_disk_that_hangs_gives_up_its_leaders() {
+    let (mut sim, scans, mut truck) =
+        three_replicas_in(Setup { disks_per_broker: 1, ..short_memory(3) });
+    let history = write_history(&mut sim, &mut truck, 20);
+    for node in [A, B, C] {
+        sim.drive(Bay::Data(node, 0)).files.set_capacity(Some(0));
+    }
+    sim.run_for(seconds(60));
+    assert_eq!(state_of_disk(&mut sim), DiskState::Full);
+    let leader = sim.leader(scans).unwrap();
+
+    sim.drive(Bay::Data(leader, 0)).pace = Pace::Hung;
+    sim.run_for(seconds(35));
+
+    assert_ne!(sim.leader(scans), Some(leader));
+    assert_eq!(sim.consume(scans), history);
+}
+
+#[test]
+#[should_panic = "is not repaired"]
+fn repairs_avoid_a_broker_that_no_other_reaches() {
+    let mut sim = Sim::with(Setup { brokers: 5, disks_per_broker: 1, ..Setup::default() });
+    let partitions = [(); 6].map(|()| sim.create_partition([A, B, C]));
+    sim.lose(|it| {
+        [it.from, it.to].contains(&E) && [A, B, C, D].iter().any(|to| [it.from, it.to].contains(to))
+    });
+
+    sim.break_disk(DISK, Fault::Eio);
+    sim.run_for(seconds(400));
+
+    for id in partitions {
+        assert!(brokers_of(&sim, id).contains(&D), "{id} is not repaired");
+    }
 }

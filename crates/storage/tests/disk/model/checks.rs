@@ -171,6 +171,7 @@ impl World {
             Completion::Failed { reason } => assert!(self.fs.has_died(), "{reason}"),
             Completion::Expired { .. } | Completion::Usage { .. } | Completion::CatchingUp => {}
             Completion::Prepared | Completion::Credit(_) | Completion::Metadata(_) => {}
+            Completion::Ticked(_) => {}
             Completion::Searching | Completion::Scrubbing(_) | Completion::SaveDue { .. } => {}
             Completion::ReadHeaders { id, result } => self.check_headers(id, result),
             Completion::Compacted { .. } => self.compactions -= 1,
