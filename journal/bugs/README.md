@@ -135,6 +135,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A password that `kafka-configs.sh` had replaced or removed still worked over HTTP](replaced-password-works-over-http.md)
 - [A right that was revoked during a failover came back with the first site](revoked-right-returns-after-a-reversal.md)
 - [A mirror removed rights and quotas that it had not added](mirror-takes-the-clusters-own-rights.md)
+- [`hawser migrate` made a secured cluster's files readable by every user](migration-makes-private-files-public.md)
 - [In data of feature level 2, a record can pass for the frames behind its own corrupt header](record-of-level-2-passes-for-frames-behind-damage.md)
 - [Changing a stolen password left the thief connected](changed-password-leaves-the-thief.md)
 - [A broker that was cut off went on serving a user who had been shut out](cut-off-broker-serves-a-revoked-user.md)
@@ -166,6 +167,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Offsets that the source had deleted came back at the promotion](deleted-offsets-return-at-a-promotion.md)
 - [A mirror aborted a committed tombstone, if it misjudged how long it was behind](copy-aborts-a-purged-tombstone.md)
 - [A busy partition's copy never expired anything](busy-copy-never-expires.md)
+- [A disk that hung while it was idle or full was never noticed](idle-or-full-disk-hangs-unnoticed.md)
 - [`hawser transaction list` said "unknown" of outcomes that the coordinator had](known-outcome-is-listed-as-unknown.md)
 - [A late OffsetCommit undid a transaction's offset, or a deletion](late-commit-undoes-a-transaction-or-a-deletion.md)
 - [The console took what it could not see, or had no room for, as absent](console-takes-the-unseen-for-absent.md)
@@ -305,6 +307,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
 - [A copy halted when Kafka's compaction dropped records without a key](keyless-records-stop-a-copy.md)
 - [A copy on full disks never freed them](full-copy-never-frees-its-disks.md)
+- [On a slow device, the journal did little but seal its files](slow-device-only-seals-journal-files.md)
+- [`hawser move` advised a flag that does not exist](move-advises-a-flag-that-does-not-exist.md)
+- [The loss of one batch of `__consumer_offsets` killed a group's consumers, or left a partition unread](lost-group-epoch-kills-consumers.md)
+- [One hung disk stopped writes to its broker's other disks](hung-disk-fills-the-admission-window.md)
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
 - [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)
@@ -582,6 +588,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
+- [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
+- [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
+- [A repair goes to a broker that no other reaches, and stays there](repair-goes-to-an-unreachable-broker.md)
+- [Disks that hang together on three brokers excuse each other](hung-disks-excuse-each-other.md)
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
