@@ -37,7 +37,7 @@ It leaves out Raft, removed brokers, failed disks and the operator's command. Th
   The price is that no broker is registered meanwhile, so the standbys tell the brokers why, and a broker opens its Kafka port to the command line alone. With authentication it does not, since it would refuse real users' logins.
 - **A late disk that has seen only lost failovers.** To refuse it would strand acknowledged records whose partition had rightly waited for it. Its structure is the controllers' own, so it is one history: once all have reported, they salvage their own log, which leaps every epoch.
   For that to be sound, placing a replica and skipping offsets are now structural.
-- **Full disks** can store nothing, and it takes a deletion or a new broker to free them. A broker whose disks are all full counts by its memory.
+- **Full disks** can store nothing, and it takes a deletion or a new broker to free them. A broker whose disks are all full counts by its memory, but [not toward an acknowledgement](bugs/setting-acknowledged-on-full-disks-is-undone.md).
 - **Founding.** A broker that joins before the first topic is no newcomer, or the death of the first broker would stop a new cluster. A backup from before the first topic may therefore list too few brokers.
 - **Two stores on one node** were ranked by their logs. Now the controller does not start until an operator has moved one away.
 

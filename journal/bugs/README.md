@@ -13,6 +13,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An unforced promotion believed a deposed leader of Kafka's](promotion-believes-a-deposed-leader.md)
 - [A longer default retention missed the copy, and the promotion deleted its records](copy-keeps-an-old-default.md)
 - [A copy compacted away records that its source kept](copy-compacts-before-its-source.md)
+- [A setting that was acknowledged on full disks was undone, and records were deleted by the old one](setting-acknowledged-on-full-disks-is-undone.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
 - [A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies](recovery-forgets-drains-and-placements.md)
@@ -159,6 +160,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
+- [Deleted records returned after a recovery of the controllers](deleted-records-return-after-a-recovery.md)
+- [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
 - [Restored controllers forgot in silence that a torn transaction was hidden](restored-controllers-forget-a-hidden-transaction.md)
 - [A broken mirror looked healthy](broken-mirror-looks-healthy.md)
 - [A second reversal dropped the first one's groups](second-reversal-drops-groups.md)
@@ -311,6 +315,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser move` advised a flag that does not exist](move-advises-a-flag-that-does-not-exist.md)
 - [The loss of one batch of `__consumer_offsets` killed a group's consumers, or left a partition unread](lost-group-epoch-kills-consumers.md)
 - [One hung disk stopped writes to its broker's other disks](hung-disk-fills-the-admission-window.md)
+- [While the controllers were down, DeleteRecords stalled Kafka Streams at a rebalance](delete-records-stalls-streams-without-controllers.md)
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
 - [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)

@@ -303,6 +303,7 @@ impl Broker {
             _ => Standing::InTouch,
         };
         self.shared.view.unreachable = self.links.unreachable();
+        self.shared.view.agreed_since = self.lease.agreed_since(&self.shared.view);
         self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
         self.resume_waiters();
         self.shared.controller.tick(&self.shared.view, &mut self.shared.out);
@@ -448,7 +449,7 @@ impl Broker {
             controller.request_heartbeat();
         }
         let holds_writes = affected.writes || !affected.replicas.is_empty();
-        // The log start offsets of other brokers' partitions are not worth an fsync.
+        // The log start offsets of other brokers' partitions wait for the next periodic heartbeat.
         if holds_writes || affected.metadata_answers || affected.term {
             self.replicas.save_metadata(view, holds_writes);
         }

@@ -36,6 +36,7 @@ impl Shared {
             clock: Clock::new(now),
             cluster: Cluster::default(),
             standing: Standing::InTouch,
+            agreed_since: None,
             unreachable: Vec::new(),
         };
         Self { view, out, controller: ControllerLink::default() }

@@ -110,6 +110,19 @@ impl Lease {
         self.is_cut_off && self.leapt_at.is_some_and(|at| now - at < RENEWAL_TIME)
     }
 
+    /// See [`View::agreed_since`].
+    pub fn agreed_since(&self, view: &View) -> Option<Instant> {
+        let own = view.clock.reading(view.config.boot);
+        let alike = self.reports.iter().filter(|&(&broker, report)| {
+            view.cluster.broker(broker).is_some()
+                && view.cluster.descends_from(report.claim.position)
+        });
+        let heard = alike.filter_map(|(_, report)| report.heard).filter(|it| it.boot == own.boot);
+        let mut times = Vec::from_iter(heard.chain([own]).map(|it| it.taken_at));
+        times.sort_unstable();
+        times.into_iter().nth_back(view.cluster.brokers().len() / 2)
+    }
+
     pub fn rights_age(&self, view: &View) -> Duration {
         view.clock.most_time_since(self.up_to_date_at)
     }

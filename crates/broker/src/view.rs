@@ -17,6 +17,9 @@ pub struct View {
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
     pub standing: Standing,
+    /// While no controller answers: since this time on the monotonic clock, most brokers have said that
+    /// they have no later metadata. So this one has every change that was acknowledged before it.
+    pub agreed_since: Option<hawser_model::Instant>,
 }
 
 /// Whether the cluster goes on without this broker.

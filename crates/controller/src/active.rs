@@ -7,6 +7,7 @@
 //! until it is committed. The one exception is the overview, which is only for display. When the
 //! Raft term ends, all of this state is discarded.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbea
 use hawser_protocol::peer::control::{ClockReading, Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView};
 
-use crate::counting::{Counting, can_count, last_structural, must_count};
+use crate::counting::{Counting, Storing, can_count, can_store, last_structural, must_count};
 use crate::creation_queue::{Ask, CreationQueue};
 use crate::heard::full_controllers;
 use crate::image::MetadataImage;
@@ -35,6 +36,8 @@ use crate::{Effect, waits};
 /// For this long after a takeover, the controller ignores standbys' reports that brokers cannot
 /// reach it, because brokers go on calling the standbys for a moment.
 const TAKEOVER_GRACE: Duration = Duration::from_secs(2);
+/// An answer that has not come to count in this time is dropped. A broker that still waits asks again.
+const UNCOUNTED_KEPT_FOR: Duration = Duration::from_secs(60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Active {
@@ -55,8 +58,8 @@ pub struct Active {
     held: VecDeque<Held>,
     leases: Leases,
     counting: Counting,
-    /// Committed answers, each with the structural change that must count first.
-    uncounted: BTreeMap<AskId, (u64, Answer)>,
+    /// Committed answers, each with the index that must be stored first, and since when it waits.
+    uncounted: BTreeMap<AskId, (u64, Instant, Answer)>,
     pub refusals: Refusals,
     next_warning: Instant,
 }
@@ -66,7 +69,7 @@ struct Answer {
     id: AskId,
     reply: Reply,
     may_revoke: bool,
-    must_count: bool,
+    storing: Storing,
 }
 
 /// Answers that wait for their decisions to commit, and for a majority to confirm that this
@@ -168,7 +171,7 @@ impl Active {
                     id,
                     reply,
                     may_revoke,
-                    must_count: must_count(&request),
+                    storing: Storing::before(&request),
                 }));
             }
             FromBroker::Ask { id, request, as_of, .. } if CreationQueue::concerns(&request) => {
@@ -228,7 +231,7 @@ impl Active {
 
     fn answer(&mut self, now: Instant, Ask { from, id, request, as_of }: Ask, quorum: &Quorum) {
         let may_revoke = request.may_revoke();
-        let must_count = must_count(&request);
+        let storing = Storing::before(&request);
         let (cluster, index) = (self.state_machine.pending().cluster(), quorum.last().index + 1);
         let admission = self.overtaking.admit(cluster, (&request, as_of), index);
         let mut reply = match request {
@@ -239,7 +242,7 @@ impl Active {
         if let Reply::Status(status) = &mut reply {
             self.add_controllers(now, status, quorum);
         }
-        self.decided.push(Answer { to: from, id, reply, may_revoke, must_count });
+        self.decided.push(Answer { to: from, id, reply, may_revoke, storing });
     }
 
     fn describe(&self, now: Instant, quorum: &Quorum) -> ActiveController {
@@ -257,7 +260,8 @@ impl Active {
         status.missing_controllers = quorum.missing(now);
         status.full_controllers = full_controllers(&quorum.heard(now));
         let too_few = || (!can_count(&quorum.image().cluster)).then(waits::for_half_of_the_brokers);
-        status.metadata_wait = self.refusals.wait(now, quorum).or_else(too_few);
+        let too_full = || self.counting.lacks_space(&quorum.image().cluster).then(waits::for_space);
+        status.metadata_wait = self.refusals.wait(now, quorum).or_else(too_few).or_else(too_full);
         status.transactions.position = quorum.image().cluster.position;
     }
 
@@ -366,7 +370,9 @@ impl Active {
             self.state_machine.finish_controller_change();
         }
         let committed = &quorum.image().cluster;
-        if self.counting.counts(last_structural(committed)) {
+        if !committed.newcomers().is_empty()
+            && self.counting.stored_by_half(committed) >= last_structural(committed)
+        {
             self.state_machine.count_newcomers(committed.newcomers());
         }
         self.state_machine.note_time(quorum.image());
@@ -414,14 +420,22 @@ impl Active {
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
             for answer in held.answers {
-                let change = if answer.must_count { last_structural(&image.cluster) } else { 0 };
-                self.uncounted.entry(answer.id).or_insert((change, answer));
+                let index = answer.storing.index_in(&image.cluster);
+                self.uncounted.entry(answer.id).or_insert((index, now, answer));
             }
         }
         self.counting.advance(&image.cluster);
         self.leases.follow(&image.cluster);
         let (position, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
-        for (id, (_, answer)) in self.uncounted.extract_if(.., |_, it| self.counting.counts(it.0)) {
+        self.uncounted.retain(|_, (_, since, _)| now - *since < UNCOUNTED_KEPT_FOR);
+        let stored = LazyCell::new(|| self.counting.stored_by_half(&image.cluster));
+        let counts =
+            |_: &AskId, (index, _, answer): &mut (u64, Instant, Answer)| match answer.storing {
+                Storing::Nothing => true,
+                Storing::WhatCanBe => *index <= *stored || !can_store(&image.cluster),
+                Storing::Everything => *index <= *stored,
+            };
+        for (id, (_, _, answer)) in self.uncounted.extract_if(.., counts) {
             let Answer { to, reply, may_revoke, .. } = answer;
             let answer = FromController::Answer { id, position, reply, metadata_log_id };
             match may_revoke {

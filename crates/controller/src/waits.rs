@@ -101,6 +101,12 @@ pub fn for_half_of_the_brokers() -> MetadataWait {
     plain(text.to_owned())
 }
 
+pub fn for_space() -> MetadataWait {
+    let text = "most brokers have no space to store the metadata, so changes of topics, settings and users \
+                take effect but are not acknowledged. Free some space";
+    plain(text.to_owned())
+}
+
 /// The controllers have restarted, and cannot tell yet whether they have lost decisions.
 pub fn after_restart(missing: &Missing) -> MetadataWait {
     let text = format!(

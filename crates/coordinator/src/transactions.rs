@@ -39,6 +39,8 @@ pub struct Transactions {
     ids: BTreeMap<Name, Transaction>,
     /// While loading: the ids whose latest state may have been lost.
     stale: BTreeSet<Name>,
+    /// The log has had a loss, so an id that is unknown may not just have expired.
+    has_loss: bool,
     shared: Shared,
 }
 
@@ -71,6 +73,10 @@ impl Transactions {
         source: Option<Source>,
         call: &Call,
     ) -> Reply {
+        // Its producer may have been replaced, or granted a commit. Any other error lets it abort and go on.
+        if self.has_loss && !matches!(call, Call::Init { former: None, .. }) {
+            return Reply::Refused(ErrorCode::ProducerFenced);
+        }
         let Call::Init { timeout, .. } = call else {
             return Reply::Refused(ErrorCode::InvalidProducerIdMapping);
         };
@@ -157,6 +163,7 @@ impl Machine for Transactions {
 
     fn replay_truncation(&mut self) {
         self.stale = self.ids.keys().cloned().collect();
+        self.has_loss = true;
     }
 
     fn resume(&mut self, context: &mut Context) {

@@ -131,6 +131,10 @@ impl ReplicaManager {
 
     pub fn add_to_heartbeat(&mut self, view: &View, occasion: Occasion, heartbeat: &mut Heartbeat) {
         self.disks.add_to_heartbeat(view, heartbeat);
+        if occasion == Occasion::Periodic {
+            // An answer may wait for a change that did not concern this broker.
+            self.save_metadata(view, false);
+        }
         heartbeat.proposals = std::mem::take(&mut self.reports.new_proposals);
         let open = |id: &ReplicaId| self.replicas.get(*id)?.replica.leader()?.proposal();
         let Reports { proposing, joins, .. } = &mut self.reports;

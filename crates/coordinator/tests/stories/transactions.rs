@@ -286,3 +286,15 @@ fn a_repeated_end_counts_as_a_use_of_the_id() {
     stage.pass(6 * DAY);
     assert_eq!(stage.state(), "CompleteCommit");
 }
+
+#[test]
+fn after_a_loss_the_producer_of_an_id_that_has_left_no_record_is_fenced() {
+    let (mut stage, truck, both) = under_way();
+    stage.machine = Transactions::default();
+    hawser_coordinator::Machine::replay_truncation(&mut stage.machine);
+
+    for call in [end(truck, Commit, Protocol::V1), add(truck, &both), init(Some(truck))] {
+        assert_eq!(stage.call(call), Err(ProducerFenced));
+    }
+    assert_ne!(stage.call(init(None)).unwrap().id, truck.id);
+}

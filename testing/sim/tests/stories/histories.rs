@@ -296,7 +296,7 @@ fn lose_a_change_that_never_counted(sim: &mut Sim, change: Request) {
     sim.run_until(|sim| sim.is_ready(B) && sim.is_ready(C));
 }
 
-fn keep_for_good(partition: PartitionId) -> Request {
+pub fn keep_for_good(partition: PartitionId) -> Request {
     let edits = vec![("retention.ms".to_owned(), Edit::Set("-1".to_owned()))];
     let topics = vec![ConfigChange { topic: partition.topic, replace_all: false, edits }];
     Request::AlterTopics { topics, validate_only: false }

@@ -30,8 +30,8 @@ pub fn describe(
     admin: &mut Admin,
     request: &DescribeClientQuotasRequest,
 ) -> Option<DescribeClientQuotasResponse> {
-    admin.refresh_metadata()?;
-    let permitted = admin.rights.demand(DescribeConfigs, Resource::Cluster);
+    let confirmed = admin.confirm_metadata()?;
+    let permitted = admin.rights.demand(DescribeConfigs, Resource::Cluster).and(confirmed);
     let valid = permitted.and_then(|()| request.components.iter().try_for_each(check_filter));
     let quotas = admin.view.cluster.quotas();
     let entries =

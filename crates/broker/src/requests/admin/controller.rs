@@ -8,7 +8,7 @@ use std::time::Duration;
 use hawser_access::Rights;
 use hawser_access::audit::Author;
 use hawser_model::metadata::AccessChange;
-use hawser_model::{NodeId, PartitionId, TopicId};
+use hawser_model::{Instant, NodeId, PartitionId, TopicId};
 use hawser_protocol::kafka::messages::BrokerId;
 use hawser_protocol::kafka::{self, ErrorCode, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::{ActiveController, Operation, Plan, Rejection, Reply, Request};
@@ -62,6 +62,8 @@ pub struct Exchange {
     access_changes: Option<Vec<Checked<Vec<AccessChange>>>>,
     /// Kept for the later parts of the request.
     freshness: Option<Freshness>,
+    /// When the handler first ran, on the monotonic clock.
+    began: Option<Instant>,
     /// Whether the audit log has its changes, and so is to have their refusals.
     pub is_audited: bool,
     as_of: u64,
@@ -99,6 +101,7 @@ impl<'a, 'b> Admin<'a, 'b> {
         rights: &'a Rights,
         exchange: &'a mut Exchange,
     ) -> Self {
+        exchange.began.get_or_insert_with(|| monotonic_time(cx.view));
         Self { view: cx.view, rights, author, cx, exchange }
     }
 
@@ -119,6 +122,28 @@ impl<'a, 'b> Admin<'a, 'b> {
             self.exchange.freshness = Some(Freshness { is_confirmed });
         }
         self.exchange.freshness
+    }
+
+    /// For requests that describe settings, which clients need even while the controllers are down. Gives
+    /// an error unless a controller, or most brokers, confirm that this one has every acknowledged change.
+    pub fn confirm_metadata(&mut self) -> Option<Checked<()>> {
+        if self.exchange.freshness.is_none() {
+            let began = self.exchange.began.expect("the handler has run");
+            let is_confirmed =
+                self.barrier(WAIT_FOR_METADATA)? || self.view.agreed_since >= Some(began);
+            let waited = monotonic_time(self.view) - began;
+            if !is_confirmed && waited < MIN_TIMEOUT {
+                // Each try is as long as all before it, in case the controller is only slow.
+                self.cx.ask(
+                    Some(0),
+                    Request::Barrier,
+                    waited.min(MIN_TIMEOUT - waited).max(WAIT_FOR_METADATA),
+                );
+                return None;
+            }
+            self.exchange.freshness = Some(Freshness { is_confirmed });
+        }
+        Some(if self.exchange.freshness?.is_confirmed { Ok(()) } else { Err(silence()) })
     }
 
     /// For requests that must never be answered from stale metadata. Gives an error if the request
@@ -233,6 +258,11 @@ impl<'a, 'b> Admin<'a, 'b> {
     }
 }
 
+/// Unlike [`View::now`], it goes on during a pause.
+fn monotonic_time(view: &View) -> Instant {
+    view.clock.reading(view.config.boot).taken_at
+}
+
 fn unanswered() -> Rejection {
     let advice = "no controller answered in time; the change may still take effect";
     Rejection::new(ErrorCode::RequestTimedOut, advice)
@@ -259,8 +289,6 @@ pub struct Freshness {
 }
 
 impl Freshness {
-    pub const UNCONFIRMED: Self = Self { is_confirmed: false };
-
     /// Turns "unknown topic" into a timeout unless the metadata is fresh, since stale metadata
     /// cannot show that a topic does not exist.
     pub fn qualify<T>(self, checked: Checked<T>) -> Checked<T> {

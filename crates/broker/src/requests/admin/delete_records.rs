@@ -1,7 +1,8 @@
 //! DeleteRecords: advances a partition's log start offset.
 //!
-//! The request is answered only when the controller has committed the new offset, so that no crash
-//! or failover can bring the records back. Where clients log in, it is checked again once this broker
+//! The request is answered only when the controller has committed the new offset and half of the brokers
+//! have stored it, so that no crash, failover or recovery can bring the records back.
+//! Where clients log in, it is checked again once this broker
 //! has caught up with the controller, since a broker that is cut off may not know of a revocation.
 
 use std::fmt;
@@ -34,6 +35,8 @@ pub struct DeleteRecords {
     deadline: Instant,
     /// Who asked, while the request waits for this broker's users and ACLs to be up to date.
     unchecked: Option<Author>,
+    /// The deletions are done, and wait only to be stored.
+    is_storing: bool,
     deletions: Vec<(StrBytes, i32, Result<Stage, ErrorCode>)>,
 }
 
@@ -80,12 +83,27 @@ pub fn handle(
     let must_check =
         cx.view.config.security.authenticates && deletions.iter().any(|it| it.2.is_ok());
     let unchecked = must_check.then(|| Author(sender.user.clone(), sender.client));
-    let request = DeleteRecords { deadline: cx.view.now() + timeout, unchecked, deletions };
+    let request = DeleteRecords {
+        deadline: cx.view.now() + timeout,
+        unchecked,
+        is_storing: false,
+        deletions,
+    };
     if must_check {
-        cx.ask(Some(0), Request::Barrier, timeout);
+        cx.ask(Some(0), Request::Barrier, patience(cx, request.deadline));
         return Progress::Wait(request);
     }
     request.confirm_leaders(cx)
+}
+
+/// While no controller answers, the request soon fails and is retried. Otherwise it would hold up the
+/// client's later requests, and Kafka Streams sends one every 30 s.
+fn patience(cx: &Context, deadline: Instant) -> Duration {
+    if cx.is_controller_unreachable() {
+        MIN_TIMEOUT
+    } else {
+        MIN_TIMEOUT.max(deadline - cx.view.now())
+    }
 }
 
 fn leader<'a>(
@@ -107,9 +125,25 @@ impl DeleteRecords {
         if let Some(author) = self.unchecked.take() {
             return self.check_again(cx, author, outcome.answer().is_some());
         }
+        if self.is_storing {
+            if outcome.answer().is_none() {
+                self.done().for_each(|stage| *stage = Err(ErrorCode::RequestTimedOut));
+            }
+            return cx.complete(self, Self::into_response);
+        }
         let (_, _, stage) = &mut self.deletions[place];
         *stage = stage.and_then(|stage| advance(cx, place, stage, outcome, self.deadline));
+        if cx.waits() == 0 && cx.view.cluster.brokers_store_everything() && self.done().count() > 0
+        {
+            self.is_storing = true;
+            cx.ask(Some(0), Request::AdvanceLogStarts(Vec::new()), patience(cx, self.deadline));
+        }
         cx.complete(self, Self::into_response)
+    }
+
+    fn done(&mut self) -> impl Iterator<Item = &mut Result<Stage, ErrorCode>> {
+        let stages = self.deletions.iter_mut().map(|(_, _, stage)| stage);
+        stages.filter(|stage| matches!(stage, Ok(Stage::Done(_))))
     }
 
     fn check_again(
@@ -172,7 +206,7 @@ fn advance(
         {
             if it.log.earliest() >= start {
                 return Ok(Stage::Done(it.log.earliest()));
-            } else if cx.view.now() >= deadline {
+            } else if cx.view.now() >= deadline || cx.is_controller_unreachable() {
                 return Err(ErrorCode::RequestTimedOut);
             }
             cx.sleep(place, TICK);

@@ -19,7 +19,7 @@ use hawser_protocol::kafka::{ConfigRows, ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::Rejection;
 
 use super::broker_settings::{self, IDENTITY, ROOT_LOGGER, THROTTLES};
-use super::controller::{self, Admin, Checked, Freshness, WAIT_FOR_METADATA};
+use super::controller::{self, Admin, Checked, WAIT_FOR_METADATA};
 use super::group_settings;
 use crate::requests::wire::{distinct, text};
 
@@ -61,9 +61,9 @@ pub fn handle(
         }
         false => Values::new(),
     };
-    let freshness = match &request.resources[..] {
-        [only] if is_own_identity(only) => Freshness::UNCONFIRMED,
-        _ => admin.refresh_metadata()?,
+    let confirmed = match &request.resources[..] {
+        [only] if is_own_identity(only) => Ok(()),
+        _ => admin.confirm_metadata()?,
     };
     let rows = built.get_or_insert_with(|| {
         let asked = std::mem::take(&mut request.resources);
@@ -77,7 +77,9 @@ pub fn handle(
             return None;
         }
         let found = authorize(admin.rights, resource).and_then(|()| match rows.bytes() {
-            ..MOST_BYTES => freshness.qualify(settings_of(admin, &of_controller, resource)),
+            ..MOST_BYTES => {
+                confirmed.clone().and_then(|()| settings_of(admin, &of_controller, resource))
+            }
             _ => Err(too_large("the answer is full; describe fewer resources at once")),
         });
         if rows.push(&row(request, resource, found)).is_err() {
