@@ -2,7 +2,7 @@
 
 Found by two testers of the clients.
 
-**How it showed.** A committed transaction lacked some records and had others twice: after an abort that wrote nothing, after a leader had left and returned, and when the transaction coordinator moved under a busy producer. A standby could not take over its transactional id.
+**How it showed.** A committed transaction lacked some records and had others twice: after an abort that wrote nothing, after a leader had left and returned, and when the transaction coordinator moved under a busy producer, or after an abort. A standby could not take over its transactional id.
 
 **Cause.** The broker closed a connection that might have been abandoned. KafkaJS then spreads a `send` over the partitions anew, and does not repeat an InitProducerId.
 
@@ -11,4 +11,4 @@ Found by two testers of the clients.
 **Cost.** Up to 40 ms for the first such request. Behind a proxy that hides a closure, KafkaJS's late request is no longer kept out in these cases, unless a later one gives it away.
 
 **Tests.** `its_first_write_after_an_abort_that_wrote_nothing_is_taken`, `a_new_leader_takes_its_first_write_but_no_late_one`, `a_new_coordinator_closes_no_connection_that_a_write_could_cross`,
-`a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers`, and with the real client `kafkajs_goes_on_when_its_leaders_have_left_and_returned`.
+`the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has_moved`, `a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers`, and with the real client `kafkajs_goes_on_when_its_leaders_have_left_and_returned`.

@@ -55,6 +55,11 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    /// When its connection carried an abort, if that was its last request of a transaction.
+    pub fn follows_abort(&self) -> Option<Instant> {
+        if let Activity::Aborting(at) = self.activity { Some(at) } else { None }
+    }
+
     /// A probe that began at this time has shown that the client still waits for the write.
     pub fn note_proof(&mut self, at: Instant) {
         self.source.opened_at = at;
@@ -67,8 +72,9 @@ enum Activity {
     Unknown,
     /// It has carried a request of this transaction.
     In(Granted),
-    /// It has carried an abort, so it will carry the next transaction's first request.
-    Aborting,
+    /// It has carried an abort at this time, so it will carry the next transaction's first request,
+    /// unless the coordinator moves.
+    Aborting(Instant),
 }
 
 struct Barrier {
@@ -113,8 +119,7 @@ impl LateWrites {
     ) -> bool {
         let latest = self.connections.get(&ConnectionId(arrival.source.connection));
         let barrier = self.barriers.get(&writer).filter(|it| it.leader_epoch == epoch);
-        arrival.activity != Activity::Aborting
-            && latest.is_some_and(|(_, count)| *count == arrival.number)
+        latest.is_some_and(|(_, count)| *count == arrival.number)
             && barrier.is_none_or(|it| it.trusted.is_none())
     }
 
@@ -135,10 +140,10 @@ impl LateWrites {
         if let Activity::In(it) = activity { Some(it.serial) } else { None }
     }
 
-    pub fn note_abort(&mut self, source: Source) {
+    pub fn note_abort(&mut self, source: Source, now: Instant) {
         let (activity, count) =
             self.connections.entry(ConnectionId(source.connection)).or_default();
-        (*activity, *count) = (Activity::Aborting, *count + 1);
+        (*activity, *count) = (Activity::Aborting(now), *count + 1);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
@@ -168,7 +173,7 @@ impl LateWrites {
                 && self
                     .connections
                     .get(&suspect.connection)
-                    .is_none_or(|it| it.0 != Activity::Aborting)
+                    .is_none_or(|it| !matches!(it.0, Activity::Aborting(_)))
             {
                 out.push(Effect::Close(suspect.connection));
             }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Groups, Name, Ticket, Workload};
+use hawser_coordinator::{Context as ShardContext, Groups, Name, Ticket, Transactions, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
     TransactionSerial,
 };
 use hawser_protocol::batch::{Stamp, Submitted};
@@ -315,10 +315,10 @@ impl Context<'_> {
         self.coordinators.late_commits()
     }
 
-    /// When this broker became the group's coordinator, if another has been before.
-    pub fn coordinates_since(&self, group: &str) -> Option<Instant> {
-        let log = coordinators::coordinating_partition::<Groups>(self.view, group).ok()?;
-        self.leading(self.view.cluster.partition(log)?).ok()?.elected_at()
+    /// The log of the coordinator of a group id or a transactional id, if this broker leads it.
+    pub fn coordinating<M: Coordinator>(&self, key: &str) -> Option<Leading<'_>> {
+        let log = coordinators::coordinating_partition::<M>(self.view, key).ok()?;
+        self.leading(self.view.cluster.partition(log)?).ok()
     }
 
     pub fn late_writes(&mut self) -> &mut LateWrites {
@@ -348,11 +348,15 @@ impl Context<'_> {
         &mut self,
         partition: PartitionId,
         arrival: &Arrival,
-        producer: ProducerId,
+        Writer { transactional_id, producer, .. }: &Writer,
     ) -> bool {
+        let coordinator = self.coordinating::<Transactions>(transactional_id);
+        if coordinator.is_some_and(|it| it.elected_at() < arrival.follows_abort()) {
+            return false;
+        }
         let Some(partition) = self.view.cluster.partition(partition) else { return false };
         let Ok(replica_id) = self.leading(partition).map(|it| it.replica_id) else { return false };
-        self.late_writes().may_be_awaited(arrival, (replica_id, producer), partition.epoch)
+        self.late_writes().may_be_awaited(arrival, (replica_id, producer.id), partition.epoch)
     }
 
     /// A transaction's offsets are stored, and their client is being told so.

@@ -252,8 +252,8 @@ impl OffsetCommit {
                 let admission = admission
                     .and_then(|serial| cx.refuse_if_late(partition, arrival, (stamp, serial)));
                 if admission == Err(MAY_BE_LATE)
-                    && joining.again.is_some()
-                    && cx.may_be_awaited(partition, &arrival, producer.id)
+                    && let Some((writer, _)) = &joining.again
+                    && cx.may_be_awaited(partition, &arrival, writer)
                 {
                     cx.probe(0);
                     return Progress::Wait(Self { joining: Some(joining), ..self });
@@ -283,7 +283,7 @@ impl OffsetCommit {
             }
             (Some(mut it), Outcome::Probed(true))
                 if let Some((writer, came_at)) = it.again.clone()
-                    && cx.may_be_awaited(it.partition, &it.arrival, it.producer.id) =>
+                    && cx.may_be_awaited(it.partition, &it.arrival, &writer) =>
             {
                 it.arrival.note_proof(came_at);
                 cx.add_to_transaction(0, writer, it.partition);
@@ -330,7 +330,7 @@ fn store(
     (source, is_timely): (Source, bool),
 ) -> (Result<(), ErrorCode>, Doubt) {
     let (subjects, since, now) =
-        (Subjects::of(&commit), cx.coordinates_since(commit.group), cx.view.now());
+        (Subjects::of(&commit), cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at()), cx.view.now());
     let doubts = if is_timely {
         Doubts::default()
     } else {

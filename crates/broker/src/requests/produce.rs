@@ -216,7 +216,7 @@ impl Producers {
             }
             (Stage::Probing(batch, probe), Outcome::Probed(waits)) => {
                 let arrival = request.arrival.as_deref_mut().expect("only such a write is probed");
-                match awaited_in(cx, arrival, origin).filter(|_| waits) {
+                match awaited_in(cx, arrival, origin, &probe.0).filter(|_| waits) {
                     // The transaction may have ended meanwhile.
                     Some(partition) => {
                         arrival.note_proof(probe.1);
@@ -305,7 +305,7 @@ impl Producers {
             }
             Err(MAY_BE_LATE)
                 if let Some(writer) = writer
-                    && awaited_in(cx, arrival, origin).is_some() =>
+                    && awaited_in(cx, arrival, origin, &writer).is_some() =>
             {
                 cx.probe(place);
                 return Ok(Stage::Probing(batch, (*writer, cx.view.now()).into()));
@@ -421,9 +421,9 @@ impl Producers {
 }
 
 /// The write's partition, if a probe could settle that the write is not late.
-fn awaited_in(cx: &mut Context, arrival: &Arrival, origin: &Origin) -> Option<PartitionId> {
+fn awaited_in(cx: &mut Context, arrival: &Arrival, origin: &Origin, writer: &Writer) -> Option<PartitionId> {
     let named = cx.view.find(&origin.topic, origin.index).ok()?;
-    cx.may_be_awaited(named.id, arrival, origin.stamp?.id).then_some(named.id)
+    cx.may_be_awaited(named.id, arrival, writer).then_some(named.id)
 }
 
 /// Holds back a refusal during a hand-over, until it can name a new leader that will take the batch.

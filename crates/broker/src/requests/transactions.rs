@@ -170,7 +170,8 @@ pub fn end(
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
     if is_v1_abort {
-        cx.late_writes().note_abort(source);
+        let now = cx.view.now();
+        cx.late_writes().note_abort(source, now);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction { source, version, asked: Asked::End { renews }, again: None }.call(

@@ -70,6 +70,18 @@ fn the_connection_that_brought_its_abort_stays_open() {
 }
 
 #[test]
+fn the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has_moved() {
+    let (mut sim, mut truck, coordinator) = truck_of_one_broker();
+    let kept = sim.open(coordinator);
+    sim.request_on(&kept, &truck.add_request(&sim), 1).unwrap();
+    sim.request_on(&kept, &truck.end_request(Abort), 1).unwrap();
+    lead_at(&mut sim, truck.log, if coordinator == A { B } else { A });
+    truck.begin(&mut sim);
+
+    assert_eq!(send(&mut sim, &kept, &mut truck, "second"), Ok(1));
+}
+
+#[test]
 fn a_write_that_came_ahead_of_the_next_transactions_first_request_is_not_part_of_it() {
     let (mut sim, mut truck, coordinator) = truck_of_one_broker();
     let kept = sim.open(coordinator);
