@@ -13,11 +13,15 @@ use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
 use hawser_protocol::batch::FingerprintKey;
 use hawser_protocol::kafka::Response;
+use tokio::time::timeout;
 
 use super::Clients;
 use super::unread::OverBudget;
 use crate::clock;
 use crate::io_threads::IoThread;
+
+/// A probe waits behind earlier responses, which a client might never read.
+const WRITE_AHEAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Answers = Vec<(RequestId, Response)>;
 
@@ -63,7 +67,7 @@ impl Outbox {
             return report(true);
         }
         let (written, presence) = (pipeline.write_ahead(request.serial), pipeline.presence.clone());
-        tokio::spawn(async move { report(written.await.is_ok() && presence.acknowledges().await) });
+        tokio::spawn(async move { report(matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(()))) && presence.acknowledges().await) });
     }
 
     /// Closes each connection as soon as it is owed no response.
