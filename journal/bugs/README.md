@@ -597,6 +597,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A repair goes to a broker that no other reaches, and stays there](repair-goes-to-an-unreachable-broker.md)
 - [Disks that hang together on three brokers excuse each other](hung-disks-excuse-each-other.md)
+- [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
+- [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)

@@ -11,6 +11,6 @@ A transactional producer is still taken in a new epoch, since its coordinator vo
 
 **Cost.** Such a producer must be created anew.
 
-**What is left.** If the index page is lost on every replica as well, any id may be in the lost page. Sequence 0 of epoch 0 is then taken, or the partition would never take a new producer. So the retry of a producer's very first batch can be stored again, once that has left the log.
+[One case](first-batch-without-a-trace-is-stored-again.md) is left.
 
 **Tests.** `a_producer_that_no_disk_remembers_is_not_believed` and `a_producer_goes_on_in_its_epoch_from_the_last_batch_that_the_log_has`.

@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** It goes by the original's body, if that is in memory. Otherwise a stored time that the producer has not sent is taken for the leader's.
 
-**What is left.** Neither a header nor the producer state has the type. So once the original has left memory, a change to `LogAppendTime` still reports its greatest timestamp as an append time, and a replica that took it after a change to `CreateTime` reports none.
+[One case](old-retry-goes-by-the-present-timestamp-type.md) is left.
 
 **Tests.** `a_retry_is_told_the_append_time_of_its_original` and `a_retry_is_told_no_append_time_if_its_original_got_none`.

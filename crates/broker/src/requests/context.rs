@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Groups, Name, Ticket, Transactions, Workload};
+use hawser_coordinator::{Context as ShardContext, Name, Ticket, Transactions, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
-    TransactionSerial,
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
 };
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};

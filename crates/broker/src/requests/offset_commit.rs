@@ -329,8 +329,11 @@ fn store(
     commit: Commit,
     (source, is_timely): (Source, bool),
 ) -> (Result<(), ErrorCode>, Doubt) {
-    let (subjects, since, now) =
-        (Subjects::of(&commit), cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at()), cx.view.now());
+    let (subjects, since, now) = (
+        Subjects::of(&commit),
+        cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at()),
+        cx.view.now(),
+    );
     let doubts = if is_timely {
         Doubts::default()
     } else {

@@ -421,7 +421,12 @@ impl Producers {
 }
 
 /// The write's partition, if a probe could settle that the write is not late.
-fn awaited_in(cx: &mut Context, arrival: &Arrival, origin: &Origin, writer: &Writer) -> Option<PartitionId> {
+fn awaited_in(
+    cx: &mut Context,
+    arrival: &Arrival,
+    origin: &Origin,
+    writer: &Writer,
+) -> Option<PartitionId> {
     let named = cx.view.find(&origin.topic, origin.index).ok()?;
     cx.may_be_awaited(named.id, arrival, writer).then_some(named.id)
 }

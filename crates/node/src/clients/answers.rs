@@ -67,7 +67,12 @@ impl Outbox {
             return report(true);
         }
         let (written, presence) = (pipeline.write_ahead(request.serial), pipeline.presence.clone());
-        tokio::spawn(async move { report(matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(()))) && presence.acknowledges().await) });
+        tokio::spawn(async move {
+            report(
+                matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(())))
+                    && presence.acknowledges().await,
+            )
+        });
     }
 
     /// Closes each connection as soon as it is owed no response.

@@ -92,3 +92,23 @@ fn a_follower_that_jumps_twice_still_knows_the_archived_batches() {
     let verdicts = [0, 1, 2].map(|sequence| trio.judge(&scan(sequence)));
     assert_eq!(verdicts, [0, 3, 4].map(at).map(Finding::Duplicate));
 }
+
+#[test]
+fn a_producers_earlier_login_is_found_in_the_table_and_in_the_archive() {
+    let secret = hawser_model::metadata::ClusterSecret::new([7; 16]);
+    let [blue, green] = ["blue", "green"].map(|it| ProducerId::new(7).of_user(it, &secret));
+    let logins = |trio: &Trio| Vec::from_iter(trio.log(A).members_of(green.family()));
+    let mut trio = Trio::led_by_a();
+    trio.commit(batch(blue.get(), 0, 0));
+    (8..40).for_each(|id| trio.commit(batch(id, 0, 0)));
+    assert_eq!(logins(&trio), [blue]);
+
+    trio.replicas[A].log.archive_idle_producers();
+    assert_eq!((logins(&trio), trio.log(A).unread_page(green)), (vec![], Some(0)));
+    let page = first_page(&trio);
+    trio.replicas[A].log.want_archived(0, green);
+    trio.replicas[A].log.take_page(0, &page);
+
+    assert_eq!((logins(&trio), trio.log(A).last_state(green)), (vec![blue], None));
+    assert_eq!(trio.judge(&batch(blue.get(), 0, 0)), Finding::Duplicate(at(0)));
+}

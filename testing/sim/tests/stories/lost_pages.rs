@@ -132,11 +132,11 @@ fn delete_before(sim: &mut Sim, scans: PartitionId, offset: u64) {
 }
 
 /// Every replica has lost its pages and their index. Returns the first record.
-fn lose_index_and_pages() -> (Sim, Parcel) {
+fn lose_index_and_pages(writer: fn(Sender) -> Sender) -> (Sim, Parcel) {
     let mut setup = short_memory(3);
     (setup.broker.producer_memory_bytes, setup.broker.page_producers) = (1, 8);
     let (mut sim, scans, truck) = three_replicas_in(setup);
-    let first = truck.reborn().pack("first");
+    let first = writer(truck).pack("first");
     sim.write(&first);
     for number in 0..600 {
         let scan = sim.sender(scans).pack(&format!("scan {number}"));
@@ -151,13 +151,22 @@ fn lose_index_and_pages() -> (Sim, Parcel) {
 
 #[test]
 fn new_producers_get_in_although_every_replica_has_lost_the_index_too() {
-    let (mut sim, first) = lose_index_and_pages();
+    let (mut sim, first) = lose_index_and_pages(|it| it.reborn());
     let newcomer = sim.sender(first.partition).reborn().pack("newcomer");
     assert!(final_answer(&mut sim, &newcomer).is_ok());
 }
 
 #[test]
 fn a_retry_is_stored_once_although_every_replica_has_lost_the_index_too() {
-    let (mut sim, first) = lose_index_and_pages();
+    let (mut sim, first) = lose_index_and_pages(|it| it.reborn());
     assert_eq!(final_answer(&mut sim, &first), Ok(0));
+}
+
+// A known bug: journal/bugs/first-batch-without-a-trace-is-stored-again.md
+#[test]
+#[should_panic(expected = "the retry is stored again")]
+fn a_producers_very_first_batch_is_stored_once_although_nothing_is_left_of_it() {
+    let (mut sim, first) = lose_index_and_pages(|it| it);
+    delete_before(&mut sim, first.partition, 1);
+    assert!(!final_answer(&mut sim, &first).is_ok_and(|it| it > 0), "the retry is stored again");
 }

@@ -553,12 +553,25 @@ fn a_retry_is_told_the_append_time_of_its_original() {
 
 #[test]
 fn a_retry_is_told_no_append_time_if_its_original_got_none() {
-    let (mut sim, scans, mut truck) = three_replicas();
+    retry_once_the_topic_stamps(Setup::default());
+}
+
+// A known bug: journal/bugs/old-retry-goes-by-the-present-timestamp-type.md
+#[test]
+#[should_panic(expected = "its own time is called an append time")]
+fn a_retry_is_told_no_append_time_although_its_original_has_left_memory() {
+    retry_once_the_topic_stamps(short_memory(3));
+}
+
+fn retry_once_the_topic_stamps(setup: Setup) {
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
     let scan = truck.pack("scan");
     sim.write(&scan);
+    write_history(&mut sim, &mut truck, 3);
     configure(&mut sim, A, scans, "message.timestamp.type", "LogAppendTime");
 
     let pending = sim.send(A, &scan);
     let response = sim.finish::<ProduceRequest>(&pending).unwrap();
-    assert_eq!(response.responses[0].partition_responses[0].log_append_time_ms, -1);
+    let time = response.responses[0].partition_responses[0].log_append_time_ms;
+    assert_eq!(time, -1, "its own time is called an append time");
 }
