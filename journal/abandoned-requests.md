@@ -32,10 +32,13 @@ Only the controller can judge a change, since it may be held up after the broker
 ## Where two histories look the same
 
 Behind a proxy that holds a request back and keeps the connection open, a late commit and an operator's rewind on an old connection have the same bytes and pass the same probe.
-So if a newer connection has made the other change, the client first gets `COORDINATOR_LOAD_IN_PROGRESS`, and its repeat is probed. sarama and librdkafka's admin client do not repeat, and are only probed.
+So if a newer connection has made the other change, the client first gets `COORDINATOR_LOAD_IN_PROGRESS`, and its repeat is probed. sarama and the admin clients of librdkafka and kafka-python do not repeat, and are only probed.
 A client's name therefore chooses which proof it gives, and never whether it gives one.
 
 KafkaJS keeps its connection when a request times out. So its probed write is also refused if any later write has come, and its EndTxn if the connection was last used for an earlier transaction.
+
+**A wrong guess.** We took it that admin clients close their connection at a timeout. sarama's does not, and a tester had a paused broker delete a re-created topic again within minutes.
+So an overtaken change is not probed, but times out, if it was read just after a pause of 2 s, or has been in the cluster for longer than its timeout. A deletion of records or offsets then has its connection closed.
 
 ## Options that were dropped
 
@@ -47,6 +50,7 @@ KafkaJS keeps its connection when a request times out. So its probed write is al
 ## What is left
 
 - A proxy or load balancer answers a probe itself, so the protection reaches only as far as the first TCP hop has passed a closure on.
+- If the network holds a request up for longer than the timeout of a client that keeps its connection, it looks just like one that is sent now.
 - There is only one byte. A change that is overtaken again after its probe is repeated only if that took under 2 s, and otherwise times out. An answer of 16 MiB or more to a probed request closes the connection.
 - A controller of feature level 4 ignores the index. Its brokers only drop changes whose FIN has arrived.
 - A late JoinGroup of a static member fences its successor, as in Kafka. `POST /disks` and `POST /mirrors` are not probed.

@@ -14,6 +14,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A longer default retention missed the copy, and the promotion deleted its records](copy-keeps-an-old-default.md)
 - [A copy compacted away records that its source kept](copy-compacts-before-its-source.md)
 - [A setting that was acknowledged on full disks was undone, and records were deleted by the old one](setting-acknowledged-on-full-disks-is-undone.md)
+- [A paused broker still made the change of a client that keeps its connection after a timeout](probe-passes-a-timed-out-change.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [A paused broker made changes that their clients had abandoned](paused-broker-makes-abandoned-changes.md)
 - [A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies](recovery-forgets-drains-and-placements.md)
@@ -316,6 +317,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The loss of one batch of `__consumer_offsets` killed a group's consumers, or left a partition unread](lost-group-epoch-kills-consumers.md)
 - [One hung disk stopped writes to its broker's other disks](hung-disk-fills-the-admission-window.md)
 - [While the controllers were down, DeleteRecords stalled Kafka Streams at a rebalance](delete-records-stalls-streams-without-controllers.md)
+- [kafka-python's admin client could not delete or alter a group's offsets](kafka-python-does-not-repeat-a-change-of-offsets.md)
 - [The guard against late commits dropped timely ones](closures-drop-timely-commits.md)
 - [`POST /admin` took a group's name that broke Java's admin client for everybody](json-takes-an-endless-group-name.md)
 - [One misconfigured client kept other dropped addresses out of the log](one-client-hides-other-addresses.md)

@@ -19,23 +19,37 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// The most that the clock advances between two steps. Anything longer is taken for a pause.
 const LONGEST_STEP: Duration = Duration::from_millis(150);
 
+/// After a pause of this length, clients may have given up the requests that lie in the sockets.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
+
 pub struct Clock {
     outside: Now,
     /// The time for which the process has been running and not paused.
     steady: Instant,
     next_tick: Instant,
+    woke_at: Option<Instant>,
     cluster_time: ClusterTime,
 }
 
 impl Clock {
     pub fn new(now: Now) -> Self {
         let (steady, next_tick, cluster_time) = Default::default();
-        Self { outside: now, steady, next_tick, cluster_time }
+        Self { outside: now, steady, next_tick, woke_at: None, cluster_time }
     }
 
     pub fn advance(&mut self, now: Now) {
         self.steady = self.steady + (now.instant - self.outside.instant).min(LONGEST_STEP);
+        if self.outside.instant + LONG_PAUSE <= now.instant
+            || self.outside.wall + LONG_PAUSE <= now.wall
+        {
+            self.woke_at = Some(self.steady);
+        }
         self.outside = now;
+    }
+
+    /// When the last long pause ended, or suspension of the machine.
+    pub fn woke_at(&self) -> Option<Instant> {
+        self.woke_at
     }
 
     pub fn now(&self) -> Instant {

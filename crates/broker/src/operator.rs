@@ -17,7 +17,7 @@ use crate::env::Env;
 use crate::event::{Caller, Effect};
 use crate::requests::check_group_change;
 use crate::view::View;
-use crate::waiter::Waiter;
+use crate::waiter::{Sent, Waiter};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,9 +48,10 @@ pub fn ask(
         }
         // Nothing says since when the client has waited.
         (_, request, _) if has_client => {
+            let sent = Sent { as_of: 0, at: Some(env.view.clock.outside()) };
             return changes::ask(
                 env,
-                (Caller::Http(id), 0),
+                (Caller::Http(id), sent),
                 request,
                 timeout,
                 Waiter::Operator(id),

@@ -165,6 +165,9 @@ impl Requests {
             RequestBody::DeleteRecords(_)
             | RequestBody::DeleteGroups(_)
             | RequestBody::OffsetDelete(_) => self.purgatory.begin(cx, id, |cx| {
+                if sender.sent(cx.view).at.is_none() {
+                    return respond(Response::HangUp);
+                }
                 cx.probe(0);
                 Progress::Wait(Waiting::Unproven((id, request).into()))
             }),

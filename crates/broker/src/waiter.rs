@@ -43,14 +43,23 @@ pub enum Waiter {
     Nobody,
 }
 
+/// What is known of when a request was sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sent {
+    /// An index of the metadata log from before its client was last known to wait.
+    pub as_of: u64,
+    /// When it came. `None` if it may have lain in its socket through a pause of this broker.
+    pub at: Option<Now>,
+}
+
 /// A client's change on its way to the controller. It waits for a probe, or for the controller.
 pub struct Change {
     pub request: admin::Request,
     pub caller: Caller,
-    /// An index of the metadata log from before the caller was last known to wait.
-    pub as_of: u64,
+    pub sent: Sent,
     /// When it was last sent, if the caller's acknowledgement has been asked for.
     pub proven_at: Option<Now>,
+    pub timeout: std::time::Duration,
     pub deadline: Instant,
     /// Who gets the controller's answer.
     pub waiter: Waiter,

@@ -8,6 +8,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_access::{Proof, Rights, User};
 use hawser_coordinator::transactions::{Probing, Source};
@@ -21,6 +22,7 @@ use crate::config::ListenerId;
 use crate::event::{ConnectionId, Greeting};
 use crate::lease::needs_lease;
 use crate::view::View;
+use crate::waiter::Sent;
 
 #[derive(Default)]
 pub struct Connections {
@@ -34,7 +36,7 @@ pub struct Connection {
     pub user: User,
     pub source: Source,
     /// The index of the metadata log when it was opened.
-    pub as_of: u64,
+    as_of: u64,
     /// For its latest request.
     pub profile: Profile,
     software: Software,
@@ -49,7 +51,25 @@ pub enum Payer {
     Address(IpAddr),
 }
 
+/// How long after a pause a connection that was opened during it may still be accepted, and a request that
+/// came during it may still be read.
+const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
+const READ_WITHIN: Duration = Duration::from_secs(4);
+
 impl Connection {
+    /// For the request that has just been read.
+    pub fn sent(&self, view: &View) -> Sent {
+        let is_held_up = view.clock.woke_at().is_some_and(|at| {
+            self.source.opened_at < at + ACCEPTED_WITHIN && view.now() < at + READ_WITHIN
+        });
+        match is_held_up {
+            // The metadata may have caught up before the connection was accepted.
+            true if Some(self.source.opened_at) >= view.clock.woke_at() => Sent::default(),
+            true => Sent { as_of: self.as_of, at: None },
+            false => Sent { as_of: self.as_of, at: Some(view.clock.outside()) },
+        }
+    }
+
     pub fn payer(&self) -> Payer {
         match self.user.proof {
             Proof::Nothing => Payer::Address(self.client),

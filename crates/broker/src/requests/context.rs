@@ -11,7 +11,8 @@ use hawser_coordinator::transactions::{Call, Source};
 use hawser_coordinator::{Context as ShardContext, Name, Ticket, Transactions, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
+    LeaderEpoch, NodeId, Now, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
+    TransactionSerial,
 };
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
@@ -29,7 +30,7 @@ use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::{Leading, Replicas};
 use crate::view::View;
-use crate::waiter::{RequestItem, Waiter};
+use crate::waiter::{RequestItem, Sent, Waiter};
 
 pub struct Context<'a> {
     pub view: &'a View,
@@ -40,6 +41,8 @@ pub struct Context<'a> {
     key: usize,
     waits: usize,
     request: RequestId,
+    /// A handler sets this before it asks for a [change](Self::change). See [`Sent::at`].
+    pub came_at: Option<Now>,
 }
 
 /// How far a handler has come with its request.
@@ -71,7 +74,16 @@ impl<'a> Context<'a> {
         coordinators: &'a mut Coordinators,
     ) -> Self {
         let request = RequestId { connection: ConnectionId(0), serial: 0 };
-        Self { view: env.view, env, replicas, coordinators, key: 0, waits: 0, request }
+        Self {
+            view: env.view,
+            env,
+            replicas,
+            coordinators,
+            key: 0,
+            waits: 0,
+            request,
+            came_at: None,
+        }
     }
 
     /// Turns to another request.
@@ -117,7 +129,7 @@ impl<'a> Context<'a> {
         self.env.ask(request, timeout, waiter);
     }
 
-    /// Like [`Self::ask`], for a change. `as_of` is that of the client's connection.
+    /// Like [`Self::ask`], for a change. See [`Sent::as_of`].
     pub fn change(
         &mut self,
         place: Option<usize>,
@@ -126,7 +138,8 @@ impl<'a> Context<'a> {
         timeout: Duration,
     ) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
-        changes::ask(&mut self.env, (Caller::Kafka(self.request), as_of), request, timeout, waiter);
+        let sent = Sent { as_of, at: self.came_at };
+        changes::ask(&mut self.env, (Caller::Kafka(self.request), sent), request, timeout, waiter);
     }
 
     /// Waits for proof that the client has not abandoned the request.

@@ -63,7 +63,8 @@ pub struct Profile {
     /// KafkaJS's write or call that may be late is taken if a probe shows that its client still
     /// waits. Other clients prove that by sending it again on a new connection.
     pub is_probed_in_transactions: bool,
-    /// Likewise a change of a group's offsets. sarama and librdkafka's admin client do not repeat one.
+    /// Likewise a change of a group's offsets. sarama, and the admin clients of librdkafka and
+    /// kafka-python, do not repeat one.
     pub is_probed_for_offsets: bool,
 }
 
@@ -106,7 +107,11 @@ impl Software {
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
                 ..none
             },
-            Library::KafkaPython3 => Profile { makes_transaction_errors_fatal: true, ..none },
+            Library::KafkaPython3 => Profile {
+                makes_transaction_errors_fatal: true,
+                is_probed_for_offsets: true,
+                ..none
+            },
             Library::Sarama => Profile { is_probed_for_offsets: true, ..none },
             Library::Other => none,
         }

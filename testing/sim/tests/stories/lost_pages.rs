@@ -164,7 +164,7 @@ fn a_retry_is_stored_once_although_every_replica_has_lost_the_index_too() {
 
 // A known bug: journal/bugs/first-batch-without-a-trace-is-stored-again.md
 #[test]
-#[should_panic(expected = "the retry is stored again")]
+#[should_panic(expected = "committed where sequence 1 was due")]
 fn a_producers_very_first_batch_is_stored_once_although_nothing_is_left_of_it() {
     let (mut sim, first) = lose_index_and_pages(|it| it);
     delete_before(&mut sim, first.partition, 1);

@@ -96,7 +96,8 @@ fn the_next_controller_frees_no_name_that_cut_off_brokers_still_serve() {
     let request = MetadataRequest::default().with_topics(Some(vec![topic]));
     let response = sim.request(C, &request.with_allow_auto_topic_creation(true), 9).unwrap();
     assert_eq!(response.topics[0].error_code, ErrorCode::LeaderNotAvailable.code());
-    assert_eq!(create(&mut sim, C), Some(ErrorCode::TopicAlreadyExists));
+    // Nobody waits for that creation any more, so the next controller drops it.
+    assert_eq!(create(&mut sim, C), None);
 
     assert_deleted_topic_is_not_served(&mut sim, &write);
 }

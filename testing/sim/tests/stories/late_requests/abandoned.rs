@@ -45,6 +45,25 @@ fn a_deletion_does_not_follow_a_later_change_of_its_topic_unless_its_client_wait
 }
 
 #[test]
+fn a_paused_broker_makes_no_overtaken_change_although_its_client_has_kept_the_connection() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![sim.target(scans).topic]);
+    let kept = sim.open(D);
+    sim.pause(D);
+    let pending = sim.begin_on(&kept, &deletion, 4);
+    sim.run_for(seconds(3));
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+
+    sim.resume(D);
+
+    let answer = sim.finish::<DeleteTopicsRequest>(&pending).unwrap();
+    assert_eq!(result(answer.responses[0].error_code), Err(ErrorCode::RequestTimedOut));
+    sim.run_for(seconds(10));
+    assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
+}
+
+#[test]
 fn a_deletion_of_records_takes_none_that_was_written_after_its_client_gave_up() {
     let (mut sim, scans, mut truck) = three_replicas();
     let deletion = requests::delete_records(&sim.target(scans), Offset::new(1));
@@ -108,7 +127,9 @@ fn two_instances_that_overlap_both_move_their_offset_forward() {
 #[test]
 fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
     let refused = Err(ErrorCode::CoordinatorLoadInProgress);
-    for (software, first) in [(LIBRDKAFKA, Ok(())), ("sarama", Ok(())), ("", refused)] {
+    for (software, first) in
+        [(LIBRDKAFKA, Ok(())), ("sarama", Ok(())), ("kafka-python 3.0.12", Ok(())), ("", refused)]
+    {
         let (mut sim, scans, _, coordinator) = billing();
         let admin = sim.open_as(coordinator, software);
         commit_offset(&mut sim, coordinator, scans, 100).unwrap();
