@@ -35,7 +35,7 @@ Behind a proxy that holds a request back and keeps the connection open, a late c
 So if a newer connection has made the other change, the client first gets `COORDINATOR_LOAD_IN_PROGRESS`, and its repeat is probed. sarama and the admin clients of librdkafka and kafka-python do not repeat, and are only probed.
 A client's name therefore chooses which proof it gives, and never whether it gives one.
 
-KafkaJS keeps its connection when a request times out. So its probed write is also refused if any later write has come, and its EndTxn if the connection was last used for an earlier transaction.
+KafkaJS keeps its connection when a request times out. So its probed write or EndTxn is refused if any request has come behind it, and its EndTxn also if the connection was last used for an earlier transaction.
 
 **A wrong guess.** We took it that admin clients close their connection at a timeout. sarama's does not, and a tester had a paused broker delete a re-created topic again within minutes.
 So an overtaken change is not probed, but times out, if it was read just after a pause of 2 s, or has been in the cluster for longer than its timeout. A deletion of records or offsets then has its connection closed.

@@ -164,6 +164,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
 - [Deleted records returned after a recovery of the controllers](deleted-records-return-after-a-recovery.md)
 - [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
+- [KafkaJS's aborted write passed the probe, and joined the next transaction](probe-passes-an-aborted-write.md)
 - [Restored controllers forgot in silence that a torn transaction was hidden](restored-controllers-forget-a-hidden-transaction.md)
 - [A broken mirror looked healthy](broken-mirror-looks-healthy.md)
 - [A second reversal dropped the first one's groups](second-reversal-drops-groups.md)

@@ -41,7 +41,7 @@ use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_conf
 pub use self::prefetching::written_by;
 pub use self::profile::minds_a_broken_login;
 use crate::config::ListenerId;
-use crate::event::{ConnectionId, Effect, Greeting, RequestId};
+use crate::event::{ConnectionId, Effect, Greeting, Proof, RequestId};
 use crate::input::Event;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
@@ -168,7 +168,7 @@ impl Requests {
                 if sender.sent(cx.view).at.is_none() {
                     return respond(Response::HangUp);
                 }
-                cx.probe(0);
+                cx.probe(0, Proof::Acknowledged);
                 Progress::Wait(Waiting::Unproven((id, request).into()))
             }),
             _ => self

@@ -89,7 +89,11 @@ impl Asks {
     }
 
     pub fn as_of(&self, serial: u64) -> Option<u64> {
-        if let Waiter::Change(it) = &self.open.get(&serial)?.waiter { Some(it.as_of) } else { None }
+        if let Waiter::Change(it) = &self.open.get(&serial)?.waiter {
+            Some(it.sent.as_of)
+        } else {
+            None
+        }
     }
 
     fn end(&mut self, out: &mut Outbox, ask: Ask, applied: Position) {

@@ -143,9 +143,9 @@ impl<'a> Context<'a> {
     }
 
     /// Waits for proof that the client has not abandoned the request.
-    pub fn probe(&mut self, place: usize) {
+    pub fn probe(&mut self, place: usize, proof: Proof) {
         let waiter = self.begin_wait(place);
-        self.env.out.probe(Caller::Kafka(self.request), Proof::Acknowledged, waiter);
+        self.env.out.probe(Caller::Kafka(self.request), proof, waiter);
     }
 }
 

@@ -28,6 +28,7 @@ use super::wire::{code_of, user_of};
 use crate::coordinators::{
     Arrival, Doubt, Doubts, Intent, REPEAT, Subjects, Writer, coordinating_partition,
 };
+use crate::event::Proof;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -255,7 +256,7 @@ impl OffsetCommit {
                     && let Some((writer, _)) = &joining.again
                     && cx.may_be_awaited(partition, &arrival, writer)
                 {
-                    cx.probe(0);
+                    cx.probe(0, Proof::Latest);
                     return Progress::Wait(Self { joining: Some(joining), ..self });
                 }
                 let Joining { request, rights, version, source, offsets, .. } = joining;
@@ -272,7 +273,7 @@ impl OffsetCommit {
                     .and_then(|()| store(cx, &rights, commit, (source, true)).0)
             }
             (None, Outcome::Released(Ok(()))) if self.doubted.is_some() => {
-                cx.probe(0);
+                cx.probe(0, Proof::Acknowledged);
                 Err(MAY_BE_LATE)
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),

@@ -39,7 +39,7 @@ use super::profile::Profile;
 use crate::config::ListenerId;
 use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
-use crate::event::{ConnectionId, Effect};
+use crate::event::{ConnectionId, Effect, Proof};
 use crate::metrics::Counters;
 use crate::replica_manager::LONGEST_HAND_OVER;
 use crate::waiter::Outcome;
@@ -307,7 +307,7 @@ impl Producers {
                 if let Some(writer) = writer
                     && awaited_in(cx, arrival, origin, &writer).is_some() =>
             {
-                cx.probe(place);
+                cx.probe(place, Proof::Latest);
                 return Ok(Stage::Probing(batch, (*writer, cx.view.now()).into()));
             }
             admission => admission?,

@@ -25,6 +25,7 @@ use super::profile::Profile;
 use super::wire::code_of;
 use super::wire::user_of;
 use crate::coordinators::coordinating_partition;
+use crate::event::Proof;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -218,7 +219,8 @@ impl Transaction {
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
             let granted = outcome.granted();
             if granted == Err(MAY_BE_LATE) && self.again.is_some() {
-                cx.probe(0);
+                let is_end = matches!(self.asked, Asked::End { .. });
+                cx.probe(0, if is_end { Proof::Latest } else { Proof::Acknowledged });
                 return Progress::Wait(self);
             }
             if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =

@@ -66,11 +66,12 @@ impl Outbox {
         if proof == Proof::NotClosed {
             return report(true);
         }
-        let (written, presence) = (pipeline.write_ahead(request.serial), pipeline.presence.clone());
+        let written = pipeline.write_ahead(request.serial);
         tokio::spawn(async move {
             report(
                 matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(())))
-                    && presence.acknowledges().await,
+                    && pipeline.presence.acknowledges().await
+                    && (proof != Proof::Latest || pipeline.is_latest(request.serial)),
             )
         });
     }

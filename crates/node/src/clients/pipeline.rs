@@ -87,6 +87,12 @@ impl Pipeline {
         receiver
     }
 
+    /// Whether no request has begun to arrive behind this one.
+    pub fn is_latest(&self, serial: u64) -> bool {
+        let state = self.state.lock();
+        !state.is_reading && state.first + state.slots.len() as u64 == serial + 1
+    }
+
     /// Says whose connection this is, before its first request.
     pub fn belongs_to(&self, share: Arc<Share>) -> &Share {
         self.share.get_or_init(|| share)

@@ -100,10 +100,11 @@ fn a_producers_earlier_login_is_found_in_the_table_and_in_the_archive() {
     let logins = |trio: &Trio| Vec::from_iter(trio.log(A).members_of(green.family()));
     let mut trio = Trio::led_by_a();
     trio.commit(batch(blue.get(), 0, 0));
-    (8..40).for_each(|id| trio.commit(batch(1 << 62 | id, 0, 0)));
+    trio.commit(batch(1 << 62, 0, 0));
     assert_eq!(logins(&trio), [blue]);
 
     trio.replicas[A].log.archive_idle_producers();
+    trio.commit(batch(1 << 62, 0, 1));
     assert_eq!((logins(&trio), trio.log(A).unread_page(green)), (vec![], Some(0)));
     let page = first_page(&trio);
     trio.replicas[A].log.want_archived(0, green);

@@ -48,7 +48,7 @@ impl Sim {
             Effect::Respond { id, response } => self.respond(node, id, response),
             Effect::Close(connection) => self.hang_up_after_answers(connection),
             Effect::Probe { id, caller: Caller::Kafka(request), proof } => {
-                self.probe(node, id, request.connection, proof)
+                self.probe(node, id, request, proof)
             }
             Effect::Probe { .. } => unreachable!("the simulated operator has no connection"),
             Effect::Answer { id, reply } => self.hear_answer(id, reply),

@@ -338,19 +338,24 @@ impl Sim {
         }
     }
 
-    pub(super) fn probe(&mut self, node: NodeId, id: u64, connection: ConnectionId, proof: Proof) {
+    pub(super) fn probe(&mut self, node: NodeId, id: u64, request: RequestId, proof: Proof) {
+        let connection = request.connection;
         let session = self.connections.sessions.get(&connection).filter(|it| !it.closed);
         let client = session.map(|it| it.client);
         let delay = match proof {
             Proof::NotClosed => Duration::ZERO,
-            Proof::Acknowledged => self.arrival_time() - self.now(),
+            Proof::Acknowledged | Proof::Latest => self.arrival_time() - self.now(),
         };
         self.in_process(node, delay, move |sim| {
             let socket = client.map(|client| sim.connections.sockets.get(&(client, node)));
             let waits = socket.is_some_and(|it| {
                 proof == Proof::NotClosed || it.is_some_and(|it| it.id == connection)
             });
-            let at = waits.then(|| sim.clocks(node));
+            let session = sim.connections.sessions.get(&connection);
+            let is_latest = session.is_some_and(|it| {
+                it.unread.requests.is_empty() && it.admitted == request.serial + 1
+            });
+            let at = (waits && (proof != Proof::Latest || is_latest)).then(|| sim.clocks(node));
             sim.tell_broker(node, Event::Probed { id, at });
         });
     }

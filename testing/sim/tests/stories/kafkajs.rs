@@ -2,6 +2,7 @@
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::kafka::messages::MetadataRequest;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
 use hawser_sim::story::Connection;
@@ -137,13 +138,18 @@ fn its_first_write_after_an_abort_that_wrote_nothing_is_taken() {
 
 #[test]
 fn a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it() {
-    let (mut sim, truck, kept) = after_an_empty_abort();
-    for value in ["aborted", "second"] {
-        sim.begin_on(&kept, &Truck { ..truck }.write_request(&sim, value), PRODUCE_VERSION);
-    }
-    sim.run_for(seconds(1));
+    for asks_for_metadata in [false, true] {
+        let (mut sim, truck, kept) = after_an_empty_abort();
+        for value in ["aborted", "second"] {
+            sim.begin_on(&kept, &Truck { ..truck }.write_request(&sim, value), PRODUCE_VERSION);
+            if asks_for_metadata {
+                sim.begin_on(&kept, &MetadataRequest::default(), 6);
+            }
+        }
+        sim.run_for(seconds(1));
 
-    assert_eq!(truck.bounds(&mut sim), [1, 1], "the aborted write is in the next transaction");
+        assert_eq!(truck.bounds(&mut sim), [1, 1], "the aborted write is in the next transaction");
+    }
 }
 
 #[test]
