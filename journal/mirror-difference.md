@@ -15,3 +15,10 @@ The rejected options below were rejected by argument.
 | How does a reversal stop writes? | It gives the topics an origin that no source has, so they are read-only copies that nothing fetches | A state of its own would need a second check on every path of writes |
 | What has the second site got? | Every record below the fork is compared | A restored site uses its leader epochs again, and may write its last records again |
 | Whose is a right? | The cluster's, if it was here first or serves a promoted topic. But the source rules over one that serves only copies | "Only what it added" alone would let the first wave of a migration keep every later revocation from being followed |
+
+## Not built
+
+1. **The seeded test** has one broker at each site, a Hawser as its source, and no transactions or compaction.
+2. **Two records from Kafka** were read in a copy at another offset than they were acknowledged at. That is not traced: it takes a failing run whose Kafka log is kept.
+3. **Configs** come from one broker of the source at a time, though Kafka's brokers may have different defaults.
+4. **`hawser verify`** compares records and log starts, but not configs, groups or rights.

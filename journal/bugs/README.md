@@ -161,6 +161,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A cut-off broker gave fatal errors after the promotion](cut-off-broker-refuses-a-promoted-topic.md)
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
 - [Deleted records returned after a recovery of the controllers](deleted-records-return-after-a-recovery.md)
 - [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
@@ -595,6 +596,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
+- [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)

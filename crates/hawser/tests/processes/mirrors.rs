@@ -10,6 +10,7 @@ mod markers;
 mod ownership;
 mod promotions;
 mod reversals;
+mod seeded;
 
 use std::ops::Range;
 

@@ -169,3 +169,9 @@ fn a_transaction_from_before_a_loss_is_committed_only_after_its_last_batch() {
         ["", "a _ a _ a ? .", "a _ a _ a a+ ."],
     ]);
 }
+
+#[test]
+#[should_panic(expected = "a sound copy halts")]
+fn two_transactions_whose_records_are_gone_pass_a_hole_of_one_offset() {
+    assert!(go_on("a b", "_ _ _ a b a+ b+", 9, 99).is_ok(), "a sound copy halts");
+}

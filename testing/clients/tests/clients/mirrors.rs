@@ -2,6 +2,7 @@
 //! die on both sides.
 
 mod compaction;
+mod deposed;
 mod flink;
 mod way_back;
 

@@ -19,6 +19,7 @@ use hawser_model::metadata::{Acl, MirrorState};
 use hawser_protocol::kafka::messages::describe_producers_request::TopicRequest;
 use hawser_protocol::kafka::messages::{DescribeProducersRequest, TopicName};
 use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange};
+use hawser_protocol::peer::control::LEASE;
 use serde::Serialize;
 
 use super::bans::{self, Choice};
@@ -35,6 +36,8 @@ const SETTLING: Duration = Duration::from_secs(3);
 const FORCED_PATIENCE: Duration = Duration::from_secs(3);
 /// For how long a look at the source after the promotion is tried again.
 const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(15);
+/// A broker looks at its lease once a second.
+const LEASE_MARGIN: Duration = Duration::from_secs(2);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
 
 /// An offset for each partition, by topic.
@@ -251,8 +254,6 @@ fn promote(
         halts: halts.collect(),
     };
     change(target, name, MirrorChange::Promote(CutOver { judged: Some(judged), ..cut_over }))?;
-    // A leader that has not heard yet would refuse writes for good. Each hears before it reports.
-    _ = status::reports(target, name);
     let topics = reports[0].topics.keys().cloned().collect();
     let surplus_acls = reports[0].about.iter().flat_map(|it| it.surplus.clone()).collect();
     Ok(Promotion { topics, lifted_bans, kept_bans, surplus_acls, ..Promotion::default() })
@@ -361,7 +362,20 @@ fn add_open_transactions(
     Ok(())
 }
 
+/// A broker that has not heard of the promotion refuses writes for good. Each hears before it reports, and one that is
+/// cut off serves no client once its lease is over.
+fn await_brokers(target: &Target, name: &str) {
+    let have_heard = || {
+        anyhow::Ok(status::reports(target, name)?.len() >= target.status_via(None)?.brokers.len())
+    };
+    let began = Instant::now();
+    while began.elapsed() < LEASE + LEASE_MARGIN && !have_heard().unwrap_or(false) {
+        std::thread::sleep(ASK_AGAIN_AFTER);
+    }
+}
+
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
+    await_brokers(target, name);
     target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));

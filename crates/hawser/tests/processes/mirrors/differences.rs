@@ -166,3 +166,24 @@ fn a_cluster_that_tiers_by_default_copies_compacted_and_short_lived_topics() -> 
     say(&copy, "mirror promote old")?;
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_copy_that_takes_no_records_still_follows_its_sources_log_start() -> Result<()> {
+    let (source, copy) =
+        (one_broker().start()?, hawser_harness::Cluster::builder().controllers(1).start()?);
+    say(&source, "topic create scans --partitions 1").and_then(|_| write(&source, 0..10))?;
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    catch_up(&copy)?;
+    say(&copy, "topic settings scans --set min.insync.replicas=3")?;
+    let leader = crate::client::leader(copy.node(1).kafka.as_deref().unwrap())?;
+    copy.kill(leader % 3 + 1)?;
+    write(&source, 10..20)?;
+    super::expect_status(&copy, "are under min.insync.replicas here")?;
+
+    assert_eq!(delete_before(&source, 8)?, None);
+
+    wait_until("the log start offset", || {
+        crate::shell::ask(&copy, "topic describe scans").is_ok_and(|it| it[0]["start"] == 8)
+    })?;
+    copy.finish().and(source.finish())
+}

@@ -2,10 +2,16 @@
 
 use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::client::produce_request;
+use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
 
 use super::{catch_up, pair, write};
-use crate::client;
-use crate::shell::{command, say};
+use crate::client::{self, Connection};
+use crate::one_broker;
+use crate::shell::{command, feed, numbers, say};
 
 /// Waits until the cluster's status and its metrics say that the mirror is in trouble.
 fn expect_trouble(copy: &Cluster, words: &str) -> Result<()> {
@@ -72,4 +78,55 @@ fn a_halted_partition_degrades_the_status() -> Result<()> {
 
     expect_trouble(&copy, "1 of its partitions have halted")?;
     copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_broker_that_has_missed_the_promotion_gives_no_fatal_refusal_once_it_is_announced() -> Result<()>
+{
+    let (source, copy) = (one_broker().start()?, Cluster::builder().controllers(1).start()?);
+    say(&source, "topic create scans --partitions 1")?;
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+    catch_up(&copy)?;
+    let address = |id| copy.node(id).kafka.as_deref().unwrap();
+    let mut stale = Connection::to(address(3))?;
+    copy.pause(3)?;
+    wait_until("its fencing", || stale_is_unlisted(address(1)).unwrap_or(false))?;
+
+    copy.hawser(&["mirror", "promote", "old", "--force", "-b", address(1)])?;
+    [1001, 1, 2].into_iter().try_for_each(|id| copy.pause(id))?;
+    let batch = Builder::new().record(Timestamp::new(1), None, None).finish();
+    stale.send(&produce_request("scans", [(0, &batch)]), 9)?;
+    copy.resume(3)?;
+
+    let code = stale
+        .receive::<ProduceRequest>(9)
+        .map(|it| it.responses[0].partition_responses[0].error_code);
+    assert_ne!(code.ok(), Some(ErrorCode::PolicyViolation.code()));
+    [1001, 1, 2].into_iter().try_for_each(|id| copy.resume(id))?;
+    copy.finish().and(source.finish())
+}
+
+fn stale_is_unlisted(address: &str) -> Result<bool> {
+    Ok(Connection::to(address)?.call(&MetadataRequest::default(), 9)?.brokers.len() == 2)
+}
+
+#[test]
+#[should_panic(expected = "a part of a transaction")]
+fn a_forced_promotion_shows_all_of_a_transaction_or_none() {
+    let (source, copy) = pair().unwrap();
+    say(&source, "topic grow scans --partitions 2").and_then(|_| catch_up(&copy)).unwrap();
+    // That halts the first partition.
+    say(&copy, "mirror pause old").unwrap();
+    feed(&mut command(&source, "produce scans --partition 0"), numbers(10..20)).unwrap();
+    assert_eq!(super::delete_before(&source, 15).unwrap(), None);
+    let mut kcat = hawser_stock::kcat().unwrap();
+    kcat.args(["-P", "-b", source.bootstrap(), "-t", "scans", "-K=", "-Xtransactional.id=billing"]);
+    feed(&mut kcat, String::from_iter((0..20).map(|key| format!("{key}=bill\n")))).unwrap();
+    say(&copy, "mirror resume old").unwrap();
+    let bills = || super::values(&copy).map_or(0, |it| it.matches("bill").count());
+    wait_until("the other partition", || bills() > 0).unwrap();
+
+    say(&copy, "mirror promote old --force").unwrap();
+
+    assert!([0, 20].contains(&bills()), "it shows a part of a transaction");
 }
