@@ -311,6 +311,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
 - [A copy halted when Kafka's compaction dropped records without a key](keyless-records-stop-a-copy.md)
 - [A copy on full disks never freed them](full-copy-never-frees-its-disks.md)
@@ -598,6 +599,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
+- [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
+- [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)

@@ -12,6 +12,6 @@ A broker saves what did not concern it at its next periodic heartbeat. The comma
 **Cost.** DeleteRecords takes up to two heartbeats longer, and times out while fewer than half of the brokers run, although it takes effect.
 While log start offsets advance anywhere, two disks of every broker take one more fsync in each heartbeat interval.
 
-**What is left.** A start that retention has advanced is shown, and tiered objects are deleted by it, a moment before it is stored. To prevent that would take two entries for each start: one that is stored, and then one that takes effect.
+**What is left.** A start is [shown a moment before it is stored](log-start-is-shown-before-it-is-stored.md).
 
 **Test.** `a_deletion_of_records_is_not_acknowledged_until_half_of_the_brokers_have_stored_it`.

@@ -9,6 +9,9 @@ With any settings, the two branches also had different leaders in one leader epo
 **Cause.** A skip's target depended only on where the log ends, and on the earlier skips that the metadata has. Restored controllers have lost the later ones, and the later epochs.
 
 **Fix.** Only an operator skips offsets. A skip is a structural change, which every running broker stores, so restored controllers get it back: see [the rules](../metadata-cannot-fork.md). The random part of a skip, which had made a collision only unlikely, is gone.
-If no disk that stored the first skip is heard, a second one that an operator orders can still end at the same offset. That is a stated limit.
 
-**Tests.** `restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied`, and for the limit `but_not_beyond_one_that_no_remaining_disk_has_stored`.
+**A skip that was ordered with most brokers down** can still be forgotten, and a tester showed two records acknowledged at offset 11,000,000,000 for that. Such a skip now goes 15 to 645 billion offsets further, in steps of ten billion that the Raft term picks.
+So an ordinary skip from the same end stops at least 15 billion short of it. Two forgotten skips meet once in 64 times, and a log that takes 15 billion more records may reach the forgotten offsets.
+No rule can exclude that, since the remaining nodes are what they would be without the first skip. A skip by the date would, if clocks are right, but takes tens of thousands of empty batches.
+
+**Tests.** `restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied`, `and_far_short_of_one_that_no_remaining_disk_has_stored`.

@@ -65,7 +65,8 @@ pub fn check(fs: &dyn FileSystem, owner: &Owner) -> Result<(Outcome, Option<Vec<
         // The controller will find the same damage, and keep a copy of the file.
         new.extend(rest);
         warnings.push(
-            "the metadata log is damaged; what follows the damage must come from the other controllers".into(),
+            "the metadata log is damaged; what follows the damage is lost, unless other controllers or \
+             the brokers' copies have it".into(),
         );
     }
     let trial = MemoryFileSystem::new();

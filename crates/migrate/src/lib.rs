@@ -46,10 +46,12 @@ impl Folder {
         Ok(Self { _claim: fs.lock()?, fs: BadSectorFileSystem::over(fs) })
     }
 
-    /// Fails if a migration would be refused. It changes nothing.
-    pub fn check(&self, owner: &Owner) -> Result<()> {
-        controller::check(&*self.fs, owner)?;
-        broker::check(&*self.fs, owner).map(drop)
+    /// Fails if a migration would be refused, and returns what it would warn of in the metadata log. It
+    /// changes nothing.
+    pub fn check(&self, owner: &Owner) -> Result<Vec<String>> {
+        let (outcome, _) = controller::check(&*self.fs, owner)?;
+        _ = broker::check(&*self.fs, owner)?;
+        Ok(if let Outcome::Converted { warnings } = outcome { warnings } else { Vec::new() })
     }
 
     /// `progress` is told how many bytes have been read, and how many there are.

@@ -88,7 +88,9 @@ impl Quorum {
         let has_a_log = self.image.cluster.metadata_log_id().is_some();
         if let Some(chosen) = consent.from.filter(|&it| has_a_log && !self.image.accounts_for(it)) {
             let is_offered = self.witnesses().all().any(|(_, said)| said.offered.contains(&chosen));
-            let is_outdated = self.image.resumed().is_some_and(|it| it.term > consent.term);
+            // A broker of feature level 4 passes no term on.
+            let is_outdated =
+                self.image.resumed().is_some_and(|it| (1..it.term).contains(&consent.term));
             if !is_offered || is_outdated {
                 return tracing::warn!(
                     is_offered,

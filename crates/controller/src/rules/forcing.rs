@@ -41,12 +41,12 @@ pub fn note_forced(partition: &mut Partition, last_batch: LogPosition, committed
 
 /// Has the leader that was just elected, whose log is at `from`, resume beyond every offset that
 /// may have been used. That includes those after an earlier skip, which its disk may have lost.
-/// Returns the offset at which it resumes.
-pub fn skip_offsets(partition: &mut Partition, from: LogPosition) -> Offset {
+/// Returns the offset at which it resumes, which is so many offsets `further` than usual.
+pub fn skip_offsets(partition: &mut Partition, from: LogPosition, further: u64) -> Offset {
     let earlier = partition.skips.last().map(|skip| skip.to).unwrap_or_default();
     let known = earlier.max(partition.known_committed.end).max(partition.start.offset);
     let uploaded = partition.tiered.as_ref().map_or(Offset::ZERO, |it| it.uploaded.end);
-    let to = OffsetSkip::target(known.max(uploaded).max(from.end));
+    let to = OffsetSkip::target(known.max(uploaded).max(from.end)) + further;
     // The last that retention has passed stays, since a producer's marker may have been lost with it.
     let passed = partition.skips.len() - partition.retained_skips().count();
     partition.skips.drain(..passed.saturating_sub(1));

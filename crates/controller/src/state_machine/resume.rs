@@ -17,7 +17,7 @@ use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use super::reporter::count;
-use super::unclean::{elect_survivor, skip_beyond, unclean_election_command};
+use super::unclean::{elect_survivor, further_offsets, skip_beyond, unclean_election_command};
 use crate::rules;
 
 /// The operator is told of this many partitions one by one.
@@ -104,7 +104,7 @@ fn elect(
     winner: Replica,
     may_be_restored: bool,
 ) -> Option<String> {
-    let (name, mut loss) = (pending.name(id), None);
+    let (name, further, mut loss) = (pending.name(id), further_offsets(pending), None);
     pending.revise(id, |partition, view| {
         rules::elect_winner(partition, winner.id, view);
         if let Some(candidate) = view.candidate(&winner).filter(|_| may_be_restored) {
@@ -113,7 +113,7 @@ fn elect(
                  lost; {}",
                 winner.node,
                 candidate.committed.end,
-                skip_beyond(partition, Some(candidate))
+                skip_beyond(partition, Some(candidate), further)
             ));
         }
     });

@@ -29,6 +29,7 @@ use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use super::tiers::keep_uploaded;
+use crate::counting::can_count;
 use crate::rules::{self, Environment, Health};
 
 /// More gaps than this are described by their count and their bounds.
@@ -95,12 +96,12 @@ pub fn elect_unclean(
         }
     };
     let (candidate, survivor) = survivor.map(|(candidate, it)| (candidate, it.id)).unzip();
-    let first_fresh = pending.cluster().next_replica();
+    let (first_fresh, further) = (pending.cluster().next_replica(), further_offsets(pending));
     pending.revise(id, |partition, _| {
         let ended = partition.epoch;
         start_again(partition, home, survivor, first_fresh);
         partition.written_off = Some(Box::new(written_off));
-        loss = format!("{loss}; {}", skip_beyond(partition, candidate.as_ref()));
+        loss = format!("{loss}; {}", skip_beyond(partition, candidate.as_ref(), further));
         let to = partition.skips.last().expect("it has skipped").to;
         let written_off = partition.written_off.as_mut().expect("it was just set");
         written_off.truncation.iter_mut().filter(|it| it.epoch == ended).for_each(|it| it.at = to);
@@ -115,11 +116,19 @@ pub fn elect_unclean(
     Ok(format!("{} goes to broker {}, and {loss}", pending.name(id), home.broker))
 }
 
+/// A skip that too few brokers can store may be forgotten, and another be ordered from the same end. So it
+/// ends between those that ordinary skips would reach, at a place that the term, drawn at each restart, picks.
+pub fn further_offsets(pending: &PendingImage) -> u64 {
+    const PLACES: u64 = 64;
+    let batches = 15 + 10 * (pending.cluster().position.term % PLACES);
+    if can_count(pending.cluster()) { 0 } else { batches * OffsetSkip::BATCH_OFFSETS }
+}
+
 /// Has the leader that was just elected skip offsets, and says which. `None` stands for an empty log.
-pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>) -> String {
+pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>, further: u64) -> String {
     let (from, committed) = leader.map(|it| (it.position, it.committed.end)).unwrap_or_default();
     partition.epoch = LeaderEpoch::new(partition.epoch.get() + EPOCHS_SKIPPED);
-    let to = rules::skip_offsets(partition, from);
+    let to = rules::skip_offsets(partition, from, further);
     rules::note_forced(partition, leader.and_then(|it| it.last_batch).unwrap_or(from), committed);
     let kept = keep_uploaded(partition, leader, to).map(|end| {
         format!("; but the object store keeps the records before offset {end}, and no others")

@@ -35,9 +35,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut folders = Vec::new();
     for path in config.disks.iter().flat_map(|it| [it.clone(), it.join(CONTROLLER_FOLDER)]) {
         if config.disks.contains(&path) || path.exists() {
-            let folder = lock_and_check(&path, owner).with_context(|| {
+            let (folder, warnings) = lock_and_check(&path, owner).with_context(|| {
                 format!("nothing has been changed, because {} cannot be migrated", path.display())
             })?;
+            for warning in warnings.iter().filter(|_| arguments.check) {
+                println!("{}: warning: {warning}", path.display());
+            }
             folders.push((path, folder));
         }
     }
@@ -59,7 +62,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn lock_and_check(path: &Path, owner: &Owner) -> Result<Folder> {
+fn lock_and_check(path: &Path, owner: &Owner) -> Result<(Folder, Vec<String>)> {
     let folder = match Folder::lock(Arc::new(RealFileSystem::new(path))) {
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
             bail!("it is in use; stop the node first")
@@ -74,7 +77,7 @@ fn lock_and_check(path: &Path, owner: &Owner) -> Result<Folder> {
             "its files belong to user {user}; run this command as that user"
         );
     }
-    folder.check(owner).map(|()| folder)
+    folder.check(owner).map(|warnings| (folder, warnings))
 }
 
 /// Prints the progress and the outcome, and returns whether it succeeded.

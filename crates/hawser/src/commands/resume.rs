@@ -32,16 +32,24 @@ pub struct Arguments {
     /// Show what would be done, and do nothing
     #[arg(long)]
     plan: bool,
+    /// Ask at this HTTP address of a broker, if no Kafka port is open
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
     #[command(flatten)]
     target: Target,
 }
 
 pub fn run(
-    Arguments { without, empty_disks, restored, in_sync, plan, target }: Arguments,
+    Arguments { without, empty_disks, restored, in_sync, plan, http, target }: Arguments,
 ) -> Result<()> {
     let without = Vec::from_iter(without.into_iter().map(NodeId::new));
     if !plan {
-        start_without(&target, &without, empty_disks || restored && without.is_empty())?;
+        start_without(
+            &target,
+            http.as_deref(),
+            &without,
+            empty_disks || restored && without.is_empty(),
+        )?;
     }
     let outcome = target.operate(
         Operation::Resume(Resume {

@@ -155,3 +155,19 @@ fn a_controllers_log_with_a_damaged_label_does_not_pass_for_current() {
 
     assert!(warnings(&disk).contains("other controllers"));
 }
+
+#[test]
+fn the_check_warns_of_a_damaged_metadata_log_while_there_is_a_way_back() {
+    let disk = OldDisk::of("5c5b1b09-stopped", CONTROLLER);
+    let check = || {
+        hawser_migrate::Folder::lock(std::sync::Arc::new(disk.fs.clone()))
+            .unwrap()
+            .check(&disk.owner)
+            .unwrap()
+    };
+    assert!(check().is_empty());
+
+    disk.fs.flip_bit("metadata.log", 100);
+
+    assert!(check().concat().contains("the metadata log is damaged"));
+}

@@ -240,7 +240,7 @@ impl State {
         rules::elect_winner(partition, winner, outlook);
         if self.is_any_restored(outlook) {
             let disk = self.replicas[winner.get() as usize].disk;
-            rules::skip_offsets(partition, disk.position().unpack());
+            rules::skip_offsets(partition, disk.position().unpack(), 0);
             self.promises.accept_loss(disk.log);
         }
     }

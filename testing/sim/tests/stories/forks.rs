@@ -125,3 +125,18 @@ fn the_choice_of_a_history_that_arrives_after_the_opposite_one_is_ignored() {
         Recovery { from: Some(offered.unwrap().1), term, ..Recovery::default() },
     );
 }
+
+#[test]
+fn a_choice_that_a_broker_of_level_4_passes_on_without_its_term_is_obeyed() {
+    let (mut sim, _) = crate::histories::with_two_histories();
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    assert!(sim.recover_controllers(Some(A)));
+    sim.run_for(seconds(5));
+    let offered = sim.metadata_wait().unwrap().histories.into_iter().find(|it| it.0 == C);
+
+    let consent = Recovery { from: Some(offered.unwrap().1), ..Recovery::default() };
+    sim.ask(A, Request::Recover(consent.into()));
+
+    assert!(sim.run_at_most(seconds(1), |sim| !sim.has_an_active_controller()));
+}

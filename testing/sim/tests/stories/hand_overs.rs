@@ -12,7 +12,7 @@ fn after_a_return() -> (Sim, PartitionId, Sender, NodeId) {
     sim.kill(A, Crash);
     let former = sim.run_until_led_by_another_than(scans, A);
     sim.start(A);
-    sim.run_until(|sim| sim.state(scans, A) == Some(InSync));
+    sim.run_until(|sim| sim.is_ready(A) && sim.state(scans, A) == Some(InSync));
     sim.write(&truck.pack("first"));
     (sim, scans, truck, former)
 }

@@ -133,3 +133,50 @@ fn without_controllers_a_deletion_of_records_does_not_hold_up_its_connection() {
         assert!(sim.run_at_most(seconds(3), |_| pending.is_answered()));
     }
 }
+
+/// See `journal/bugs/unclean-election-is-not-tied-to-its-plan.md`.
+#[test]
+#[should_panic = "a loss was accepted that had not been shown"]
+fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
+    let mut sim = Sim::with_brokers(5);
+    let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
+    sim.write(&Parcel::plain(scans, "scan"));
+    [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
+    sim.start(A);
+    sim.run_for(seconds(5));
+    let operations = vec![Operation::ElectUnclean(scans)];
+    let plan =
+        sim.ask(C, hawser_protocol::peer::admin::Request::Operate { operations, dry_run: true });
+    sim.run_until(|sim| sim.answer_to(plan).is_some());
+    assert!(format!("{:?}", sim.answer_to(plan)).contains("goes to broker 1"));
+    sim.kill(A, Crash);
+    sim.run_for(seconds(3));
+
+    sim.checks.expect_loss_from(scans, Offset::ZERO);
+    let outcome = sim.operate(Operation::ElectUnclean(scans));
+
+    assert!(outcome.is_err(), "a loss was accepted that had not been shown");
+}
+
+/// See `journal/bugs/log-start-is-shown-before-it-is-stored.md`.
+#[test]
+#[should_panic = "the earliest offset went back"]
+fn a_log_start_is_not_shown_before_it_is_stored() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.write(&Parcel::plain(scans, "scan"));
+    sim.run_for(seconds(2));
+    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+    sim.begin(A, &requests::delete_records(&sim.target(scans), Offset::new(1)), 2);
+    sim.run_for(millis(200));
+    let shown = sim.start_offset(scans);
+
+    sim.kill(A, Blackout);
+    lose(&mut sim, &CONTROLLERS);
+    sim.checks.allow_lost_decisions(true);
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+
+    assert!(sim.partition(scans).start.offset.get() >= shown, "the earliest offset went back");
+}

@@ -67,17 +67,26 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
 
 /// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers, and
 /// perhaps for those that show `empty_disks`.
-pub fn start_without(target: &Target, brokers: &[NodeId], empty_disks: bool) -> Result<()> {
+pub fn start_without(
+    target: &Target,
+    http: Option<&str>,
+    brokers: &[NodeId],
+    empty_disks: bool,
+) -> Result<()> {
     let began = Instant::now();
-    while let Reply::Waiting(wait) = target.ask(&Request::Status)? {
+    while let Reply::Waiting(wait) = target.ask_via(http, &Request::Status)? {
         let emptied = wait.emptied.iter().filter(|_| empty_disks);
         let without = brokers.iter().chain(emptied).copied().collect();
         let consent = Recovery { without, ..Recovery::default() };
         let is_enough = wait.is_precaution && wait.recovery.iter().all(|it| consent.covers(it));
         ensure!((is_enough || !wait.has_a_command()) && began.elapsed() < TIMEOUT, "{}", wait.text);
         if is_enough {
-            target.ask(&Request::Recover(consent.clone().into()))?;
+            target.ask_via(http, &Request::Recover(consent.into()))?;
         }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    let is_shut = || target.ask(&Request::Status).is_err_and(|it| is_refused_connection(&it));
+    while http.is_some() && began.elapsed() < TIMEOUT && is_shut() {
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())

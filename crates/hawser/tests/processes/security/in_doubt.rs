@@ -104,3 +104,18 @@ fn aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere() -> Result
     assert_eq!(say("consume scans --until end")?, "credit\n");
     locked.finish()
 }
+
+#[test]
+fn a_cluster_with_logins_resumes_without_its_disks_although_no_kafka_port_is_open() -> Result<()> {
+    let mut locked = Locked::with_truck(hawser_harness::Cluster::builder())?;
+    let nodes = [1, 2, 3, 1001, 1002, 1003];
+    locked.cluster.kill_together(&nodes)?;
+    [2, 3].into_iter().try_for_each(|id| locked.cluster.wipe(id))?;
+    nodes.into_iter().try_for_each(|id| locked.cluster.spawn(id))?;
+
+    let resume = format!("resume --empty-disks --http {}", locked.cluster.node(1).http);
+    retry_for(PATIENCE, || run(&mut locked.hawser("admin", &resume)))?;
+
+    retry_for(PATIENCE, || run(&mut locked.hawser("admin", "consume scans --until end")))?;
+    locked.finish()
+}
