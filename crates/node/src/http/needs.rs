@@ -37,7 +37,9 @@ fn stated(route: &str) -> Option<Need> {
         DISKS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
         NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
         // The store may hold other clusters' topics, which no ACL covers.
-        STORED_TOPICS | STORED_HISTORIES => Need::SuperUser("only a super user may restore topics"),
+        STORED_TOPICS | STORED_HISTORIES | RESTORES | RESTORE_LOSS => {
+            Need::SuperUser("only a super user may restore topics")
+        }
         _ => return None,
     })
 }

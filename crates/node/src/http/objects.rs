@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::routing::get;
-use axum::{Extension, Json, Router};
+use axum::{Json, Router};
 use futures::future::try_join_all;
-use hawser_access::Rights;
 use hawser_model::metadata::{Cluster, Loss, ManifestName, MirrorState, SourceTopicId};
 use hawser_model::{Offset, PartitionId, TopicId};
 use hawser_tiering::{
     Command, Failure, FolderSummary, History, Reply, TopicDescription, object_key,
 };
 
-use super::{Http, Node, Refusal, forbid, refuse};
+use super::{Http, Node, Refusal, refuse};
 use crate::api::{self, CheckedObjects, Restore, StoredHistory, StoredTopic};
 
 /// One request checks objects at once up to either limit, which leaves the store room for consumers.
@@ -29,15 +28,6 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::RESTORE_LOSS, "{boot}"), get(loss))
 }
 
-/// The store may hold other clusters' topics, which no ACL covers.
-fn admit(node: &Http, boot: String, rights: &Rights) -> Result<(), Refusal> {
-    node.ensure_is(Some(Path(boot)))?;
-    rights
-        .are_unlimited()
-        .then_some(())
-        .ok_or_else(|| forbid("only a super user may restore topics"))
-}
-
 async fn metadata(node: &Http) -> Result<Cluster, Refusal> {
     node.status_collector
         .own_metadata()
@@ -48,9 +38,8 @@ async fn metadata(node: &Http) -> Result<Cluster, Refusal> {
 async fn topics(
     State(node): Node,
     Path(boot): Path<String>,
-    Extension(rights): Extension<Rights>,
 ) -> Result<Json<Vec<StoredTopic>>, Refusal> {
-    admit(&node, boot, &rights)?;
+    node.ensure_is(Some(Path(boot)))?;
     let Reply::Topics(mut topics) = node.tiering.ask(Command::Topics).await.map_err(refuse)? else {
         unreachable!("each command has its own reply")
     };
@@ -79,9 +68,8 @@ async fn topics(
 async fn histories(
     State(node): Node,
     Path((cluster, topic, partition, boot)): Path<(u64, u64, u32, String)>,
-    Extension(rights): Extension<Rights>,
 ) -> Result<Json<(Vec<StoredHistory>, Vec<(ManifestName, String)>)>, Refusal> {
-    admit(&node, boot, &rights)?;
+    node.ensure_is(Some(Path(boot)))?;
     let folder = SourceTopicId((cluster, topic)).into();
     let found = node.tiering.ask(Command::Histories { folder, partition }).await;
     let Reply::Histories { histories, unreadable } = found.map_err(refuse)? else {
@@ -125,9 +113,8 @@ async fn histories(
 async fn restores(
     State(node): Node,
     Path(boot): Path<String>,
-    Extension(rights): Extension<Rights>,
 ) -> Result<Json<Vec<Restore>>, Refusal> {
-    admit(&node, boot, &rights)?;
+    node.ensure_is(Some(Path(boot)))?;
     let cluster = metadata(&node).await?;
     let restores = cluster.topics().filter_map(|topic| {
         let origin = topic.origin.as_ref()?;
@@ -147,9 +134,8 @@ async fn restores(
 async fn loss(
     State(node): Node,
     Path((mirror, partition, at, boot)): Path<(String, u32, u64, String)>,
-    Extension(rights): Extension<Rights>,
 ) -> Result<Json<Option<Loss>>, Refusal> {
-    admit(&node, boot, &rights)?;
+    node.ensure_is(Some(Path(boot)))?;
     let cluster = metadata(&node).await?;
     let manifest = cluster.mirror(&mirror).and_then(|it| *it.source.histories.get(&partition)?);
     let manifest = manifest.ok_or_else(|| refuse("no restore has that partition in its plan"))?;
