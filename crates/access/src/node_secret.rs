@@ -1,4 +1,5 @@
-//! How two nodes prove to each other that they know the cluster's secret, without sending it.
+//! How two nodes prove to each other that they know the cluster's secret, without sending it. It also
+//! seals what every node must be able to read, and no disk may show.
 //!
 //! # Invariant
 //!
@@ -6,7 +7,7 @@
 //! to the node that made it, or relayed to another node.
 
 use hawser_model::NodeId;
-use ring::hmac;
+use ring::{aead, hmac};
 
 use crate::{Random, Secret};
 
@@ -48,6 +49,33 @@ impl NodeSecret {
     pub fn is_proof(&self, side: Side, handshake: &Handshake, proof: &[u8; 32]) -> bool {
         self.0.iter().any(|key| hmac::verify(key, &handshake.statement(side), proof).is_ok())
     }
+}
+
+/// Each sealed text begins with random bytes, from which it has a key of its own.
+impl NodeSecret {
+    pub fn seal(&self, plain: &[u8], random: &Random) -> Vec<u8> {
+        let (mut text, (key, nonce)) = (plain.to_vec(), sealing_key(&self.0[0], random));
+        key.seal_in_place_append_tag(nonce, aead::Aad::empty(), &mut text).expect("it is short");
+        [random, &text[..]].concat()
+    }
+
+    /// The plain text, and whether the first key has sealed it. `None` if no key has.
+    pub fn open(&self, sealed: &[u8]) -> Option<(Vec<u8>, bool)> {
+        let (random, text) = sealed.split_first_chunk()?;
+        self.0.iter().enumerate().find_map(|(place, key)| {
+            let (mut text, (key, nonce)) = (text.to_vec(), sealing_key(key, random));
+            let plain = key.open_in_place(nonce, aead::Aad::empty(), &mut text).ok()?;
+            Some((plain.to_vec(), place == 0))
+        })
+    }
+}
+
+/// No handshake's statement begins like this one, so no proof gives such a key away.
+fn sealing_key(secret: &hmac::Key, random: &Random) -> (aead::LessSafeKey, aead::Nonce) {
+    let bytes = hmac::sign(secret, &[&b"sealing key"[..], random].concat());
+    let key = aead::UnboundKey::new(&aead::CHACHA20_POLY1305, bytes.as_ref());
+    let nonce = aead::Nonce::assume_unique_for_key([0; aead::NONCE_LEN]);
+    (aead::LessSafeKey::new(key.expect("SHA-256 gives 32 bytes")), nonce)
 }
 
 impl Handshake {

@@ -55,6 +55,8 @@ pub struct MetadataImage {
     /// A term was drawn at random, as after a restart of the quorum, and nothing has been decided
     /// since. That term's leader may have been replaced before it could note the restart.
     pub follows_restart: bool,
+    /// The index of the last entry that removed a mirror. The log must not keep the entries with its secrets.
+    pub mirror_removed_at: u64,
     recent: Recent,
 }
 
@@ -111,8 +113,17 @@ impl MetadataImage {
         let ImageSnapshot { cluster, notes, event_log, applied, terms, salvage, follows_restart } =
             hawser_format::decode(&snapshot.data)?;
         let recent = Recent { after: cluster.position.index, ..Recent::default() };
-        let image =
-            Self { cluster, notes, event_log, applied, terms, salvage, follows_restart, recent };
+        let image = Self {
+            cluster,
+            notes,
+            event_log,
+            applied,
+            terms,
+            salvage,
+            follows_restart,
+            mirror_removed_at: 0,
+            recent,
+        };
         (applied == snapshot.position).then_some(image).ok_or(Unreadable::Malformed)
     }
 
@@ -154,6 +165,9 @@ impl MetadataImage {
             for record in &records {
                 cluster.apply(record);
                 self.notes.follow(record);
+                if let Record::RemoveMirror(_) = record {
+                    self.mirror_removed_at = position.index;
+                }
             }
             cluster.reach(position);
             self.recent.push(Change { position, records }, data.len());

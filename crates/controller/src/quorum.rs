@@ -329,11 +329,15 @@ impl Quorum {
     }
 
     fn compact(&mut self, out: &mut Vec<Effect>) {
-        if let Some(Snapshot(snapshot)) = self.encoded.take_if(|_| self.raft.has_staged()) {
+        let has_old_secrets = self.image.mirror_removed_at > self.raft.snapshot().position.index;
+        if let Some(Snapshot(snapshot)) =
+            self.encoded.take_if(|_| has_old_secrets || self.raft.has_staged())
+        {
             self.is_compacting = false;
             self.raft.compact(snapshot);
         } else if !self.is_compacting
-            && self.raft.is_snapshot_due(self.snapshot_bytes, self.image.applied.index)
+            && (has_old_secrets
+                || self.raft.is_snapshot_due(self.snapshot_bytes, self.image.applied.index))
         {
             self.is_compacting = true;
             out.push(Effect::Encode(self.image.freeze().into()));

@@ -57,7 +57,10 @@ impl Files {
         if_found(self.fs.rename(LOG, OUTGOING))?;
         self.fs.rename(SPARE, LOG)?;
         self.recycle_outgoing()?;
-        reserve(&*self.spare()?, size)?;
+        // The old log may have secrets that the metadata has dropped.
+        let spare = self.spare()?;
+        unless_full(spare.write_at(0, &vec![0; spare.size()? as usize]))?;
+        reserve(&*spare, size)?;
         unless_full(self.take_on_ballast(size))?;
         Ok(next)
     }
