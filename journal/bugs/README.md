@@ -126,6 +126,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)
 - [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
 - [Three wrong assumptions about tokens and their keys](token-library-mismatches.md)
@@ -312,6 +313,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
+- [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
 - [A copy halted when Kafka's compaction dropped records without a key](keyless-records-stop-a-copy.md)
 - [A copy on full disks never freed them](full-copy-never-frees-its-disks.md)
@@ -601,6 +603,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
+- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)

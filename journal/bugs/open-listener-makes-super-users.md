@@ -7,8 +7,10 @@ on loopback, where `allow_unauthenticated` is not set, the first documented step
 
 **Cause.** `security.allow_unauthenticated` both permitted an open port and lifted the ACLs there. Securing a running cluster relied on that, since no ACL could be made before logins were on.
 
-**Fix.** The setting only permits the port. A stranger is unlimited only if its node has no logins, and the cluster has no user and no ACL but allowances for `ANONYMOUS`.
+**Fix.** The setting only permits the port. A stranger is unlimited only if its node has no logins, and the cluster has no ACL but allowances for `ANONYMOUS`.
 Those can be made in an open cluster, and the steps now begin with them. Naming `ANONYMOUS` a super user beside an open listener, which had no effect, is refused.
+
+At first a stored user counted too. A tester of the fix showed that `hawser user set` then shut everybody out of an open cluster, for good.
 
 **Cost.** An upgrade step. A node whose own settings lack logins knows of the ACLs only once it has the metadata. Until then its HTTP port is open, so that an open cluster can be recovered.
 

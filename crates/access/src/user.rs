@@ -45,13 +45,10 @@ impl User {
         Self { name: Self::ANONYMOUS.into(), proof: Proof::Nothing, is_super: true }
     }
 
-    /// Whether no ACL binds this user. They bind a stranger once the cluster has users or ACLs, even
-    /// at a node whose own settings ask for no login.
+    /// Whether no ACL binds this user. They bind a stranger once the cluster has ACLs, even at a node
+    /// whose own settings ask for no login. Users do not, since they can be made before logins are on.
     pub fn is_unlimited(&self, access: &Access) -> bool {
-        let is_open = || {
-            access.accounts().next().is_none()
-                && access.acls().all(|it| Self::admits_strangers(&it))
-        };
+        let is_open = || access.acls().all(|it| Self::admits_strangers(&it));
         self.is_super && (self.proof != Proof::Nothing || is_open())
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_model::Instant;
-use hawser_model::metadata::{Change, Cluster, Position, Witness};
+use hawser_model::metadata::{Change, Cluster, Position, Record, Witness};
 use hawser_storage::{MetadataChange, MetadataOutcome, SavedMetadata, WholeMetadata};
 
 /// The whole is saved again once the deltas have outgrown both it and this.
@@ -71,9 +71,9 @@ impl MetadataCopy {
         self.saving_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// Notes a change of the metadata. `None` if it was replaced as a whole.
+    /// Notes a change of the metadata. `None`, or an empty delta, if it must be saved as a whole.
     pub fn follow(&mut self, delta: Option<&Bytes>) {
-        self.deltas.take_if(|it| delta.is_none() || it.have_outgrown(2));
+        self.deltas.take_if(|it| delta.is_none_or(Bytes::is_empty) || it.have_outgrown(2));
         if let Some((deltas, delta)) = self.deltas.as_mut().zip(delta) {
             deltas.bytes += delta.len();
             deltas.unsaved.push(delta.clone());
@@ -142,10 +142,14 @@ impl MetadataCopy {
     }
 }
 
-/// Encodes those of the `changes` that took the metadata from `before` to `cluster`.
+/// Encodes those of the `changes` that took the metadata from `before` to `cluster`. It is empty if they
+/// remove a mirror, since no delta takes that one's secrets out of a file.
 pub fn encode_delta(before: Position, changes: &[Arc<Change>], cluster: &Cluster) -> Option<Bytes> {
     let new = changes.iter().filter(|change| change.position.index > before.index);
     let delta: Delta = (before, new.cloned().collect());
+    if delta.1.iter().flat_map(|it| &it.records).any(|it| matches!(it, Record::RemoveMirror(_))) {
+        return Some(Bytes::new());
+    }
     (!delta.1.is_empty()).then(|| hawser_format::encode(&delta, cluster.feature_level()))
 }
 

@@ -41,7 +41,7 @@ pub struct BrokerLoop {
     /// Notified when the broker is ready to accept clients.
     pub ready: Arc<Notify>,
     /// Notified when the command line must get through before that.
-    pub awaits_operator: Option<Arc<Notify>>,
+    pub awaits_operator: Arc<Notify>,
     pub lifecycle: Lifecycle,
     pub metrics: Arc<Metrics>,
 }
@@ -125,7 +125,7 @@ impl BrokerLoop {
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),
-            Effect::AwaitsOperator => self.awaits_operator.iter().for_each(|it| it.notify_one()),
+            Effect::AwaitsOperator => self.awaits_operator.notify_one(),
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
         }

@@ -25,6 +25,7 @@ mod http;
 mod permits;
 mod restoring;
 mod sampling;
+mod sealing;
 mod topics;
 mod watching;
 mod worker;
@@ -44,8 +45,9 @@ use hawser_model::{Map, NodeId, Timestamp};
 use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
+pub use self::sealing::Seal;
 use self::worker::Worker;
 use crate::client::{self, Credentials, Options};
 use crate::mailbox::Mailbox;
@@ -64,6 +66,7 @@ pub struct Mirrors {
     workers: Mutex<BTreeMap<String, Arc<Worker>>>,
     /// For the command line's questions.
     turns: Arc<Semaphore>,
+    latest: watch::Sender<Arc<Cluster>>,
 }
 
 /// How a mirror's threads reach their own cluster.
@@ -75,6 +78,8 @@ pub struct Home {
     /// For work that blocks.
     helpers: Handle,
     tiering: Tiering,
+    seal: Seal,
+    has_logins: bool,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<(Answer, Timestamp)>>>,
 }
@@ -86,17 +91,29 @@ impl Mirrors {
         status: Arc<StatusCollector>,
         helpers: Handle,
         tiering: Tiering,
+        (seal, has_logins): (Seal, bool),
     ) -> Arc<Self> {
         let (next_id, waiting, workers) = Default::default();
-        Arc::new(Self {
-            home: Home { id, events, relay, status, helpers, tiering, next_id, waiting }.into(),
-            workers,
-            turns: Semaphore::new(MOST_QUESTIONS).into(),
-        })
+        let home = Arc::new(Home {
+            id,
+            events,
+            relay,
+            status,
+            helpers,
+            tiering,
+            seal,
+            has_logins,
+            next_id,
+            waiting,
+        });
+        let latest = watch::Sender::default();
+        home.status.thread.spawn(sealing::keep_up(Arc::clone(&home), latest.subscribe()));
+        Arc::new(Self { home, latest, workers, turns: Semaphore::new(MOST_QUESTIONS).into() })
     }
 
     /// Starts and stops mirrors as the metadata says.
     pub fn learn(&self, cluster: &Arc<Cluster>) {
+        self.latest.send_replace(Arc::clone(cluster));
         let mut workers = self.workers.lock();
         workers.retain(|_, worker| worker.learn(cluster));
         for mirror in cluster.mirrors().filter(|it| it.state != MirrorState::Promoted) {

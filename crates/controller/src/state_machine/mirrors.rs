@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
     AccessChange, Acl, Findings, Halt, Mirror, MirrorState, Origin, Permission, Permits, Record,
-    SourceTopicId, Topic,
+    Source, SourceTopicId, Topic,
 };
 use hawser_model::mirroring;
 use hawser_model::{LeaderEpoch, PartitionId, TopicId, TopicSettings};
@@ -40,7 +40,11 @@ pub fn change(
     change: MirrorChange,
 ) -> Vec<Outcome> {
     let state = pending.cluster().mirror(name).map(|it| it.state);
+    let can_seal = pending.cluster().feature_level() >= Source::SEALED_FROM;
+    let too_early = || reject(ErrorCode::InvalidRequest, "run `hawser features upgrade` first");
     let (outcome, what) = match change {
+        MirrorChange::Create(it) if it.source.is_sealed && !can_seal => return vec![too_early()],
+        MirrorChange::Reseal { .. } if !can_seal => return vec![too_early()],
         MirrorChange::Create(mirror) => (create(pending, name, *mirror), "created"),
         MirrorChange::Pause => (set_state(pending, name, MirrorState::Paused), "paused"),
         MirrorChange::Resume => (resume(pending, name), "resumed"),
@@ -63,6 +67,22 @@ pub fn change(
         MirrorChange::Conclude(missing) => {
             if state == Some(MirrorState::Promoted) {
                 edit_findings(pending, name, |it| _ = it.missing.get_or_insert(shortened(missing)));
+            }
+            return vec![Ok(())];
+        }
+        MirrorChange::Reseal { old, mut new } => {
+            if let Some(mut mirror) =
+                pending.cluster().mirror(name).filter(|it| it.source == *old).cloned()
+            {
+                mirror
+                    .source
+                    .secrets()
+                    .zip(new.secrets())
+                    .for_each(|(it, new)| std::mem::swap(it, new));
+                mirror.source.is_sealed = new.is_sealed;
+                // The removal has every disk drop the old secrets.
+                pending.record(Record::RemoveMirror(name.to_owned()));
+                pending.record(Record::Mirror(mirror.into()));
             }
             return vec![Ok(())];
         }

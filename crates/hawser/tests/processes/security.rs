@@ -8,6 +8,7 @@ mod every_request;
 mod http;
 mod in_doubt;
 mod listings;
+mod mirror_secrets;
 mod out_of_touch;
 mod producers;
 mod secrecy;

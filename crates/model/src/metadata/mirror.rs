@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::{Loss, ManifestName, Permits, TopicFolder};
-use crate::{MetadataLogId, NodeId, Offset, SettingValue, TopicId, TopicSetting};
+use crate::{FeatureLevel, MetadataLogId, NodeId, Offset, SettingValue, TopicId, TopicSetting};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -59,6 +59,9 @@ pub struct Source {
     pub bootstrap: Vec<String>,
     pub login: Option<SourceLogin>,
     pub tls: Option<SourceTls>,
+    /// Whether the password and the key are encrypted with the node secret.
+    #[serde(default)]
+    pub is_sealed: bool,
     /// Only restores that a release of feature level 4 began have this set. It has no effect.
     #[serde(default)]
     pub skips_damage: bool,
@@ -71,6 +74,14 @@ pub struct Source {
 }
 
 impl Source {
+    pub const SEALED_FROM: FeatureLevel = FeatureLevel::new(5);
+
+    /// The password and the key, as far as it has them.
+    pub fn secrets(&mut self) -> impl Iterator<Item = &mut Concealed> {
+        let key = self.tls.iter_mut().flat_map(|it| &mut it.identity).map(|(_, key)| key);
+        self.login.iter_mut().map(|it| &mut it.password).chain(key)
+    }
+
     pub fn is_restore(&self) -> bool {
         self.bootstrap.is_empty()
     }
@@ -282,7 +293,7 @@ hawser_format::schema! {
     struct Source {
         0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls>,
         3 skips_damage: bool [optional], 4 histories: BTreeMap<u32, Option<ManifestName>> [optional],
-        20 losses: Vec<Loss> [since 5],
+        20 losses: Vec<Loss> [since 5], 21 is_sealed: bool [since 5],
     }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }

@@ -33,9 +33,14 @@ fn stated(route: &str) -> Option<Need> {
         "/" | "/console/{*file}" | METRICS | CLUSTER | GROUPS | PARTITIONS | USAGE
         | TOPIC_USAGE | MIRROR_LAGS | CHECKED_OBJECTS => Need::OnCluster(Describe),
         // Their handlers also take Kafka's right on each topic or group that they would show.
-        CONFIGS | RECORDS | MEMBERS | MIRRORS | MIRROR_SOURCE => Need::OnCluster(Describe),
+        CONFIGS | RECORDS | MEMBERS | MIRRORS | MIRROR_SOURCE | MIRROR_SOURCE_IN_FULL => {
+            Need::OnCluster(Describe)
+        }
         DISKS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
         NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
+        MIRROR_DIGESTS => {
+            Need::SuperUser("only a super user may make a broker read another cluster")
+        }
         // The store may hold other clusters' topics, which no ACL covers.
         STORED_TOPICS | STORED_HISTORIES | RESTORES | RESTORE_LOSS => {
             Need::SuperUser("only a super user may restore topics")

@@ -97,10 +97,10 @@ impl Mirrors {
     }
 
     pub async fn survey_source(self: &Arc<Self>, name: String, is_full: bool) -> Result<Survey> {
-        self.ask_source(move |_, cluster| {
+        self.ask_source(move |mirrors, cluster| {
             let mirror =
                 cluster.mirror(&name).with_context(|| format!("there is no mirror '{name}'"))?;
-            let (mut source, selector) = reach(mirror)?;
+            let (mut source, selector) = reach(&mirrors.home, mirror)?;
             let takes_topic = |topic: &str, it: &_| selector.covers((cluster, &name), topic, it);
             let takes_group = |it: &str| selector.takes_group(it);
             let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
@@ -144,6 +144,11 @@ impl Mirrors {
     pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
         self.ask_source(move |mirrors, cluster| {
             let NewMirror { name, source, selection, is_plan } = new;
+            // The copies would bind every client, and nobody could log in to remove them.
+            ensure!(
+                !selection.acls || mirrors.home.has_logins,
+                "ACLs need authentication, so leave out --acls"
+            );
             Topic::check_name(&name).map_err(anyhow::Error::msg)?;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
@@ -160,7 +165,7 @@ impl Mirrors {
                 let (source_cluster, state) = (remote.cluster().to_owned(), MirrorState::Running);
                 let mirror = Mirror {
                     name: name.clone(),
-                    source,
+                    source: mirrors.home.seal.close(cluster, source),
                     source_cluster,
                     selection,
                     state,

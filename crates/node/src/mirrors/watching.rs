@@ -20,7 +20,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub fn watch(worker: &Arc<Worker>, mut lister: Remote, _: Selector) {
     // A listing closes and opens connections unseen, so it has its own.
-    let (mut source, _) = reach(&worker.mirror).expect("it was reached in the same way before");
+    let (mut source, _) =
+        reach(&worker.home, &worker.mirror).expect("it was reached in the same way before");
     let mut answers =
         |address: &String| source.call_at(address, &ApiVersionsRequest::default(), 0).is_ok();
     let (mut watched, mut since) = (Vec::new(), now());

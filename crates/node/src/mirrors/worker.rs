@@ -109,7 +109,7 @@ impl Worker {
         work: impl FnOnce(&Arc<Self>, Remote, Selector) + Send + 'static,
     ) {
         let worker = Arc::clone(self);
-        let run = move || match reach(&worker.mirror) {
+        let run = move || match reach(&worker.home, &worker.mirror) {
             Ok((source, selector)) => work(&worker, source, selector),
             Err(why) => {
                 tracing::error!(mirror = worker.mirror.name, "the mirror cannot run: {why:#}")
@@ -210,8 +210,11 @@ impl Worker {
     }
 }
 
-pub fn reach(mirror: &Mirror) -> Result<(Remote, Selector)> {
+pub fn reach(home: &Home, mirror: &Mirror) -> Result<(Remote, Selector)> {
     let selector = Selector::new(&mirror.selection).map_err(anyhow::Error::msg)?;
     let (bootstrap, cluster) = (mirror.source.bootstrap.clone(), mirror.source_cluster.clone());
-    Ok((Remote::new(bootstrap, credentials(&mirror.source)?, cluster), selector))
+    Ok((
+        Remote::new(bootstrap, credentials(&home.seal.open(&mirror.source)?.0)?, cluster),
+        selector,
+    ))
 }

@@ -16,7 +16,7 @@ use crate::config::{Config, ProcessSettings, Role};
 use crate::disks::{Disks, folders};
 use crate::io_threads::IoThreads;
 use crate::mailbox::Mailbox;
-use crate::mirrors::Mirrors;
+use crate::mirrors::{Mirrors, Seal};
 use crate::pace::{Crowd, Pace, Rest};
 use crate::relay::Relay;
 use crate::socket::Port;
@@ -75,6 +75,13 @@ impl Node<'_> {
             Arc::clone(&status),
             self.helpers.clone(),
             self.tiering.clone(),
+            (
+                Seal {
+                    secret: crate::secrets::node_secret(self.config)?,
+                    is_optional: self.config.security.node_secret_optional,
+                },
+                self.config.authenticates_clients(),
+            ),
         );
         let watched = Arc::clone(&mirrors);
         let lags = Box::new(move || watched.lags());
@@ -90,8 +97,7 @@ impl Node<'_> {
             peers: Arc::clone(&self.peers),
             authenticator: self.authenticator.clone(),
             ready: self.admit_when_ready(clients, ports, Arc::clone(&awaits_operator)),
-            // Without the metadata no user could log in.
-            awaits_operator: (!self.config.authenticates_clients()).then_some(awaits_operator),
+            awaits_operator,
             lifecycle: self.lifecycle.clone(),
             metrics: Arc::clone(&self.metrics),
             events,

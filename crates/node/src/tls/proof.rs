@@ -8,8 +8,10 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use tokio_rustls::rustls::{ClientConnection, Connection, ServerConnection};
+use x509_cert::der::oid::db::rfc4519::CN;
 use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
 use x509_cert::ext::pkix::ExtendedKeyUsage;
+use x509_cert::name::Name;
 
 use super::certificate::Certificate;
 use super::credentials::Credentials;
@@ -67,21 +69,20 @@ pub fn serves_clients(credentials: &Credentials, kafka_host: &str) -> Result<()>
     Ok(())
 }
 
-/// Clients that needed an intermediate certificate to get to their authority will need one again.
+/// Refuses a certificate that comes alone, although the chain in use shows that its issuer is an intermediate.
+/// A chain may get shorter at its top, as when an authority drops a cross-signed root.
 pub fn keeps_intermediates(new: &Credentials, old: &Credentials) -> Result<()> {
     let (new, old) = (path(new)?, path(old)?);
-    let issuer_above = |path: &[Certificate]| path.last().map(|it| it.body().issuer().clone());
     let is_root = |it: &Certificate| it.body().issuer() == it.body().subject();
-    let Some(missing) = issuer_above(&new).filter(|it| Some(it) != issuer_above(&old).as_ref())
-    else {
-        return Ok(());
-    };
-    // An authority has several intermediates, and any of them may sign the next certificate.
-    let is_bare = matches!(&new[..], [own] if !is_root(own));
-    let mut intermediates = old[1..].iter().filter(|it| !is_root(it));
+    let ([own], [_, intermediate, ..]) = (&new[..], &old[..]) else { return Ok(()) };
+    let (issuer, former) = (own.body().issuer(), intermediate.body().subject());
+    // An authority's intermediates differ only in their common names, and any may sign the next certificate.
+    let owner = |name: &Name| Vec::from_iter(name.iter().filter(|it| it.oid != CN).cloned());
+    let is_higher = old[1..].iter().any(|it| it.body().issuer() == issuer);
+    let is_alike = issuer == former || owner(issuer) == owner(former) && !owner(issuer).is_empty();
     ensure!(
-        !intermediates.any(|it| is_bare || *it.body().subject() == missing),
-        "the chain in use has an intermediate certificate, and the new one lacks that of {missing}; \
+        is_root(own) || is_root(intermediate) || is_higher || !is_alike,
+        "the chain in use has an intermediate certificate, and the new one lacks that of {issuer}; \
          add it to the file"
     );
     Ok(())

@@ -127,6 +127,8 @@ mod tests {
         let named = |name: &str| {
             let mut params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
             params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            let owner = if name == "other root" { "Other" } else { "Depot" };
+            params.distinguished_name.push(rcgen::DnType::OrganizationName, owner);
             params
         };
         let authority = |name: &str, issuer: Option<&CertifiedIssuer<KeyPair>>| {
@@ -150,12 +152,12 @@ mod tests {
         config.tls.certificate = Some(file.path().to_owned());
         for (issuer, chain, lacking) in [
             (&lower, String::new(), Some("lower")),
-            (&lower, lower.pem(), Some("upper")),
+            (&lower, lower.pem(), None),
             (&sibling, String::new(), Some("sibling")),
             (&sibling, lower.pem() + &upper.pem(), Some("sibling")),
             (&sibling, sibling.pem() + &upper.pem(), None),
             (&root, String::new(), None),
-            (&other_root, other_root.pem(), None),
+            (&other_root, String::new(), None),
         ] {
             install(&lower, &(lower.pem() + &upper.pem()));
             let mut loader = Loader::new(&config, config.main_listener());

@@ -47,6 +47,20 @@ fn nor_does_one_that_has_no_metadata_yet() -> Result<()> {
     locked.finish()
 }
 
+#[test]
+fn the_admin_reaches_a_broker_that_waits_for_an_operator() -> Result<()> {
+    let mut locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    locked.cluster.kill_together(&[1, 2, 3, 1001])?;
+    [1, 1001].into_iter().try_for_each(|id| locked.cluster.spawn(id))?;
+
+    wait_until("the advice", || {
+        complaint_of(&mut locked.hawser("admin", "status")).contains("brokers 2, 3")
+    })?;
+
+    assert!(locked.log_in("truck").is_err_and(|it| it.is::<std::io::Error>()));
+    Ok(())
+}
+
 /// It cannot tell this from being cut off, while the others acknowledge the user's deletion.
 #[test]
 fn a_controller_serves_no_user_from_the_moment_that_it_hears_no_other() -> Result<()> {

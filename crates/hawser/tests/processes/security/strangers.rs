@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hawser_harness::{Ports, run};
+use hawser_harness::{Cluster, Ports, run, wait_until};
 
 use super::http::status;
 use super::{Locked, one_broker};
@@ -31,12 +31,11 @@ fn permission_for_an_open_port_makes_no_stranger_a_super_user() -> Result<()> {
     locked.finish()
 }
 
-#[test]
-fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result<()> {
-    let secret = tempfile::NamedTempFile::new()?;
-    std::fs::write(&secret, "sixteen or more bytes")?;
+fn with_acls_and_no_logins(secret: &tempfile::NamedTempFile) -> Result<Cluster> {
+    std::fs::write(secret, "sixteen or more bytes")?;
     let path = secret.path().display();
     let mut cluster = crate::one_broker().set("security.node_secret_file", &path).start()?;
+    feed(&mut command(&cluster, "user set truck"), "made ahead of time")?;
     for words in ["topic create scans", "acl add ANONYMOUS read --topic scans", "topic create pay"]
     {
         say(&cluster, words)?;
@@ -61,7 +60,24 @@ fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result
 
     restart_with(&mut cluster, 1001, &[])?;
     restart_with(&mut cluster, 1, &[])?;
+    Ok(cluster)
+}
 
+#[test]
+#[should_panic(expected = "a stranger is served")]
+fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() {
+    let secret = tempfile::NamedTempFile::new().unwrap();
+    let mut cluster = with_acls_and_no_logins(&secret).unwrap();
+    cluster.kill_together(&[1, 1001]).and_then(|()| cluster.spawn(1)).unwrap();
+    wait_until("its HTTP port", || cluster.node(1).get("/health").is_ok()).unwrap();
+    let status = status(cluster.node(1), "GET /metrics", &["host: localhost"]);
+    assert_ne!(status, 200, "a stranger is served");
+}
+
+#[test]
+fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result<()> {
+    let secret = tempfile::NamedTempFile::new()?;
+    let cluster = with_acls_and_no_logins(&secret)?;
     say(&cluster, "consume scans --until end")?;
     assert!(complaint_of(&mut command(&cluster, "consume pay --until end")).contains("no right"));
     for node in cluster.nodes() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Acl, Halt, Mirror, Permits, SourceTopicId};
+use hawser_model::metadata::{Acl, Halt, Mirror, Permits, Source, SourceTopicId};
 use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,11 @@ pub enum MirrorChange {
     Halt(Vec<(PartitionId, (LeaderEpoch, Halt))>),
     /// From a broker: the source has these ACLs and quotas now.
     Permit(Permits),
+    /// From a broker: the same source, with its secrets sealed anew. Ignored unless the mirror has `old`.
+    Reseal {
+        old: Box<Source>,
+        new: Box<Source>,
+    },
     /// From a broker: see [`hawser_model::metadata::Findings::faults`].
     Fault(BTreeMap<String, String>),
     /// From that broker: see [`hawser_model::metadata::Findings::troubles`].
@@ -87,6 +92,7 @@ hawser_format::schema! {
         22 Close { 0 run: u64, 1 topics: Vec<SourceTopicId> } [since 5],
         23 Reopen { 0 run: u64 } [since 5], 24 Discard { 0 run: u64, 1 revoked: Permits } [since 5],
         25 Trouble { 0 broker: NodeId, 1 activities: Vec<String> } [since 5],
+        30 Reseal { 0 old: Box<Source>, 1 new: Box<Source> } [since 5],
     }
     struct CutOver {
         0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl>,

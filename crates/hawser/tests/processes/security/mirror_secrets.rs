@@ -1,0 +1,75 @@
+//! The password with which a mirror logs in at its source.
+
+use std::process::Command;
+
+use anyhow::Result;
+use hawser_harness::{Cluster, run, wait_until};
+
+use super::{Locked, password};
+use crate::listeners::restart_with;
+use crate::one_broker;
+use crate::shell::{command, feed, say};
+
+fn mirror(source: &Locked, copy: &Cluster) -> Result<()> {
+    run(&mut source.hawser("admin", "topic create scans --partitions 1"))?;
+    let words =
+        format!("mirror create old --from {} --from-user admin", source.cluster.bootstrap());
+    run(command(copy, &words).env("HAWSER_FROM_PASSWORD", password("admin")))?;
+    say(copy, "mirror status old --wait 60s").map(drop)
+}
+
+fn files_with_the_password(cluster: &Cluster) -> String {
+    let disks = cluster.nodes().iter().flat_map(|it| &it.disks);
+    // The metadata's encoding puts a mark before each byte.
+    let pattern = String::from_iter(password("admin").chars().map(|it| format!("\x18?{it}")));
+    let found =
+        Command::new("grep").env("LC_ALL", "C").args(["-rlE", &pattern]).args(disks).output();
+    String::from_utf8(found.unwrap().stdout).unwrap()
+}
+
+#[test]
+fn no_disk_shows_a_mirrors_password_which_outlasts_a_change_of_the_node_secret() -> Result<()> {
+    let (old, new) = ("sixteen or more bytes", "sixteen other bytes");
+    let secret = tempfile::NamedTempFile::new()?;
+    std::fs::write(&secret, old)?;
+    let source = Locked::start(one_broker())?;
+    let mut copy =
+        one_broker().set("security.node_secret_file", secret.path().display()).start()?;
+    mirror(&source, &copy)?;
+
+    for lines in [format!("{old}\n{new}"), format!("{new}\n{old}"), new.to_owned()] {
+        assert_eq!(files_with_the_password(&copy), "");
+        std::fs::write(&secret, lines)?;
+        [1001, 1].into_iter().try_for_each(|id| restart_with(&mut copy, id, &[]))?;
+        feed(&mut source.hawser("admin", "produce scans"), "parcel\n")?;
+        say(&copy, "mirror status old --wait 60s")?;
+    }
+
+    assert_eq!(say(&copy, "consume scans --until end")?, "parcel\n".repeat(3));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn even_without_a_node_secret_a_deleted_mirrors_password_leaves_every_file() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, one_broker().controllers(3).start()?);
+    mirror(&source, &copy)?;
+    assert_ne!(files_with_the_password(&copy), "");
+
+    say(&copy, "mirror delete old")?;
+
+    let outcome = wait_until("the password to go", || files_with_the_password(&copy).is_empty());
+    assert!(outcome.is_ok(), "{}", files_with_the_password(&copy));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn no_mirror_copies_acls_into_an_open_cluster_that_is_about_to_be_secured() -> Result<()> {
+    let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);
+    say(&copy, "acl add ANONYMOUS describe --cluster")?;
+    let from = source.cluster.bootstrap();
+    let mut create =
+        command(&copy, &format!("mirror create old --acls --from {from} --from-user admin"));
+    let said = crate::complaint_of(create.env("HAWSER_FROM_PASSWORD", password("admin")));
+    assert!(said.contains("ACLs need authentication"), "{said}");
+    copy.finish().and(source.finish())
+}
