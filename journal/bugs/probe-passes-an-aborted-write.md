@@ -4,10 +4,11 @@ Found by the tester of [the fix that brought the probe](closures-make-kafkajs-lo
 
 **How it showed.** KafkaJS was cut off from a leader until a send had timed out. It aborted, and began anew. When the link healed, the aborted record was committed with the next transaction, in 3 of 5 runs.
 
-**Cause.** KafkaJS keeps the connection, so the probe passed. The later writes that should have given it away lay unread behind a Metadata request.
+**Cause.** KafkaJS keeps the connection, so the probe passed. The later writes should have given it away. But TCP sends them only once the first is acknowledged, which the probe's byte does, and the probe ended before they were read.
+Our first guess was that a Metadata request hid them. Curing only that left 5 of 6 runs broken.
 
-**Fix.** The probe of a write, of a transaction's offsets or of an EndTxn fails if any request has begun to arrive behind it.
+**Fix.** The probe of a write, of a transaction's offsets or of an EndTxn fails if any request has begun to arrive behind it, or does so within 20 ms.
 
 **Cost.** Without `maxInFlightRequests: 1`, which its transactions call for, KafkaJS can have a timely write's connection closed.
 
-**Test.** `a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it`.
+**Test.** `a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it` and `a_request_is_not_the_latest_if_another_comes_with_the_acknowledgement`.

@@ -71,7 +71,9 @@ impl Outbox {
             report(
                 matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(())))
                     && pipeline.presence.acknowledges().await
-                    && (proof != Proof::Latest || pipeline.is_latest(request.serial)),
+                    && (proof != Proof::Latest
+                        || pipeline.presence.falls_silent().await
+                            && pipeline.is_latest(request.serial)),
             )
         });
     }

@@ -146,6 +146,22 @@ async fn a_probe_tells_whether_the_client_waits_and_leaves_its_answer_whole() {
     assert!(!waits(&mut rig, second).await);
 }
 
+#[tokio::test]
+async fn a_request_is_not_the_latest_if_another_comes_with_the_acknowledgement() {
+    for more in [0, 1] {
+        let mut rig = Rig::new(|_| {}).await;
+        let client = rig.client_sending(&pings(1)).await;
+        let (request, _) = rig.request().await;
+
+        client.try_write(&pings(more)).unwrap();
+        Outbox::new(Arc::clone(&rig.clients)).probe(7, request, Proof::Latest);
+
+        let at =
+            rig.next(|it| if let Event::Probed { at, .. } = it { Some(at) } else { None }).await;
+        assert_eq!(at.is_some(), more == 0);
+    }
+}
+
 fn pings(count: i32) -> Vec<u8> {
     (0..count).flat_map(|id| frame(&ApiVersionsRequest::default(), 0, id)).collect()
 }

@@ -6,10 +6,12 @@
 //! them. So a client whose machine has acknowledged a byte had not closed the connection when that
 //! byte was sent.
 
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use nix::sys::socket::getsockopt;
+use nix::errno::Errno;
+use nix::sys::socket::{MsgFlags, getsockopt, recv};
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -23,6 +25,7 @@ const UNACKNOWLEDGED_SEGMENTS_AT: usize = 24;
 const UNSENT_BYTES_AT: usize = 144;
 const ESTABLISHED: u8 = 1;
 
+const SILENCE: Duration = Duration::from_millis(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,6 +56,18 @@ impl Presence {
             sleep(SHORTEST_PAUSE.max(start.elapsed() / 4)).await;
         }
         false
+    }
+
+    /// Whether the socket has no unread byte a moment from now. After a cut, what TCP has held back comes
+    /// only together with the acknowledgement.
+    pub async fn falls_silent(&self) -> bool {
+        sleep(SILENCE).await;
+        let peek = || {
+            let socket = self.0.upgrade()?;
+            let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+            socket.lock().stream.as_ref().map(|it| recv(it.as_raw_fd(), &mut [0], flags))
+        };
+        peek() == Some(Err(Errno::EAGAIN))
     }
 
     fn info(&self) -> Option<Info> {
