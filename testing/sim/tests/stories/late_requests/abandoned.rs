@@ -3,7 +3,10 @@
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::Commit;
-use hawser_protocol::kafka::messages::{DeleteGroupsRequest, DeleteTopicsRequest};
+use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
+use hawser_protocol::kafka::messages::{
+    CreateTopicsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
+};
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
 
@@ -61,6 +64,25 @@ fn a_paused_broker_makes_no_overtaken_change_although_its_client_has_kept_the_co
     assert_eq!(result(answer.responses[0].error_code), Err(ErrorCode::RequestTimedOut));
     sim.run_for(seconds(10));
     assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
+}
+
+// A known bug: journal/bugs/timed-out-change-arrives-on-an-open-connection.md
+#[test]
+#[should_panic(expected = "the new topic is deleted")]
+fn a_deletion_that_the_network_held_up_on_an_open_connection_spares_a_new_topic() {
+    let (mut sim, scans, _) = three_replicas();
+    let name = sim.target(scans).topic;
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
+    let kept = sim.open_as(A, "sarama");
+    sim.request(B, &deletion, 4).unwrap();
+    let topic = CreatableTopic::default().with_name(name.clone()).with_num_partitions(1);
+    let creation =
+        CreateTopicsRequest::default().with_topics(vec![topic.with_replication_factor(3)]);
+    assert_eq!(sim.request(B, &creation, 5).unwrap().topics[0].error_code, 0);
+
+    _ = sim.request_on(&kept, &deletion, 4);
+
+    assert!(sim.cluster().topic_named(&name).is_some(), "the new topic is deleted");
 }
 
 #[test]
