@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hawser_mirror::calls::Call;
-use hawser_mirror::compaction::{SAMPLE_BYTES, Sampling};
+use hawser_mirror::calls::{Answer, Call, Led};
+use hawser_mirror::compaction::{SAMPLE_BYTES, Sampling, Successors};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::Key;
 use hawser_mirror::survey::isolation_at;
 use hawser_mirror::topics::Selector;
+use hawser_model::Offset;
 
 use super::topics::repeat;
 use super::worker::{Worker, now};
@@ -16,6 +17,7 @@ use crate::client::Remote;
 
 /// From each of the source's brokers.
 const MOST_AT_ONCE: usize = 128;
+const SEARCH_BYTES: u32 = 4 << 20;
 
 pub fn sample(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
     let mut known = BTreeMap::<Key, Sampling>::new();
@@ -39,7 +41,10 @@ pub fn sample(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
             outcome = outcome.and(answer.map(|answer| {
                 let found = excerpts::of(answer, source.cluster()).filter_map(|(key, excerpt)| {
                     let (from, it) = wanted.get(&key).zip(known.get_mut(&key))?;
-                    it.take(*from, excerpt);
+                    if let Some(successors) = it.take(*from, excerpt) {
+                        it.compacted =
+                            it.compacted.max(search(worker, tasks[&key].led, successors));
+                    }
                     Some((tasks[&key].led, it.compacted))
                 });
                 drop(worker.home.call(Call::AllowCompaction(found.collect())));
@@ -47,4 +52,16 @@ pub fn sample(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
         }
         outcome
     });
+}
+
+fn search(worker: &Worker, led: Led, mut successors: Successors) -> Offset {
+    let read = |from| {
+        let call = Call::Read { wanted: vec![(led, from)], max_bytes: SEARCH_BYTES };
+        match worker.home.call(call).blocking_recv() {
+            Ok((Answer::Excerpts(mut found), _)) => found.pop()?,
+            _ => None,
+        }
+    };
+    while read(successors.next).and_then(|it| successors.take(it)).is_some() {}
+    successors.reached
 }

@@ -72,6 +72,7 @@ pub fn when_caught_up(
 ) -> Result<ExitCode> {
     let (began, reports) = (Instant::now(), status::reports(target, name)?);
     if state_of(&reports) == Some(MirrorState::Promoted) {
+        target.await_revocations()?;
         let missing =
             concluded(&reports).unwrap_or_else(|| look_back(target, name, &reports[0].forks, None));
         return print_unforced(target, name, &Promotion { missing, ..Promotion::default() });
@@ -192,6 +193,7 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
     let lifted = choice.lifted(&running[0], true)?;
     match state_of(&running) {
         Some(MirrorState::Promoted) => {
+            target.await_revocations()?;
             let missing =
                 concluded(&running).unwrap_or_else(|| from_on(&running[0].forks).collect());
             return Ok(print(target, name, &Promotion { missing, ..Promotion::default() }));

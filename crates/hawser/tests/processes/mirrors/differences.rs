@@ -187,3 +187,18 @@ fn a_copy_that_takes_no_records_still_follows_its_sources_log_start() -> Result<
     })?;
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_value_that_was_replaced_only_once_leaves_the_copy_when_it_has_left_the_source() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, &super::hazards::COMPACTED.replace("policy=compact", "policy=delete"))?;
+    for line in ["a=old\n", "a=new\n", "b=last\n"] {
+        feed(&mut command(&source, "produce scans --key-separator ="), line)?;
+    }
+    let copy = mirror_of(&source)?;
+
+    say(&source, "topic settings scans --set cleanup.policy=compact")?;
+
+    wait_until("its compaction", || super::values(&copy).is_ok_and(|it| it == "new\nlast\n"))?;
+    copy.finish().and(source.finish())
+}

@@ -92,7 +92,9 @@ fn a_broker_that_has_missed_the_promotion_gives_no_fatal_refusal_once_it_is_anno
     copy.pause(3)?;
     wait_until("its fencing", || stale_is_unlisted(address(1)).unwrap_or(false))?;
 
+    let began = std::time::Instant::now();
     copy.hawser(&["mirror", "promote", "old", "--force", "-b", address(1)])?;
+    assert!(began.elapsed() > hawser_protocol::peer::control::LEASE, "its lease may still last");
     [1001, 1, 2].into_iter().try_for_each(|id| copy.pause(id))?;
     let batch = Builder::new().record(Timestamp::new(1), None, None).finish();
     stale.send(&produce_request("scans", [(0, &batch)]), 9)?;
