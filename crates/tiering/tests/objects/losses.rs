@@ -105,7 +105,8 @@ fn a_write_that_lands_after_its_sweep_is_no_second_history() {
         let mut rig = Rig::new(16, SMALL).with_objects(before, 3);
         rig.upload(3);
         let key = object_key(rig.manifest());
-        let late = rig.store.objects[&key].clone();
+        let mut late = rig.store.objects.clone();
+        late.retain(|it, _| it.starts_with(&key));
         if has_new_leader {
             rig.restart();
         }
@@ -113,7 +114,7 @@ fn a_write_that_lands_after_its_sweep_is_no_second_history() {
         rig.start = rig.end();
         rig.upload(0);
         rig.sweep();
-        rig.store.objects.insert(key, late);
+        rig.store.objects.extend(late);
         assert_eq!(rig.histories(), [rig.manifest()]);
     }
 }

@@ -33,7 +33,8 @@ fn nothing_is_uploaded_to_a_copy_of_the_store_that_only_one_broker_has() -> Resu
     };
     write(&cluster)?;
     wait_for_objects(&cluster, "scans", 3)?;
-    copy(shared.path(), private.path())?;
+    // A broker may replace its sign meanwhile.
+    retry_for(PATIENCE, || copy(shared.path(), private.path()))?;
 
     point_at(&mut cluster, 1, private.path())?;
     write(&cluster)?;

@@ -102,7 +102,7 @@ fn a_restore_gives_up_nothing_while_its_share_is_away() -> Result<()> {
     let second = main_keys(&store).remove(1);
     let (intact, key) = (fs::read(&second)?, second.strip_prefix(&store)?);
     stop_halfway(&store, &new)?;
-    fs::rename(&store, &away).and_then(|()| fs::create_dir(&store))?;
+    fs::rename(&store, &away).and_then(|()| fs::create_dir_all(&store))?;
     fs::write(away.join(key), intact)?;
     wait_until("the broker to say why it waits", || {
         new.node(1).get("/api/mirrors").is_ok_and(|it| it.contains("See that it is mounted"))
