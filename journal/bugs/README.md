@@ -606,6 +606,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
+- [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
+- [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)

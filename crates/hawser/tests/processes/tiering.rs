@@ -112,6 +112,15 @@ fn folder_of(cluster: &Cluster, topic: &str, is_own: bool) -> Result<String> {
     Ok(found.and_then(|it| it["folder"].as_str()).context("it is not listed")?.to_owned())
 }
 
+/// Stops the cluster once its brokers have signed, and copies its disks.
+fn back_up(cluster: &Cluster, to: &Path) -> Result<()> {
+    let has_signed =
+        |disk: &PathBuf| fs::read(disk.join("object-store")).is_ok_and(|it| !it.is_empty());
+    wait_until("the receipts", || cluster.brokers().flat_map(|it| &it.disks).all(has_signed))?;
+    cluster.down()?;
+    copy(cluster.dir(), to).map(drop)
+}
+
 /// The operator's word that no other cluster runs on these disks' originals.
 fn declare_alone(cluster: &Cluster) -> Result<()> {
     let mut receipts = objects(cluster.dir()).into_iter().filter(|it| it.ends_with("object-store"));

@@ -27,9 +27,11 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(3);
 /// What a broker knows of the process that signed under its id before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {
-    /// Its disks remember none.
+    /// There was none, or the operator has said that none runs.
     #[default]
     New,
+    /// Its disks are empty, and that process may still run elsewhere.
+    Blank,
     /// It goes on from that process, or its cluster does.
     Heir,
     /// Its disks are copies, or older than the store's sign. The originals may be in use elsewhere.
@@ -37,8 +39,14 @@ pub enum Standing {
 }
 
 impl Standing {
+    pub fn is_original(self) -> bool {
+        matches!(self, Self::New | Self::Heir)
+    }
+
     pub fn parse(word: &str) -> Option<Self> {
-        [Self::New, Self::Heir, Self::Copy].into_iter().find(|it| it.to_string() == word)
+        [Self::New, Self::Blank, Self::Heir, Self::Copy]
+            .into_iter()
+            .find(|it| it.to_string() == word)
     }
 }
 
@@ -46,6 +54,7 @@ impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::New => "new",
+            Self::Blank => "blank",
             Self::Heir => "heir",
             Self::Copy => "copy",
         })
@@ -64,6 +73,8 @@ pub struct Remembered {
     pub has_signed: bool,
     /// `None` if the disks know of no store.
     pub last: Option<LastSign>,
+    /// Whether they have neither file. An operator deletes only the receipt.
+    pub is_blank: bool,
 }
 
 pub struct Receipts {
@@ -84,6 +95,7 @@ impl Receipts {
         let read = |disk: &Path| Ok((text_of(&disk.join(RECEIPT))?, read_last(disk)?));
         let mut found =
             Some(self.on_each(READ_PATIENCE, read).await).filter(|it| !it.is_empty())?;
+        let is_blank = found.iter().all(|(receipt, last)| receipt.is_empty() && last.is_none());
         found.retain(|(receipt, _)| receipt.starts_with(&self.cluster.to_string()));
         let signs = || found.iter().filter_map(|&(_, last)| last);
         let mut last = signs().map(|(it, _)| it).max_by_key(|it| it.serial);
@@ -91,6 +103,7 @@ impl Receipts {
             last.standing = Standing::Copy;
         }
         Some(Remembered {
+            is_blank,
             has_signed: found.iter().any(|(receipt, _)| *receipt == self.receipt),
             last: (!found.is_empty()).then(|| last.unwrap_or_default()),
         })
@@ -150,7 +163,10 @@ fn read_last(disk: &Path) -> io::Result<Option<(LastSign, bool)>> {
         let is_copy = file != identity(&fs::metadata(&path)?);
         return Ok(Some((LastSign { serial, boot, standing }, is_copy)));
     }
-    Ok(None)
+    // An earlier release has left only a receipt. A copy of that is born after it was written.
+    let Ok(receipt) = fs::metadata(disk.join(RECEIPT)) else { return Ok(None) };
+    let is_copy = receipt.created().ok() > Some(receipt.modified()?);
+    Ok(Some((LastSign::default(), is_copy)))
 }
 
 /// Its size never changes, so a crash leaves it whole.

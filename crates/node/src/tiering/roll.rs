@@ -120,13 +120,14 @@ impl Roll {
         let roll = self.checksum();
         let present = self.majority(signs, |_, it| it.roll == roll)?;
         let count = |standing| present.iter().filter(|&&it| it == standing).count();
-        Ok(count(Standing::Copy) < count(Standing::Heir).max(1))
+        Ok(count(Standing::Copy) < count(Standing::Heir)
+            || present.iter().all(|it| it.is_original()))
     }
 
     pub fn ensure_owner(&self, signs: &Signs) -> Result<(), Failure> {
         self.is_owner(signs)?.then_some(()).ok_or_else(|| {
             Failure::Unavailable(format!(
-                "no object is deleted, since this cluster runs on copies or backups of its disks, and \
+                "no object is deleted, since this cluster runs on empty disks, copies or backups, and \
                  the original may still need them. If no other cluster with its id uses this store, \
                  delete the file `{RECEIPT}` from each broker's disks and restart it"
             ))

@@ -89,7 +89,11 @@ impl Signer {
         let signs = self.signs(roll).await.ok()?;
         let stored = self.of_originals(&signs).map(|it| it.serial).max().unwrap_or_default();
         let before = remembered.last.unwrap_or(LastSign { serial: stored, ..LastSign::default() });
-        let standing = if stored > before.serial { Standing::Copy } else { before.standing };
+        let standing = match before.standing {
+            _ if stored > before.serial => Standing::Copy,
+            _ if stored > 0 && remembered.is_blank => Standing::Blank,
+            standing => standing,
+        };
         let last = LastSign { boot: self.boot, standing, ..before };
         receipts.create(last).await;
         Some(State { receipts, before, last })
@@ -131,7 +135,7 @@ impl Signer {
         self.put(new.key(roll.cluster)).await?;
         let old = signs.renewed.iter().filter(|it| it.broker == self.own && **it != new);
         let old = old.filter(|it| {
-            standing == Standing::Heir || it.standing == Standing::Copy || it.boot == boot
+            standing == Standing::Heir || !it.standing.is_original() || it.boot == boot
         });
         let keys = Vec::from_iter(old.map(|it| it.key(roll.cluster)));
         if !keys.is_empty() {
@@ -147,10 +151,10 @@ impl Signer {
         signs.ok_or_else(|| Failure::Unavailable("it lacks this broker's first sign".into()))
     }
 
-    /// What other processes have signed under this broker's id, unless they knew that they were copies.
+    /// What other processes have signed under this broker's id, unless they knew that they might be copies.
     fn of_originals<'a>(&'a self, signs: &'a Signs) -> impl Iterator<Item = &'a Sign> {
         let others = signs.renewed.iter().filter(|it| it.boot != self.boot);
-        others.filter(|it| it.broker == self.own && it.standing != Standing::Copy)
+        others.filter(|it| it.broker == self.own && it.standing.is_original())
     }
 
     async fn put(&self, key: String) -> Result<(), Failure> {

@@ -132,3 +132,14 @@ fn a_missing_object_counts_as_swept_only_as_far_as_a_later_manifest_starts() {
     rig.upload(0);
     assert_eq!(rig.run(swept), Ok(Reply::Swept(first.end)));
 }
+
+#[test]
+#[should_panic(expected = "the original's history is passed over")]
+fn a_deletion_in_a_copy_of_the_cluster_is_a_second_history() {
+    let mut rig = Rig::new(18, SMALL).with_objects(2, 3);
+    let original = rig.manifest();
+    rig.store.objects.insert(fork_mark(FOLDER.cluster), Default::default());
+    rig.start = rig.end();
+    rig.upload(0);
+    assert!(rig.histories().contains(&original), "the original's history is passed over");
+}

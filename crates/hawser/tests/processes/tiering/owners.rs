@@ -121,6 +121,53 @@ fn a_copy_of_a_cluster_deletes_no_object_until_it_is_told_that_it_is_alone() -> 
 }
 
 #[test]
+fn nor_does_a_copy_with_empty_brokers_or_with_the_disks_of_an_earlier_release() -> Result<()> {
+    for is_earlier in [false, true] {
+        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let mut cluster = with_two_objects(store.path())?;
+        cluster.terminate(1)?;
+        let node = cluster.dir().join("node-1");
+        copy(&node, backup.path())?;
+        cluster.wipe(1)?;
+        if is_earlier {
+            copy(backup.path(), &node)?;
+            let notes =
+                objects(cluster.dir()).into_iter().filter(|it| it.ends_with("object-store-sign"));
+            let signs = objects(&store.path().join("brokers")).into_iter();
+            notes
+                .chain(signs.filter(|it| it.extension().is_some()))
+                .try_for_each(fs::remove_file)?;
+        }
+
+        cluster.restart(1)?;
+        say(&cluster, "topic delete scans")?;
+        wait_until("a purge or a refusal", || {
+            whole_objects(store.path()) < 2 || has_said(&cluster, "no object is deleted")
+        })?;
+        assert_eq!(whole_objects(store.path()), 2);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the new topic uploads nothing")]
+fn the_loss_of_all_objects_of_the_only_topic_stops_no_other_topics_uploads() {
+    let is_refused = || -> Result<bool> {
+        let store = tempfile::tempdir()?;
+        let cluster = with_two_objects(store.path())?;
+        fs::remove_dir_all(store.path().join(folder_of(&cluster, "scans", true)?))?;
+        say(&cluster, &format!("topic create bills -p 1 {TIERED}"))?;
+        feed(&mut command(&cluster, "produce bills"), "1\n")?;
+        let has_none = || objects(store.path()).is_empty();
+        let overdue = || cluster.node(1).metrics().ok()?.sum("hawser_tier_upload_overdue_seconds");
+        wait_until("an upload, or its delay", || !has_none() || overdue() >= Some(3.0))?;
+        cluster.finish().map(|()| has_none())
+    };
+    assert!(!is_refused().unwrap(), "the new topic uploads nothing");
+}
+
+#[test]
 fn a_cluster_whose_disks_are_replaced_by_copies_one_by_one_still_deletes() -> Result<()> {
     let store = tempfile::tempdir()?;
     let mut cluster = three_brokers(store.path())?;
@@ -154,8 +201,7 @@ fn a_cluster_whose_disks_are_replaced_by_copies_one_by_one_still_deletes() -> Re
 fn no_two_topics_share_a_folder_after_the_cluster_has_gone_back_to_a_backup() -> Result<()> {
     let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let mut cluster = start(store.path())?;
-    cluster.down()?;
-    copy(cluster.dir(), backup.path())?;
+    back_up(&cluster, backup.path())?;
     cluster.up()?;
     upload_numbers(&cluster, "bills", 2)?;
     cluster.down()?;

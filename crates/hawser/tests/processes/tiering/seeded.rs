@@ -73,8 +73,7 @@ impl World {
         };
         let (mut cluster, backup) =
             (builder.set("storage.tick", "100ms").start()?, tempfile::tempdir()?);
-        cluster.down()?;
-        copy(cluster.dir(), backup.path())?;
+        back_up(&cluster, backup.path())?;
         cluster.up()?;
         let (random, (topic, orphans, names)) = (StdRng::seed_from_u64(seed), Default::default());
         let mut world = Self { cluster, store, backup, random, topic, orphans, names };
