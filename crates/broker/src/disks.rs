@@ -98,9 +98,17 @@ impl Disks {
         self.disks.iter().filter_map(|(&slot, disk)| Some((slot, disk.working()?)))
     }
 
-    /// The disks whose [writes hang](Disk::are_writes_hung).
+    /// Whether the writes that wait for a hung disk crowd the other disks' out of the admission window.
+    /// Short of that they go on waiting, since an error makes some clients fail, or write twice.
+    pub fn blocks_others(&self, disk: &Disk) -> bool {
+        /// Half of the narrowest window, by default.
+        const CROWDING_BYTES: usize = 1 << 20;
+        disk.hung_bytes() > CROWDING_BYTES && self.disks.values().any(Disk::is_serving)
+    }
+
+    /// The disks that [block others](Self::blocks_others).
     pub fn hung(&self) -> impl Iterator<Item = DiskSlot> {
-        self.disks.iter().filter(|(_, disk)| disk.are_writes_hung()).map(|(&slot, _)| slot)
+        self.disks.iter().filter(|(_, disk)| self.blocks_others(disk)).map(|(&slot, _)| slot)
     }
 
     /// The ticket that each working disk's next write will have, by ascending slot.

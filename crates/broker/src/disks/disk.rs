@@ -251,10 +251,9 @@ impl Disk {
         &mut self.reads
     }
 
-    /// Whether the disk is stalled and completes no step of a write at all. Requests that waited for it
-    /// would fill the admission window, which the broker's other disks share.
-    pub fn are_writes_hung(&self) -> bool {
-        self.are_writes_hung
+    /// The bytes that wait for the disk, if it is stalled and completes no step of a write at all.
+    pub fn hung_bytes(&self) -> usize {
+        if self.are_writes_hung { self.writes.unsynced_bytes() } else { 0 }
     }
 
     pub fn are_reads_hung(&self, view: &View) -> bool {

@@ -117,21 +117,43 @@ fn a_broker_loses_only_the_controllers() {
     });
 }
 
-#[test]
-fn writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move() {
-    let mut sim = Sim::with(Setup { disks_per_broker: 1, ..Setup::default() });
+/// A partition with one replica, whose disk has just hung, and a write of each of these sizes to it.
+fn write_to_hung_disk(
+    disks_per_broker: usize,
+    sizes: &[usize],
+) -> (Sim, PartitionId, Vec<Pending>) {
+    let mut sim = Sim::with(Setup { disks_per_broker, ..Setup::default() });
     let logs = sim.create_partition([A]);
     sim.write(&Parcel::plain(logs, "before"));
-    sim.drive(DISK).pace = Pace::Hung;
+    sim.drive(sim.disk_holding(logs, A)).pace = Pace::Hung;
+    let send = |&size: &usize| sim.send(A, &Parcel::plain(logs, &"x".repeat(size)));
+    let pending = sizes.iter().map(send).collect();
+    (sim, logs, pending)
+}
+
+#[test]
+fn writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move() {
+    let (mut sim, logs, pending) = write_to_hung_disk(2, &[600_000, 600_001]);
     let since = sim.now();
 
-    assert_eq!(sim.write_at(A, &Parcel::plain(logs, "caught")), Err(ErrorCode::RequestTimedOut));
+    assert!(pending.iter().all(|it| sim.receipt(it) == Err(ErrorCode::RequestTimedOut)));
     assert_eq!(sim.write_at(A, &Parcel::plain(logs, "later")), Err(ErrorCode::KafkaStorageError));
 
     assert!(sim.now() - since < ON_SILENCE, "they kept their share of the admission window");
-    sim.drive(DISK).pace = Pace::Normal;
-    sim.write(&Parcel::plain(logs, "after"));
-    assert_eq!(sim.consume(logs), ["before", "caught", "after"]);
+    sim.drive(sim.disk_holding(logs, A)).pace = Pace::Normal;
+    assert_eq!(sim.write(&Parcel::plain(logs, "after")), 3);
+}
+
+#[test]
+fn writes_that_keep_no_other_disks_out_wait_for_a_hung_disk() {
+    for (disks, sizes) in [(2, [10, 11]), (1, [600_000, 600_001])] {
+        let (mut sim, logs, pending) = write_to_hung_disk(disks, &sizes);
+        sim.run_for(seconds(5));
+
+        sim.drive(sim.disk_holding(logs, A)).pace = Pace::Normal;
+
+        assert!(pending.iter().all(|it| sim.receipt(it).is_ok()));
+    }
 }
 
 fn state_of_disk(sim: &mut Sim) -> DiskState {
