@@ -14,3 +14,4 @@ Rejected: having changes wait for the controllers' leases. Each dead controller 
 **Cost.** A round trip or two among the controllers for each such request. Without an active controller, 503 comes after 2.5 s, where the lease gave 10 s. No format has changed.
 
 **Tests.** `a_controller_serves_no_user_from_the_moment_that_it_hears_no_other` and `the_users_of_a_dropped_history_go_with_it_however_many_changes_it_had`.
+The script that showed the second fault must now [consent to its fork](../results/dropped-history-needs-consent.patch), since controllers wait for disks that are empty. It held before that too.
