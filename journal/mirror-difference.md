@@ -22,3 +22,7 @@ The rejected options below were rejected by argument.
 2. **Two records from Kafka** were read in a copy at another offset than they were acknowledged at. That is not traced: it takes a failing run whose Kafka log is kept.
 3. **Configs** come from one broker of the source at a time, though Kafka's brokers may have different defaults.
 4. **`hawser verify`** compares records and log starts, but not configs, groups or rights.
+5. **A reversal** asks for `--accept-loss` even after a clean promotion, once the second site has compacted or expired the last records below the fork. A hash of the last record, kept with the fork, would vouch for those.
+6. **`--groups 'billing-[0-9]+'`** takes Describe on `*`, since only names and `PREFIX.*` are sampled by their own prefix.
+
+The control of the script that hid a group granted Describe on each group by name. No mirror can tell that from its trigger, so [it now grants `*`](results/hidden-groups-control.patch).
