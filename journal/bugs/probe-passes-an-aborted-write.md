@@ -8,6 +8,7 @@ Found by the tester of [the fix that brought the probe](closures-make-kafkajs-lo
 Our first guess was that a Metadata request hid them. Curing only that left 5 of 6 runs broken.
 
 **Fix.** The probe of a write, of a transaction's offsets or of an EndTxn fails if any request has begun to arrive behind it, or does so within 20 ms.
+The probe's byte is then completed to an empty frame before the connection is closed. KafkaJS keeps a partial frame for its next connection, and crashed in 3 of 7 runs without that.
 
 **Cost.** Without `maxInFlightRequests: 1`, which its transactions call for, KafkaJS can have a timely write's connection closed.
 

@@ -40,6 +40,9 @@ const USUAL_ANSWER_BYTES: usize = 256;
 const IDLE_CHECKS: u32 = 4;
 /// Any response of under 16 MiB begins with this, so it can be sent before the response is known.
 const FIRST_BYTE: u8 = 0;
+/// Completes that byte to a frame which answers no request. KafkaJS would otherwise take the byte for the
+/// start of its next connection's first response, and crash.
+const REST_OF_NOTHING: &[u8] = &[0, 0, 4, 0xff, 0xff, 0xff, 0xff];
 
 /// What has been read of an HTTP request, if that is why no more of Kafka's are read.
 type HttpStart = Option<Bytes>;
@@ -323,6 +326,15 @@ impl Connection<'_> {
                     continue;
                 }
             };
+            let is_write =
+                matches!(first.0.key, ApiKey::Produce | ApiKey::TxnOffsetCommit | ApiKey::EndTxn);
+            if is_ahead
+                && is_write
+                && matches!(first.1, Response::HangUp)
+                && self.pipeline.has_more()
+            {
+                output.write_all(REST_OF_NOTHING).await?;
+            }
             let is_large_listing = is_listing(first.0.key)
                 && matches!(&first.1, Response::Encoded(body) if body.len() > WRITE_BYTES);
             let (mut bytes, hangs_up) = self.gather(first, meter, tab);

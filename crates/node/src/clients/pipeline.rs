@@ -240,6 +240,12 @@ impl Pipeline {
         self.state.lock().slots.is_empty()
     }
 
+    /// Whether any request is in flight, or has begun to arrive.
+    pub fn has_more(&self) -> bool {
+        let state = self.state.lock();
+        state.is_reading || !state.slots.is_empty()
+    }
+
     pub fn awaits_broker(&self) -> bool {
         self.state
             .lock()
