@@ -600,6 +600,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
+- [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
+- [Behind a proxy that hides a closure, some clients' late requests pass the probe](proxy-answers-the-probe.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
