@@ -599,6 +599,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [Behind a proxy that hides a closure, some clients' late requests pass the probe](proxy-answers-the-probe.md)
