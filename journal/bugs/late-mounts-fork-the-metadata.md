@@ -11,6 +11,7 @@ The model now demands that no change which counted is missing, whatever became o
 A broker whose disks had all failed is expected to show those, or a power cut that fails the disks first would need an operator.
 
 **Cost.** If half of the brokers have lost their disks and the controllers restart, it takes `hawser resume --empty-disks`, which the partitions needed already. If the controllers have lost decisions too, it takes `hawser controller recover`.
+That includes two of three nodes with both roles beside a third that runs. The third may have been cut off while they acknowledged a change, and cannot tell that from their deaths.
 With logins no Kafka port is open during that wait, as a tester found, so `hawser resume` now takes `--http` (`a_cluster_with_logins_resumes_without_its_disks_although_no_kafka_port_is_open`).
 The simulator's operator now gives that consent, only for brokers whose disks it has really replaced.
 

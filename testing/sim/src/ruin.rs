@@ -267,6 +267,7 @@ impl Ruin {
             "{}",
             wait.text
         );
+        assert!(self.sim.have_half_had_a_disk_replaced(), "{}", wait.text);
         self.sim.coverage().count("ruin: half of the brokers emptied");
         self.sim.ask(A, Request::Recover(needed.into()));
         self.run_noting_losses(seconds(8));

@@ -93,9 +93,17 @@ impl Sim {
         self.run_at_most(seconds(10), |it| {
             it.has_an_active_controller() || it.metadata_wait().is_some()
         });
-        if let Some(wait) = self.metadata_wait().filter(|it| it.is_precaution) {
+        if let Some(wait) = self.metadata_wait().filter(|it| it.is_precaution)
+            && self.have_half_had_a_disk_replaced()
+        {
             self.recover_controllers_without(None, |it| wait.emptied.contains(it));
         }
+    }
+
+    /// Fewer are no reason for the controllers to wait.
+    pub(crate) fn have_half_had_a_disk_replaced(&self) -> bool {
+        let replaced = self.setup.brokers().filter(|&it| self.has_had_a_disk_replaced(it));
+        2 * replaced.count() >= self.cluster().brokers().len() - self.cluster().newcomers().len()
     }
 
     /// Like [`Self::recover_controllers`], but stops if the command would give up a broker that is not gone.

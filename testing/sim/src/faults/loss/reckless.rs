@@ -226,7 +226,7 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
 fn resume_without_emptied_brokers(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait().filter(|it| it.is_precaution) else { return };
     let mut gone = wait.emptied;
-    gone.retain(|&it| sim.has_had_a_disk_replaced(it));
+    gone.retain(|&it| sim.has_had_a_disk_replaced(it) && sim.have_half_had_a_disk_replaced());
     if wait.recovery.is_some_and(|needed| needed.without.iter().any(|it| gone.contains(it))) {
         gone.extend(dead.map(Bay::node));
         let has_helped = sim.recover_controllers_without(None, |it| gone.contains(it));
