@@ -107,6 +107,6 @@ and the operator empties the refused disks, as the runbook says.
 | 1000006300013882 | One broker was refused for good | Probably [a copy at hand was passed over](recovery-passes-over-a-copy-at-hand.md). The operator agreed to go on without a broker, for its dead disk. The salvage then lacked a change that the broker's other disk had, probably since the salvager, a removed controller, did not hear it. The operator does not empty such a disk |
 | 1000006300018497 | A broker followed a second history | The product: [late heartbeats vouched for a restored controller](late-heartbeats-vouch-for-a-restored-controller.md) |
 
-**Shortly before `871ee336`,** 1 of 300 reckless seeds failed. **Open,** with no test of its own: in seed 1000000000000263 a producer never wrote again.
+**Shortly before `871ee336`,** 1 of 300 reckless seeds failed. In seed 1000000000000263 a producer never wrote again.
 Restored controllers had lost the last failovers, and no remaining disk showed them. `hawser resume --empty-disks` then elected a leader in an epoch below one that the client had seen, so the client ignored all later metadata.
-The untried cure is that a forced election leaps its leader epoch, as one with a skip does.
+Every forced election now leaps its leader epoch, as one with a skip did. That seed is its only test.

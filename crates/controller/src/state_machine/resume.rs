@@ -97,6 +97,9 @@ fn gives_up(pending: &PendingImage, asked: &Resume, absent: &Replica) -> bool {
     asked.without.contains(&absent.node) || (asked.empty_disks && is_emptied) || names_nothing
 }
 
+/// Far fewer than a skip passes, which must get beyond forgotten leaps too.
+const EPOCHS_LEAPT: u32 = 1 << 8;
+
 /// Returns what is lost, if anything is.
 fn elect(
     pending: &mut PendingImage,
@@ -115,6 +118,12 @@ fn elect(
                 candidate.committed.end,
                 skip_beyond(partition, Some(candidate), further)
             ));
+        } else if let Some(forced) = partition.evidence.forced.last_mut()
+            && forced.epoch == partition.epoch
+        {
+            // Only the absent disks may know of later epochs, and a client that has seen one ignores lower ones.
+            partition.epoch = hawser_model::LeaderEpoch::new(partition.epoch.get() + EPOCHS_LEAPT);
+            forced.epoch = partition.epoch;
         }
     });
     loss
