@@ -259,3 +259,23 @@ fn on_a_slow_device_writes_get_most_turns_and_old_files_are_still_sealed() {
     }
     assert!((1..10).contains(&seals), "{seals} of 100 turns went to sealing");
 }
+
+#[test]
+fn a_power_loss_at_any_step_of_a_rise_in_feature_level_loses_nothing() {
+    let raise = || hawser_storage::Command::SetLevel(hawser_format::FeatureLevel::NEWEST);
+    for operations in 0..20 {
+        let mut rig = Rig::new();
+        rig.append(0..3);
+        rig.memory.die_after(operations);
+        rig.submit(raise());
+        rig.append(3..4);
+        let end = if rig.is_all_durable() { 4 } else { 3 };
+
+        assert!(!rig.restart().lossy);
+        rig.submit(raise());
+        rig.checkpoint();
+
+        assert!(!rig.restart().lossy);
+        assert_eq!(rig.read(0..end), Ok(batches(0..end)), "after {operations} operations");
+    }
+}
