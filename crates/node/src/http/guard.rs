@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! No route is reached without the right that it [needs](super::needs), and each denial is logged. A request is
+//! No route is reached without the right that it [needs], and each denial is logged. A request is
 //! authorized once all of it has arrived, so a client cannot keep a right by holding back its body.
 
 use std::collections::BTreeSet;
