@@ -1,0 +1,87 @@
+# A second reading of the checks that were eased or changed
+
+Date: 2027-01-09. Status: current.
+
+A fault test that fails may be replaced only by one as strict. This entry judges the checks that were eased before `f8a60b92`, and the existing tests that were changed from there to `843033d3`.
+The verdicts are model-labelled, by a model that wrote none of the changes. They come from reading the diffs and the bugs' files. Nothing was built or run, and no guard was taken out to try a test.
+
+## Eased before `f8a60b92`
+
+### Clients
+
+| change | was the failing run traced? | verdict | what to do |
+|---|---|---|---|
+| `284451e9`, librdkafka's consumers get `metadata.recovery.strategy=none` | No stack was taken. A [separate script](bugs/librdkafka-reader-deadlocks-at-a-blackout.md) deadlocks the client with Kafka too, and not with the setting | The client's fault is shown, but not that these runs had it. **Too wide:** no librdkafka consumer in torture has the default, under any fault | Take `KEEPS_BROKERS` out of `READING`, except in runs that take every broker away. There, keep one more reader with the default, and excuse its hang only by its stack |
+| `de4c38f0`, Java's producer flushes before a commit | Its requests were not. Its log fits one path of the client, and [a forced pause](bugs/java-commits-before-its-last-records.md) gives the same log with Kafka | Likely, but its records were never checked, and a wrong answer of the broker was ruled out only by argument. Torture's producer sends offsets first, so neither commits straight after a `send` | Put the unflushed commit back in one test of aborts, with a log of requests. Excuse a death only if EndTxn left before the last Produce |
+| `8b79842b`, the careless writer aborts at most twice running | No. [The history](bugs/careless-writer-aborts-for-30-seconds.md) does not say why it aborted, and the records were not checked | **Not justified.** The load was changed after a failure, and a late request no longer meets three chosen aborts | Remove `MOST_CARELESS_ABORTS`, and record each abort's cause. If dice alone can fail the check, demand the commit of a further writer that throws none, and of the careless ones that they end transactions |
+| `bd542998`, Java's reader subscribes again | Yes, [by the client's log](bugs/java-consumer-loses-its-next-subscription.md). Kafka was not tried | Justified. It covers one message of one protocol, and the reads are checked as before | Keep it. `docs/compatibility.md` does not name this fault |
+| `b7e49058`, sarama looks its coordinator up before it leaves | Only the commit's message tells: a right `NOT_COORDINATOR` failed the test | As strict about records. It would hide a wrong `NOT_COORDINATOR` that a lookup cures | Drop the lookup, and allow that one error from `Close`, only if the coordinator has moved |
+
+### The simulator
+
+| change | was the failing run traced? | verdict | what to do |
+|---|---|---|---|
+| `47567d18`, a second history is accepted and its disks are emptied | Seed 1531 was. For two others [the record](bugs/reckless-seeds-fail.md) says "probably" | The rule is justified: fewer than half of the brokers stored the change, and P83 has such a disk refused. But it goes by the brokers' own reports, and the wipe is booked even if the budget cannot afford it. The broker's return needs an operator, which is not among the listed exceptions | Count by what the simulated disks hold. Assert that no client was told of the lost change's success |
+| `47567d18`, the operator repeats a lost deletion | Yes, to a stall of the product | **Not justified:** it hid a bug. That has [since been fixed](bugs/lost-log-start-stops-uploads.md) | Remove `repeat_a_lost_deletion`. While it runs, no random seed can show that the stall is back |
+| `39a1eeed`, a siege's links are mended | Yes, seed 1000005400001570 | One partition rightly waits. **Too wide:** `clear_all` removes every obstacle for good, so the remaining demands meet no cut. It does so before any wait is seen | Open only that leader's links to the controller and the holders, once the status names the wait. Cut them again when the batch is copied |
+| `9c7b9c96`, one more wait after a salvage | Yes, seed 1000005600004106 | Justified. It needs a salvage, and a disk that by the simulator's own account has gone back | Keep it |
+| `ec1b8f63`, expiry may be late by a setback of the time | Yes, in two seeds, which were under a second late | The cause is justified, but **not the size.** The allowance is the product's own word, reaches a whole retention, and holds for the rest of the run, also for records written later | Allow it only for records from before the setback, and bound it by the age of the backup and the clocks' error |
+
+### Runs and scenarios
+
+| what | verdict | what to do |
+|---|---|---|
+| CI's failure of `kafkajs_goes_on_after_it_has_given_up_on_a_record` | [The harness's pause](bugs/paused-broker-answers.md) now waits until it has taken effect. The test is unchanged, and as strict | Nothing |
+| CI's failure of `a_mirror_ends_up_like_its_source_after_random_faults_at_both_sites` | [Traced in the copy's journal](bugs/copy-misses-a-purged-marker.md), and fixed in the product. The test is unchanged | Three full runs on one commit are still owed |
+| No campaign of 50,000 reckless seeds, and no hour of torture, has passed | Nothing was eased, but nothing is shown. A high load average is no trace | Run both whole on one commit, and count each untraced failure as open |
+| The checker's three scenarios of two restores | They pass [before the fix](results/check-of-ages-and-markers/verdicts.txt) too. In `two-restores-running` no broker restarts, which [the bug](bugs/second-restore-expires-records-early.md) needs. In the others, the leap of 25 or 35 s may be too short, or a decision between the backups may cause a salvage. That was not tried | Stage `nor_does_it_if_the_older_one_lacked_no_decision`: idle backups that lie further apart than the retention. Count the scenario only once it fails on the old build |
+| `disks-fill-up` with tiering | The checker rightly called it invalid. Full disks with tiering are untried there | Stop the store during each flood, and keep the demand for refused writes |
+
+## Changed since `f8a60b92`
+
+No seed, deadline or load of torture or of the random runs was changed, and no stock client's setting. No earlier patch of the checker was changed, and two scripts of bugs got a new one.
+
+### Not as strict
+
+| change | what is lost | what to do |
+|---|---|---|
+| `a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator`, `a_new_leader_takes_its_first_write_but_no_late_one` and `a_new_coordinator_closes_no_connection_that_a_write_could_cross` | **The fault is softer.** The late request came on a connection that looked open. Now its client's socket is closed, or the check is gone. Behind a proxy that hides a closure, [KafkaJS's late request](bugs/closures-make-kafkajs-lose-records.md) and [a late commit of sarama or librdkafka](bugs/closures-drop-timely-commits.md) were kept out, and now get in (P21, P24). The old guard lost records in plain use, so the trade is defensible | It is [listed as open](bugs/proxy-answers-the-probe.md), with no test. Put the old stories back as expected failures |
+| The operator consents to go on without emptied brokers: in `Ruin`, in reckless seeds, in the stories' `resume`, and in six stories by name | These ran unaided. The wait is [a fix's cost](bugs/late-mounts-fork-the-metadata.md). Since `a2c59a56` the first three check that half of the brokers have had a disk replaced, but at any time in the run | Count only the disks that were replaced since their brokers last registered |
+| `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence` | A thief's write under another's sequence was refused, and is now stored. The victim's offsets are checked more exactly. [The fix](bugs/retry-under-a-new-login-is-stored-twice.md) needs that | Add the expected failure that [its remainder](bugs/no-login-fences-another.md) lacks |
+| `only_a_new_producer_goes_on_once_every_replica_has_lost_its_page` | A live producer went on in a new epoch, and now gets `PRODUCER_FENCED`. It is stricter for P7 and P9, and looser for P1 and P8 | Keep it, and name the case under P1 and P8 |
+| The storage tests' `Rig::with` is at the oldest feature level, where it was at the newest | Every real disk now rises from 4 to 5, and of the storage tests only the golden one does. The two levels store the same otherwise | Have the crash model send `SetLevel` at a random step, which it never has |
+| `a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again` | Brokers forget only their witness, where they were wiped. It checks the same terms, but no longer with emptied brokers | Add the wipe with the operator's consent |
+| `a_transaction_that_may_have_committed_a_purged_tombstone_waits_for_a_comparison` | It demanded a halt, and now only a wait. The halt is left to [tests of the whole mirror](bugs/copy-aborts-a-purged-tombstone.md), and no longer tried with each size of fetch | Carry its four logs through the comparison |
+| The simulator's probe | It reads the client's socket directly, so no cut or pause of the link delays it | Send it as a packet |
+| [The control of the script that hides a group](results/hidden-groups-control.patch) grants Describe on `*`, where it named both groups | The trigger and its verdict are unchanged. But the old control was a sound promotion that now is refused, and no script shows that cost | Keep the old rights as a second control, with `--groups` |
+| `writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move`, new since `f8a60b92` and narrowed by `cee854af` | It now takes two disks and over 1 MiB, as [the fix](bugs/hung-disk-fills-the-admission-window.md) does. It checks the next offset, where it read the records | Read them again |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| The metadata's model | Stricter: two excuses for emptied disks are gone |
+| Min ISR during a move | The simulator demands more. The bound in the controller's random test follows it |
+| `the_late_word_of_brokers_that_have_restarted_since_does_not_count` is no longer expected to fail | Stricter. It passes because a broker that is opening its disks takes back its word. The nonce rests on the story of a paused controller |
+| `go_on_from_an_older_image` | Stricter: no operator helps. Its new allowance is for ten records that a client had deleted |
+| `and_far_short_of_one_that_no_remaining_disk_has_stored`, `kafkajs_needs_only_one_try_to_send_its_offsets_at_a_coordinator_that_has_returned` | Stricter than the stories that they replace, which expected a collision and a closure |
+| `a_members_late_commit_does_not_set_its_offset_back` | Another error, and the same offset. It speaks only for clients that repeat a commit |
+| `the_next_controller_frees_no_name_that_cut_off_brokers_still_serve` | The creation now succeeds, since the abandoned one is dropped. The old topic must still not be served |
+| The stories of hand-overs wait until the returned broker is ready. A story of two salvages lets the new question through | Only their staging has changed |
+| Restores name a folder where two topics share a name. A mirror's reader may describe groups. The move to OAuth gives `ANONYMOUS` its rights first | Each is a new step that a fix asks of the operator. The same records are checked |
+| [The script of a dropped history](results/dropped-history-needs-consent.patch) consents to its fork | The same verdict. It now waits for words that only the new build says, so only the unpatched script can fail on `f8a60b92` |
+| Tests that are new since `f8a60b92`: a renewed chain may lack its top, backups wait for the brokers' signs, and the earlier release's receipt is touched | The first follows [a narrower fix](bugs/renewal-without-its-intermediate.md). The others change only the staging, though none of them now backs up a broker that has yet to sign |
+| The simulator's `was_turned_off` | It also goes by a dropped folder. As before, it takes the metadata's word |
+| Group lag, the console, the audit log, the lease's logins, tokens, offset fetches, profiles, a move's advice, the migration's fixtures and the upgrade to level 6 | They follow a fix or a new signature, and check as much or more |
+
+### Promises
+
+No numbered promise was weakened. P46 and P85 are stronger, and P85's new word "ordinary" is in the original promise.
+
+| text | verdict |
+|---|---|
+| Controllers also wait if half of the brokers show empty disks | **A wider exception** to "unaided" in P13 and P14. The guarantees state it. The promises' list speaks only of brokers that are not back, and should name it |
+| `DeleteRecords` needs half of the brokers, and configs are described only once most have confirmed them | Costs in availability, which are stated |
+| New limits in the guarantees: a late request behind a proxy, and a delayed batch under an earlier login | They breach P7, P9, P21 and P24. They are among the open bugs, but those promises and the README do not name them |
+| The limit for a producer whose page is lost is gone | [A part of it](bugs/first-batch-without-a-trace-is-stored-again.md) is still open |
+| Two skips can end at one offset | Narrower than before, and still a breach of P6. Its story no longer shows a collision, and none is expected to fail for it |
