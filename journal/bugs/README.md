@@ -609,7 +609,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
 - [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
-- [With all controllers down, a rebalance of Kafka Streams takes over a minute](deletion-without-controllers-blocks-streams.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A repair goes to a broker that no other reaches, and stays there](repair-goes-to-an-unreachable-broker.md)
 - [Disks that hang together on three brokers excuse each other](hung-disks-excuse-each-other.md)

@@ -12,7 +12,6 @@ macro_rules! expected_failures {
 }
 
 expected_failures! { expect_failure:
-    deletion_without_controllers_blocks_a_connection
     hung_disks_excuse_each_other
     idle_transactional_ids_fill_a_coordinator
     lossy_link_fences_a_broker
