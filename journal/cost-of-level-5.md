@@ -1,0 +1,23 @@
+# What the fixes of feature level 5 cost
+
+2027-01-09. `f8a60b92` against `843033d3`, alternately, three runs each, on a quiet machine with 32 AMD EPYC cores.
+
+    hawser-bench speed fleet --systems hawser --rate 60000 --seconds 15
+
+| | `f8a60b92` | `843033d3` |
+|---|---|---|
+| p50, ms | 13.9, 14.0, 13.8 | 14.5, 14.3, 13.4 |
+| p99, ms | 85.0, 28.7, 28.8 | 26.0, 30.5, 26.4 |
+| readers' p99, ms | 88.6, 34.3, 34.8 | 32.5, 36.6, 32.4 |
+| cores | 7.5, 6.9, 6.7 | 6.9, 6.9, 6.6 |
+| MB for each node | 197, 198, 200 | 201, 201, 199 |
+
+Both took all that was offered. The median p50 is 0.4 ms higher, which is less than the new build's own spread.
+
+This load has no logins, transactions or tiering, so these costs were **not measured**:
+
+- With logins, two more keyed hashes for each batch, and an `fstat` for each opened file.
+- A [probe](abandoned-requests.md) takes 40 to 60 ms. An offset commit looks up the offsets that it replaces.
+- A transaction's records carry up to 256 runs of outcomes, of about 10 bytes each.
+- An upload makes three more requests. Each broker with a store makes three requests and one fsync for each disk every 30 s.
+- Each snapshot of a controller zeroes its spare log.
