@@ -83,6 +83,8 @@ impl Pattern {
                 MetadataChange::Replace(witness, _)
                 | MetadataChange::Append(hawser_storage::SavedMetadata { witness, .. }),
             ) => (Completion::Metadata(MetadataOutcome::Saved(witness)), 0),
+            // The broker tells the time about as often as a real disk ticks.
+            Command::SetTime(_) => (Completion::Ticked(Duration::from_secs(1)), 0),
             Command::Read { id, range, max_bytes, .. } => {
                 let first = range.start.get() / RECORDS_PER_BATCH;
                 let fitting = first + (u64::from(max_bytes) / BATCH_BYTES).max(1);
