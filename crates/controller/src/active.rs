@@ -432,6 +432,7 @@ impl Active {
         let counts =
             |_: &AskId, (index, _, answer): &mut (u64, Instant, Answer)| match answer.storing {
                 Storing::Nothing => true,
+                Storing::Structure => self.counting.counts(*index),
                 Storing::WhatCanBe => *index <= *stored || !can_store(&image.cluster),
                 Storing::Everything => *index <= *stored,
             };
