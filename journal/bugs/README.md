@@ -625,3 +625,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
+- [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
+- [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)

@@ -8,4 +8,4 @@ Shown by the random trials of the probe's tester, in 1 of 2 runs of 40 transacti
 
 **To try.** Answer such a write with an error that KafkaJS does not retry, so that its transaction fails visibly.
 
-**Test.** None yet.
+**Test.** `its_first_write_after_an_abort_is_taken_although_another_send_is_behind_it` is expected to fail. It shows the likely cause, not the loss.

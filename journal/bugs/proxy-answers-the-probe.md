@@ -7,4 +7,5 @@ A commit of sarama, librdkafka or kafka-python can set an offset back.
 
 **Cause.** These clients are only probed, and the proxy's machine answers.
 
-**Test.** None yet. `a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator` should show it with `request_on` in place of `abandon`.
+**Tests.** `a_late_end_is_kept_out_by_a_new_coordinator_although_a_proxy_hides_the_closure`, `a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure`
+and `saramas_late_commit_is_kept_out_although_a_proxy_hides_the_closure` are expected to fail.

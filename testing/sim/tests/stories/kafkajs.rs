@@ -210,3 +210,35 @@ fn a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it() {
     let codes = response.responses.iter().flat_map(|it| &it.partition_responses);
     assert!(codes.map(|it| it.error_code).eq([0, ErrorCode::NotLeaderOrFollower.code()]));
 }
+
+// A known bug: journal/bugs/proxy-answers-the-probe.md
+#[test]
+#[should_panic = "the aborted write is in a later transaction"]
+fn a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
+    let proxied = sim.open(heir);
+    for outcome in [Abort, Commit] {
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "earlier").unwrap();
+        truck.end(&mut sim, outcome).unwrap();
+    }
+    truck.begin(&mut sim);
+    lead_at(&mut sim, truck.scans, heir);
+
+    let late = send(&mut sim, &proxied, &mut truck, "aborted");
+
+    assert_eq!(late.ok(), None, "the aborted write is in a later transaction");
+}
+
+// A known bug: journal/bugs/concurrent-sends-of-kafkajs-fail-the-probe.md
+#[test]
+#[should_panic = "a timely send must be retried"]
+fn its_first_write_after_an_abort_is_taken_although_another_send_is_behind_it() {
+    let (mut sim, mut truck, kept) = after_an_empty_abort();
+    let pending = sim.begin_on(&kept, &truck.write_request(&sim, "first"), PRODUCE_VERSION);
+    // The other send begins by looking its topic up.
+    sim.begin_on(&kept, &MetadataRequest::default(), 6);
+
+    assert_eq!(sim.receipt(&pending), Ok(1), "a timely send must be retried");
+}

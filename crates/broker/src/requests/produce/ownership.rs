@@ -217,4 +217,11 @@ mod tests {
             [(2, 0, Some(0)), (1, 0, None), (2, 0, Some(0)), (2, 1, Some(1)), (2, 0, Some(0))];
         check(1, &rows.map(|(epoch, sequence, due)| ("truck", epoch, sequence, due)));
     }
+
+    // A known bug: journal/bugs/no-login-fences-another.md
+    #[test]
+    #[should_panic = "in row 2\n  left: Some("]
+    fn a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login() {
+        check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
+    }
 }

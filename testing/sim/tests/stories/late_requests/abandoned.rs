@@ -197,3 +197,25 @@ fn kafkajs_needs_only_one_try_to_send_its_offsets_at_a_coordinator_that_has_retu
 
     assert_eq!(client.send_offset(73), Ok(()));
 }
+
+// A known bug: journal/bugs/proxy-answers-the-probe.md
+#[test]
+#[should_panic = "half of the second transaction is committed"]
+fn a_late_end_is_kept_out_by_a_new_coordinator_although_a_proxy_hides_the_closure() {
+    super::end_late_at_the_next_coordinator(|sim, on, end| _ = sim.request_on(on, end, KAFKAJS));
+}
+
+// A known bug: journal/bugs/proxy-answers-the-probe.md
+#[test]
+#[should_panic = "the offset went back"]
+fn saramas_late_commit_is_kept_out_although_a_proxy_hides_the_closure() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let proxied = sim.open_as(coordinator, "sarama");
+    commit_on(&mut sim, &proxied, scans, 10).unwrap();
+    let next = sim.open_as(coordinator, "sarama");
+    commit_on(&mut sim, &next, scans, 50).unwrap();
+
+    _ = commit_on(&mut sim, &proxied, scans, 20);
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans).unwrap(), 50, "the offset went back");
+}
