@@ -628,3 +628,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
 - [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
 - [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
+- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
+- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
+- [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)
