@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Bytes, BytesMut};
+use hawser_access::{Proof, User};
 use hawser_harness::{PATIENCE, wait_for};
 use hawser_model::Timestamp;
 use hawser_protocol::batch::Builder;
@@ -33,6 +34,11 @@ const HONEST: &str = "honest";
 
 fn name<T: From<StrBytes>>(name: &'static str) -> T {
     StrBytes::from(name).into()
+}
+
+/// ACLs do not bind this user, as they do an anonymous one.
+fn super_user() -> User {
+    User { name: "admin".into(), proof: Proof::AdminPassword, is_super: true }
 }
 
 fn create(topic: &'static str) -> MetadataRequest {

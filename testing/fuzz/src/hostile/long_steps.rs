@@ -130,6 +130,8 @@ fn no_part_is_sent_after_one_that_has_timed_out() {
 #[test]
 fn many_configs_are_changed_in_slices() {
     is_sliced(create_topics, |cluster, count| {
+        // The month that `finish` skips is a pause, just after which a change may be an abandoned one.
+        cluster.run_for(Duration::from_secs(3));
         let config = AlterableConfig::default().with_name(name("retention.ms"));
         let resource = AlterConfigsResource::default()
             .with_resource_type(TOPIC)
@@ -234,6 +236,7 @@ fn any_number_of_groups_is_deleted_by_one_request_in_slices() {
 #[test]
 fn all_acls_are_listed_in_slices() {
     let create_acls = |cluster: &mut Cluster, count| {
+        cluster.connect(super_user());
         let (read, allow) = (3, 3);
         let acl = AclCreation::default()
             .with_resource_type(TOPIC)

@@ -1,6 +1,5 @@
 //! A user who tries to get what its rights do not give it, or no longer do.
 
-use hawser_access::{Proof, User};
 use hawser_model::{MetadataLogId, NodeId, TopicId};
 use hawser_protocol::kafka::messages::create_acls_request::AclCreation;
 use hawser_protocol::kafka::messages::delete_acls_request::DeleteAclsFilter;
@@ -21,7 +20,7 @@ const ALL: i8 = 2;
 const ALLOW: i8 = 3;
 
 fn as_admin<C: Call>(cluster: &mut Cluster, request: &C, version: i16) -> Response {
-    cluster.connect(User::anonymous());
+    cluster.connect(super_user());
     cluster.request(Request::decode(frame(request, version).into()).unwrap());
     cluster.await_answers();
     cluster.responses.pop().expect("it is answered")
@@ -90,7 +89,7 @@ fn a_thawed_follower_shows_a_revoked_user_nothing_that_was_written_since() {
 
     assert!((0..25).all(|_| !reads_records(&mut cluster)));
 
-    cluster.connect(User { proof: Proof::AdminPassword, ..User::anonymous() });
+    cluster.connect(super_user());
     assert!(reads_records(&mut cluster));
 }
 
