@@ -1,9 +1,12 @@
-# A repair goes to a broker that no other reaches, and stays there
+# A repair went to a broker that no other reached, and stayed there
 
-Open. Found by the tester of the core, on `f8a60b92`.
+Fixed. A stall. Found by the tester of the core, on `f8a60b92`.
 
-**How it shows.** One broker reaches the controllers but no broker, and another dies. Half of the repairs copy nothing, beside a healthy spare. The status calls them stalled.
+**How it showed.** One broker reached the controllers but no broker, and another died. Half of the repairs copied nothing, beside a healthy spare.
 
-**Cause.** Placement never asks which links are broken, and `controller/state_machine/repair.rs` gives up a target only for its disk's health. No fix has been tried.
+**Cause.** Placement never asked which links are broken, and a target was given up only for its disk's health.
 
-**Test.** `repairs_avoid_a_broker_that_no_other_reaches` is expected to fail.
+**Fix.** The controller chooses no broker that is known to reach none of the partition's in-sync replicas. It gives up a target of its own choosing that has been so for 30 s.
+Brokers ping only those that they work with, so the first such move is still made.
+
+**Test.** `repairs_avoid_a_broker_that_no_other_reaches`.

@@ -166,7 +166,12 @@ impl<'a> Mover<'a> {
         leaving: Option<Place>,
         suits: impl Fn(Place) -> bool,
     ) -> Result<Place, Obstacle> {
-        let suits = |it: Place| Some(it) != leaving && !staying.contains(&it.broker) && suits(it);
+        let suits = |it: Place| {
+            Some(it) != leaving
+                && !staying.contains(&it.broker)
+                && !is_cut_off(self.pending, id, it.broker)
+                && suits(it)
+        };
         let is_fit = |it: Place| {
             self.pending.health(it) == Health::Healthy && !self.pending.notes().is_draining(it)
         };
@@ -278,6 +283,12 @@ impl<'a> Mover<'a> {
 
 pub fn target_places(partition: &Partition) -> Vec<Place> {
     rules::target(partition).iter().map(place).collect()
+}
+
+/// Whether the broker is known to reach none of the partition's in-sync replicas.
+pub fn is_cut_off(pending: &PendingImage, id: PartitionId, broker: NodeId) -> bool {
+    let mut in_sync = pending.partition(id).in_sync().peekable();
+    in_sync.peek().is_some() && in_sync.all(|it| !pending.are_linked(it.node, broker))
 }
 
 /// The brokers of `places`, except the broker of the disk that is `leaving`.

@@ -15,7 +15,7 @@ use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::admin::Place;
 
 use super::index::place;
-use super::mover::{Mover, Obstacle, Queue, staying_brokers, target_places};
+use super::mover::{Mover, Obstacle, Queue, is_cut_off, staying_brokers, target_places};
 use super::pending::PendingImage;
 use super::placement::usable_brokers;
 use crate::notes::Note;
@@ -36,6 +36,8 @@ const MOVES_PER_PASS: usize = 512;
 pub struct Repair {
     /// Since when each disk has been unable to keep its replicas in sync.
     unhealthy_since: BTreeMap<Place, Instant>,
+    /// Since when each replica of a moving partition has had none to copy from within its reach.
+    cut_off_since: BTreeMap<(PartitionId, Place), Instant>,
     is_mass_outage: bool,
     passes: usize,
     /// Partitions with a replica that, when last tried, had nowhere to go.
@@ -56,6 +58,7 @@ pub enum RepairAction {
 impl Repair {
     pub fn run(&mut self, pending: &mut PendingImage) {
         self.refresh_disk_health(pending);
+        self.refresh_links(pending);
         self.passes += 1;
         let leave = |(place, _)| match self.action(pending, place) {
             RepairAction::Leave(reason) => Some((place, reason)),
@@ -112,6 +115,16 @@ impl Repair {
         }
     }
 
+    fn refresh_links(&mut self, pending: &PendingImage) {
+        let replicas_of = |&id: &PartitionId| {
+            pending.partition(id).replicas.iter().map(move |it| (id, place(it)))
+        };
+        let moving = pending.index().moving.iter().flat_map(replicas_of);
+        let cut_off = moving.filter(|&(id, place)| is_cut_off(pending, id, place.broker));
+        let since = |key| self.cut_off_since.get(&key).copied().unwrap_or(pending.now());
+        self.cut_off_since = cut_off.map(|key| (key, since(key))).collect();
+    }
+
     /// Whether a disk has been taken out of its broker, and nothing is left on it.
     fn is_forgettable(&self, pending: &PendingImage, place: Place) -> bool {
         let is_long_gone = self.unhealthy_for(pending, place) >= pending.settings().repair_grace
@@ -149,7 +162,7 @@ impl Repair {
     }
 
     /// The disks that the controller itself chose as a move's targets, and that have since failed
-    /// or stayed unhealthy.
+    /// or stayed unhealthy or cut off.
     fn failing_targets(&self, pending: &PendingImage, id: PartitionId) -> Vec<Place> {
         let partition = pending.partition(id);
         let Some(moving) =
@@ -161,6 +174,8 @@ impl Repair {
         let is_failing = |&place: &Place| {
             pending.health(place) == Health::Gone
                 || self.unhealthy_for(pending, place) >= NEW_REPLICA_GRACE
+                || (self.cut_off_since.get(&(id, place)))
+                    .is_some_and(|&since| pending.now() - since >= NEW_REPLICA_GRACE)
         };
         newcomers.map(place).filter(is_failing).collect()
     }

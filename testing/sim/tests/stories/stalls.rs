@@ -195,7 +195,6 @@ fn a_full_disk_that_hangs_gives_up_its_leaders() {
 }
 
 #[test]
-#[should_panic = "is not repaired"]
 fn repairs_avoid_a_broker_that_no_other_reaches() {
     let mut sim = Sim::with(Setup { brokers: 5, disks_per_broker: 1, ..Setup::default() });
     let partitions = [(); 6].map(|()| sim.create_partition([A, B, C]));
