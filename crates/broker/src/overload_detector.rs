@@ -68,6 +68,14 @@ fn shared_and_longest(mut times: Vec<Duration>) -> (Duration, Duration) {
     shared.map_or_else(Default::default, |&shared| (shared, times[0]))
 }
 
+/// The time that hung disks report grows without end, so they would excuse each other. While a third
+/// of the peers keep up, a failover does help, and no step that outlasts the timeout is an excuse.
+fn excused_step_time(times: Vec<Duration>, timeout: Duration) -> Duration {
+    let some_keep_up = times.iter().filter(|it| it.is_zero()).count() * 3 >= times.len();
+    let (shared, _) = shared_and_longest(times);
+    if some_keep_up { shared.min(timeout) } else { shared }
+}
+
 impl OverloadDetector {
     /// The time on the followers' clock.
     pub fn time(&self) -> Instant {
@@ -91,7 +99,7 @@ impl OverloadDetector {
         let (shared, longest) = shared_and_longest(commit_times);
         let commit_time = (longest / 2).clamp(shared, shared * MOST_BAD_LUCK);
         self.time = self.time + self.for_followers.count(commit_time, timeout, elapsed);
-        self.for_disks.count(shared_and_longest(step_times).0, timeout, elapsed)
+        self.for_disks.count(excused_step_time(step_times, timeout), timeout, elapsed)
     }
 
     /// Whether this broker's own backlog must be reported to its peers now.
