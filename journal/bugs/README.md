@@ -312,6 +312,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)
 - [Disks that hung together on three brokers excused each other](hung-disks-excuse-each-other.md)
 - [A repair went to a broker that no other reached, and stayed there](repair-goes-to-an-unreachable-broker.md)
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)

@@ -59,6 +59,8 @@ struct DiskSession {
     /// The disk's I/O threads own it, so that a failed disk releases its folder once they have
     /// ended.
     disk: Weak<Disk>,
+    /// Of the folder that its path led to when it was opened.
+    identity: Option<(u64, u64)>,
 }
 
 impl DiskSession {
@@ -117,6 +119,7 @@ impl Disks {
             awaits_space: false,
             id: None,
             disk: Weak::new(),
+            identity: None,
         });
         drop(sessions);
 
@@ -139,6 +142,30 @@ impl Disks {
             }
         });
         started.inspect_err(|error| self.give_up(slot, error.to_string())).map(|()| outcome)
+    }
+
+    /// Gives up the disk that was opened at this path, if that now leads to another folder. Its own
+    /// threads would notice that, unless they hang.
+    pub async fn drop_if_replaced(self: &Arc<Self>, path: &Path) -> Result<()> {
+        let ((sender, found), own_path) = (oneshot::channel(), path.to_owned());
+        threads::spawn_small("look".into(), move || _ = sender.send(identity_at(&own_path)))?;
+        let (identity, mut sessions) = (found.await?, self.sessions.lock());
+        let was_open = |it: &DiskSession| it.path == path && it.identity.is_some();
+        let Some(index) = sessions.iter().rposition(was_open) else { return Ok(()) };
+        let is_replaced =
+            sessions[index].identity.zip(identity).is_some_and(|(old, new)| old != new);
+        let Some(disk) = sessions[index].disk.upgrade().filter(|_| is_replaced) else {
+            return Ok(());
+        };
+        sessions[index].identity = None;
+        drop(sessions);
+        if disk.fail() {
+            let (slot, reason) = (DiskSlot(index.try_into()?), "another disk has taken its path");
+            self.report(slot, DiskEvent::Completed(Completion::Failed { reason: reason.into() }));
+            self.note_failure(slot, reason);
+        }
+        self.folders.renew(path);
+        Ok(())
     }
 
     /// Queues a command for a disk. A command for a failed disk is dropped.
@@ -215,8 +242,10 @@ impl Disks {
 
     fn start(self: &Arc<Self>, slot: DiskSlot, path: &Path, opened: OpenedDisk) {
         let OpenedDisk { disk, found, folder } = opened;
+        let identity = identity_at(path);
         let mut sessions = self.sessions.lock();
         let session = &mut sessions[slot.0 as usize];
+        session.identity = identity;
         (session.phase, session.disk) = (DiskPhase::Open, Arc::downgrade(&disk));
         session.awaits_space = false;
         drop(sessions);
@@ -259,6 +288,10 @@ impl Disks {
         let mut live = sessions.iter().filter(|it| !it.is_over());
         if let Some(twin) = live.find(|it| it.id == Some(id)) {
             return Err(OpenError::Refused(folders::is_a_copy_of(&twin.path)));
+        }
+        // Reached by another mount, it could still take a write that has hung.
+        if sessions.iter().any(|it| it.id == Some(id) && it.disk.strong_count() > 0) {
+            return Err(OpenError::Refused(folders::STILL_HELD.into()));
         }
         sessions[slot.0 as usize].id = Some(id);
         Ok(())
@@ -306,6 +339,11 @@ impl Disks {
     fn report(&self, slot: DiskSlot, event: DiskEvent) {
         self.events.send(Event::Disk { slot, event });
     }
+}
+
+/// The numbers of a folder's device and its inode.
+fn identity_at(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// Like [`Disk::work`], but a panic fails the disk.

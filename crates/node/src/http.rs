@@ -189,6 +189,9 @@ async fn open_disk(
     let path: std::path::PathBuf = disk.path.components().collect();
     let has_failed = node.lifecycle.state().controller == Some(Phase::Failed);
     let store = node.store.as_ref().filter(|store| has_failed && store.may_be_on(&path));
+    if let Ok((_, disks)) = node.broker() {
+        disks.drop_if_replaced(&path).await.map_err(refuse)?;
+    }
     // The broker's part of the disk may be working, or the node may have no broker.
     let opening = node.broker().and_then(|(_, disks)| disks.open(&path).map_err(refuse));
     if store.is_none() || opening.is_ok() {

@@ -26,7 +26,7 @@ const VETTING_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the threads of a disk that has failed may take to finish what they were doing.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_RETRY: Duration = Duration::from_millis(10);
-const STILL_HELD: &str = "another node has it, or an operation from before it failed has not \
+pub const STILL_HELD: &str = "another node has it, or an operation from before it failed has not \
                           returned; try again, or restart this node";
 
 pub struct Folders {
@@ -108,6 +108,14 @@ impl Folders {
             std::thread::sleep(RELEASE_RETRY);
         }
         Ok(())
+    }
+
+    /// Leaves a path's file system to the threads that hang in it, and makes one for its new folder.
+    pub fn renew(&self, path: &Path) {
+        for folder in self.folders.lock().iter_mut().filter(|it| it.path == path) {
+            let Folder { files, faults, .. } = Folder::new(path, &self.testing, self.is_private);
+            (folder.files, folder.faults) = (files, faults);
+        }
     }
 
     fn folder(&self, path: &Path) -> Folder {
