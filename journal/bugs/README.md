@@ -312,6 +312,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
+- [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)
 - [Disks that hung together on three brokers excused each other](hung-disks-excuse-each-other.md)
 - [A repair went to a broker that no other reached, and stayed there](repair-goes-to-an-unreachable-broker.md)
@@ -617,7 +619,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
-- [A link that drops many packets gets a running broker fenced](lossy-link-fences-a-broker.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)

@@ -1,15 +1,16 @@
-# A link that drops many packets gets a running broker fenced
+# A link that dropped many packets got a running broker fenced
 
-Open. A needless failover, which loses nothing. The review's R26.
+Fixed. A needless failover, which lost nothing. The review's R26.
 
 **How it showed.** Under overload, a broker whose link was saturated was fenced in one run of four ([admission](../admission.md)). With a fifth of their packets to the controllers dropped, six brokers were fenced seven times in four minutes.
 
 **Cause.** Heartbeats have a TCP connection of their own, but share the link. A few losses in a row hold up all later heartbeats for longer than the session timeout.
 
-**Fix.** We tried resending on those connections without backing off (`TCP_THIN_LINEAR_TIMEOUTS`), and marking them for low delay. That gave five fencings against seven, which is no sure gain, so it was taken out again.
-The mark was not tried on a queue that honours it.
+**What failed.** Resending without backing off (`TCP_THIN_LINEAR_TIMEOUTS`) gave five fencings against seven. Four connections in turn gave none against eleven, but a new controller would have had to take four times the connections at once.
 
-We then sent heartbeats, and their answers, over four connections in turn. In one run each of the script's two minutes, that gave no fencing against eleven. It is not merged yet, because
-it was not tried at scale: the active controller would hold four times the connections, and make them all just as it takes over. A longer `controller.broker_session_timeout` avoids it.
+**Fix.** Once the kernel has sent a packet of that connection again, each heartbeat of the next 30 s is repeated on one of three spare connections. A link that loses nothing opens none.
+With three packets in ten dropped, no broker was fenced in three runs of two minutes. Before, the first was after 8 s.
 
-**Tests.** [`lossy_link_fences_a_broker`](../../testing/known-bugs/scripts/lossy_link_fences_a_broker.py) is expected to fail.
+**Limit.** It makes a fencing unlikely, and not impossible. The controller's answers have no spares, and loss in that direction was not tried.
+
+**Tests.** [`run_of_losses_fences_a_broker`](../../testing/known-bugs/scripts/run_of_losses_fences_a_broker.py). [The script with random losses](../../testing/known-bugs/scripts/lossy_link_fences_a_broker.py) is run by hand, since chance alone can fail it.

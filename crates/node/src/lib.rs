@@ -10,7 +10,7 @@
 //! | `broker` | the broker's state machine, its clients' connections and the live links |
 //! | `network-N` | those connections and links instead, while the broker's thread is saturated |
 //! | `shards-N` | help the broker's thread to settle the replicas of a large step |
-//! | `bulk` | the backfill links |
+//! | `bulk`, or `bulk-haste` during a repair | the backfill links |
 //! | `status`, `log` | status queries between nodes for the console and metrics; the text log |
 //! | `decode` | requests that are too costly to decode on a thread that serves connections |
 //! | `helper` | the hashing of passwords, the lookup of host names, snapshots of the metadata, and other rare work that blocks |

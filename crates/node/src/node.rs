@@ -128,6 +128,7 @@ impl<'a> Node<'a> {
             metadata,
             live,
             bulk: bulk.clone(),
+            bulk_haste: threads.map(|it| Arc::clone(&it.bulk_haste)).unwrap_or_default(),
             control,
         };
         let metrics = Arc::new(Metrics::default());

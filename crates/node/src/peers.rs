@@ -13,6 +13,7 @@ mod outbound;
 mod pacing;
 mod proof;
 mod protection;
+mod spares;
 mod unsent;
 
 use std::sync::Arc;
@@ -26,10 +27,11 @@ use hawser_protocol::peer::{Channel, Hello, Message, status_query};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use self::outbound::Link;
 use self::protection::Protection;
+use self::spares::Spares;
 use self::unsent::Broadcasts;
 use crate::config::Config;
 use crate::io_threads::IoThreads;
@@ -56,6 +58,8 @@ pub struct Threads {
     pub metadata: Handle,
     pub live: Arc<IoThreads>,
     pub bulk: Handle,
+    /// Keeps `bulk` from giving way to other threads for a while.
+    pub bulk_haste: Arc<Notify>,
     /// A pool for looking up host names, and for encoding and decoding the whole metadata.
     pub helpers: Handle,
 }
@@ -102,6 +106,7 @@ struct Peer {
     /// this address.
     boot: Option<Nonce>,
     links: Map<Channel, Mailbox<Message>>,
+    spares: Spares,
     /// Whether the peer was reachable, as last reported in the log.
     is_in_reach: bool,
 }
@@ -202,10 +207,23 @@ impl Peers {
             return self.roles.deliver(to, message);
         }
         let channel = message.channel();
-        if let Some(Peer { address, links, .. }) = self.known.lock().get_mut(&to) {
+        self.hasten_for(&message);
+        if let Some(Peer { address, links, spares, .. }) = self.known.lock().get_mut(&to) {
             let start = || Link::start(self, to, channel, address.subscribe());
+            spares.repeat(&message, start);
             links.entry(channel).or_insert_with(start).send(message);
         }
+    }
+
+    /// Writes may be refused until a repair has ended, so only a move's chunks give way.
+    fn hasten_for(&self, message: &Message) {
+        if matches!(message, Message::RangeReply(reply) if reply.is_repair) {
+            self.threads.bulk_haste.notify_one();
+        }
+    }
+
+    fn note_lost_packet(&self, node: NodeId) {
+        self.known.lock().get_mut(&node).into_iter().for_each(|it| it.spares.note_loss());
     }
 
     fn report_down(&self, node: NodeId, address: Address) {
@@ -264,6 +282,7 @@ impl Peer {
             is_address_claimed: false,
             boot: None,
             links: Map::default(),
+            spares: Spares::default(),
             is_in_reach: true,
         }
     }

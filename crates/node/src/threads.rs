@@ -1,7 +1,7 @@
 //! Named threads, with or without an event loop.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,6 +9,8 @@ use hawser_model::Instant;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::pace::Rest;
 use crate::{clock, shortage};
@@ -18,6 +20,7 @@ const SMALL_STACK_BYTES: usize = 512 << 10;
 /// How many tasks run between two polls of the sockets. It is large, so that all the connections
 /// that were ready are served before the next poll.
 const TASKS_PER_ROUND: u32 = 1024;
+const HASTE_LASTS: Duration = Duration::from_secs(3);
 
 pub fn spawn_small(name: String, work: impl FnOnce() + Send + 'static) -> Result<()> {
     let thread = std::thread::Builder::new().name(name).stack_size(SMALL_STACK_BYTES);
@@ -69,12 +72,31 @@ pub fn spawn_event_loop(name: &str) -> Result<Handle> {
     run_apart(name, event_loop()?)
 }
 
-/// Like [`spawn_event_loop`], but while cores are scarce the thread gets a tenth of what any other does.
-pub fn spawn_background_event_loop(name: &str) -> Result<Handle> {
+/// Like [`spawn_event_loop`], but while cores are scarce the loop gets a tenth of what any other thread
+/// does. For a while after each signal of `haste`, it gets as much as they do.
+pub fn spawn_background_event_loop(name: &str, haste: Arc<Notify>) -> Result<Handle> {
     const NICENESS: i32 = 10;
-    let handle = spawn_event_loop(name)?;
-    // On Linux each thread has its own, and may always raise it.
-    handle.spawn(async { rustix::process::nice(NICENESS) });
+    // A thread may raise its niceness but not lower it, so two threads take turns to run the loop.
+    let for_haste = Arc::new((event_loop()?, haste, Barrier::new(2)));
+    let (handle, for_leisure) = (for_haste.0.handle().clone(), Arc::clone(&for_haste));
+    std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+        let (runtime, haste, turn) = &*for_leisure;
+        _ = rustix::process::nice(NICENESS);
+        loop {
+            runtime.block_on(haste.notified());
+            turn.wait();
+            turn.wait();
+        }
+    })?;
+    std::thread::Builder::new().name(format!("{name}-haste")).spawn(move || {
+        let (runtime, haste, turn) = &*for_haste;
+        loop {
+            turn.wait();
+            runtime
+                .block_on(async { while timeout(HASTE_LASTS, haste.notified()).await.is_ok() {} });
+            turn.wait();
+        }
+    })?;
     Ok(handle)
 }
 
@@ -119,9 +141,29 @@ mod tests {
     fn only_a_background_thread_gives_way_to_others() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let before = niceness();
-        let asked = spawn_background_event_loop("test").unwrap().spawn(async move { niceness() });
+        let asked = spawn_background_event_loop("test", Arc::default())
+            .unwrap()
+            .spawn(async move { niceness() });
 
         assert_eq!(event_loop().unwrap().block_on(asked).unwrap(), 19.min(before + 10));
         assert_eq!(niceness(), before);
+    }
+
+    #[test]
+    fn a_background_loop_does_not_give_way_while_it_is_in_haste() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (haste, here) = (Arc::new(Notify::new()), event_loop().unwrap());
+        let background = spawn_background_event_loop("test", Arc::clone(&haste)).unwrap();
+        let comes_to = |wanted: i32| {
+            (0..3000).any(|_| {
+                std::thread::sleep(Duration::from_millis(10));
+                here.block_on(background.spawn(async move { niceness() })).unwrap() == wanted
+            })
+        };
+
+        haste.notify_one();
+
+        assert!(comes_to(niceness()), "it still gives way");
+        assert!(comes_to(19.min(niceness() + 10)), "the haste does not end");
     }
 }

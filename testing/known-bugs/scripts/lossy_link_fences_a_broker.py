@@ -2,6 +2,7 @@
 
 Six brokers lose three in ten of their packets to the controllers, as on a saturated link. Most heartbeats would still arrive, so none of them
 may be fenced within two minutes. All settings are the defaults. Needs root and nft, in a network namespace of its own. CONTROL=1 loses no packets.
+Chance alone can fail it, so it is run by hand. The test is run_of_losses_fences_a_broker.py.
 """
 from lib import *
 

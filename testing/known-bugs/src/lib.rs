@@ -1,9 +1,9 @@
-//! Runs the scripts that show the bugs which are still open. The README lists those bugs.
+//! Runs the scripts that show bugs on real processes: those that are open, and some that are fixed.
 //!
 //! # Invariant
 //!
-//! A test here passes only if its script ran to its end and reported the bug. So a fix makes the
-//! test fail, and whoever made the fix replaces the script with a regression test.
+//! An open bug's test passes only if its script ran to its end and reported the bug. So a fix makes
+//! the test fail, and whoever made the fix turns it into a regression test.
 //!
 //! A script starts a cluster of real processes, and ends with a line that says `PASS` or `FAIL`.
 //! With `CONTROL=1` it leaves out what sets the bug off, and then passes.
@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::available_parallelism;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use hawser_harness::{Refused, Sandbox, skip};
 use parking_lot::{Condvar, Mutex};
 
@@ -34,6 +34,17 @@ enum Verdict {
 
 /// Succeeds if `scripts/NAME.py` still shows its bug.
 pub fn expect_failure(name: &str) -> Result<()> {
+    expect(name, &Verdict::BugShowed, RUNS).context(
+        "if the bug is fixed, give it a regression test, and take it off the list in journal/bugs",
+    )
+}
+
+/// Succeeds if `scripts/NAME.py` runs to its end without its bug, at the first try.
+pub fn expect_success(name: &str) -> Result<()> {
+    expect(name, &Verdict::Passed, 1)
+}
+
+fn expect(name: &str, wanted: &Verdict, runs: usize) -> Result<()> {
     let (hawser, clients) = (hawser_harness::binary()?, hawser_stock::python_path()?);
     hawser_stock::require("kcat", "kcat")?;
     Sandbox::install_tools()?;
@@ -42,18 +53,15 @@ pub fn expect_failure(name: &str) -> Result<()> {
         entered => entered?,
     };
     let _turn = Turn::wait();
-    for _ in 0..RUNS {
+    for _ in 0..runs {
         let output = run(name, &hawser, &clients)?;
         let verdict = verdict(&output);
         println!("--- {name}: {verdict:?}\n{output}");
-        if verdict == Verdict::BugShowed {
+        if verdict == *wanted {
             return Ok(());
         }
     }
-    bail!(
-        "{name}.py is expected to show a bug, and did not in {RUNS} runs. If the bug is fixed, \
-         replace the script with a regression test, and take it off the list in journal/bugs."
-    )
+    bail!("{name}.py did not end as {wanted:?} in {runs} runs")
 }
 
 /// Returns all that the script printed. Its namespace of process ids ends whatever it leaves running.

@@ -1,8 +1,8 @@
-//! One expected failure for each script. A test has its script's name, which says what goes wrong.
+//! One test for each script. A test has its script's name, which says what goes wrong.
 
-use hawser_known_bugs::expect_failure;
+use hawser_known_bugs::{expect_failure, expect_success};
 
-macro_rules! expected_failures {
+macro_rules! scripts {
     ($expect:ident: $($script:ident)*) => {$(
         #[test]
         fn $script() -> anyhow::Result<()> {
@@ -11,8 +11,13 @@ macro_rules! expected_failures {
     )*};
 }
 
-expected_failures! { expect_failure:
-    hung_disks_excuse_each_other
+scripts! { expect_failure:
     idle_transactional_ids_fill_a_coordinator
-    lossy_link_fences_a_broker
+}
+
+scripts! { expect_success:
+    hung_disk_cannot_be_replaced
+    hung_disks_excuse_each_other
+    repair_gives_way_to_other_programs
+    run_of_losses_fences_a_broker
 }

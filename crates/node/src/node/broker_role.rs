@@ -29,6 +29,7 @@ pub type RunningBroker = ((Arc<Relay>, Arc<Disks>), Arc<Mirrors>);
 pub struct BrokerThreads {
     pub broker: Arc<IoThreads>,
     pub bulk: Handle,
+    pub bulk_haste: Arc<Notify>,
     crowd: Crowd,
 }
 
@@ -39,10 +40,12 @@ impl BrokerThreads {
         // those threads batch for half as long.
         let rest = crowd.rest_of(settings.batching_interval / 2);
         let other_cores = std::thread::available_parallelism().map_or(0, |it| it.get() - 1);
+        let bulk_haste = Arc::default();
         Ok(Self {
             broker: IoThreads::new(home, other_cores.min(settings.network_threads as usize), rest),
             // Every chunk passes through it, so the disks' threads slow down with it.
-            bulk: threads::spawn_background_event_loop("bulk")?,
+            bulk: threads::spawn_background_event_loop("bulk", Arc::clone(&bulk_haste))?,
+            bulk_haste,
             crowd,
         })
     }

@@ -136,6 +136,7 @@ impl Peers {
                 false => decode(),
             };
             let mut message = decoded?.expect("the frame is whole");
+            self.hasten_for(&message);
             if hello.channel == Channel::Live {
                 unshare(&mut message, memory_bytes);
             }

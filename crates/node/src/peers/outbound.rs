@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{agree_on_level, read_hello};
 use super::pacing::{self, Pacing};
+use super::spares::{Losses, is_heartbeat};
 use super::unsent::Unsent;
 use super::{Peers, Stream};
 use crate::mailbox::Mailbox;
@@ -63,6 +64,8 @@ struct Connection {
     level: FeatureLevel,
     /// Only backfill is paced.
     pacing: Option<Pacing>,
+    /// Only on a broker's connections to the controllers.
+    losses: Option<Losses>,
 }
 
 impl Link {
@@ -112,8 +115,7 @@ impl Link {
 
     async fn connect(&self, address: &Address) -> io::Result<Connection> {
         let limit_ms = CONNECT_TIMEOUTS_MS[self.failures % CONNECT_TIMEOUTS_MS.len()];
-        let is_paced = self.channel == Channel::Bulk;
-        self.peers.call(self.to, address, Duration::from_millis(limit_ms), is_paced).await
+        self.peers.call(self.to, address, Duration::from_millis(limit_ms), self.channel).await
     }
 
     fn note_unreachable(&mut self, address: Address, error: &io::Error) {
@@ -145,7 +147,7 @@ impl Link {
 
     async fn carry(
         &mut self,
-        Connection { stream, level, mut pacing }: Connection,
+        Connection { stream, level, mut pacing, mut losses }: Connection,
     ) -> io::Result<Infallible> {
         let (mut input, mut output) = tokio::io::split(stream);
         let mut unsent = Unsent::starting_with(&self.peers.hello(self.to, self.channel), level);
@@ -156,6 +158,9 @@ impl Link {
             self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
             for message in self.batch.drain(..) {
                 pacing.iter_mut().for_each(|it| it.note(&message));
+                if is_heartbeat(&message) && losses.as_mut().is_some_and(Losses::have_grown) {
+                    self.peers.note_lost_packet(self.to);
+                }
                 let mut shared = None;
                 if matches!(message, Message::ToBroker(FromController::Snapshot(_))) {
                     // The answer that precedes it tells the broker what it is waiting for.
@@ -199,7 +204,7 @@ impl Peers {
         address: &Address,
         limit: Duration,
     ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
-        self.call(to, address, limit, false).await.map(|it| (it.stream, it.level))
+        self.call(to, address, limit, Channel::Control).await.map(|it| (it.stream, it.level))
     }
 
     async fn call(
@@ -207,17 +212,21 @@ impl Peers {
         to: NodeId,
         address: &Address,
         limit: Duration,
-        is_paced: bool,
+        channel: Channel,
     ) -> io::Result<Connection> {
+        let is_paced = channel == Channel::Bulk;
+        let has_heartbeats =
+            channel == Channel::Control && self.roles.broker.is_some() && self.is_controller(to);
         let mut first_error = None;
         for protection in self.protections() {
             let stream = self.reach(address, limit, is_paced).await?;
             let pacing = is_paced.then(|| Pacing::of(&stream)).transpose()?;
+            let losses = has_heartbeats.then(|| Losses::of(&stream)).transpose()?;
             let socket = Socket::new(stream);
             let opening = async {
                 let mut stream = self.protect_call(socket, (to, &address.host), protection).await?;
                 let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
-                Ok(Connection { stream, level, pacing })
+                Ok(Connection { stream, level, pacing, losses })
             };
             match opening.await {
                 Err(error) => first_error = first_error.or(Some(error)),

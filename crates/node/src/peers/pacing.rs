@@ -28,7 +28,9 @@ struct Info {
     _losses: [u32; 10],
     round_trip_us: u32,
     deviation_us: u32,
-    _windows: [u32; 11],
+    _windows: [u32; 6],
+    resent_segments: u32,
+    _rates: [u64; 2],
     acknowledged_bytes: u64,
     _counts: [u32; 4],
     unsent_bytes: u32,
@@ -45,6 +47,11 @@ struct MaxPacingRate;
 
 getsockopt_impl!(TcpInfo, libc::IPPROTO_TCP, libc::TCP_INFO, Info, GetStruct<Info>);
 setsockopt_impl!(MaxPacingRate, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u64, SetStruct<u64>);
+
+/// How many segments the kernel has had to send again on a connection.
+pub fn resent_segments(socket: &socket2::Socket) -> io::Result<u32> {
+    Ok(getsockopt(socket, TcpInfo)?.resent_segments)
+}
 
 pub struct Pacing {
     socket: socket2::Socket,

@@ -78,6 +78,7 @@ impl Node {
             helpers: here.clone(),
             live: IoThreads::of_one(here.clone()),
             bulk: here,
+            bulk_haste: Arc::default(),
         };
         let peers = Peers::new(&config, roles, threads, tls, secret, Arc::default());
         tokio::spawn(Arc::clone(&peers).accept(listener));
