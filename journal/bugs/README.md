@@ -574,7 +574,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
-- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 
 ## Not fixed: no bug, or beyond any cure
 
@@ -601,6 +600,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)

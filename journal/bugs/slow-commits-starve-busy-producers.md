@@ -1,6 +1,6 @@
 # Slow commits make the admission queue starve the busiest producers
 
-Fixed for commits of up to about 400 ms, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
+Open for commits of over about 400 ms. Fixed for quicker ones, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
 
 [Tidewater on 50 four-core machines](../fleet-on-machines.md) left its brokers short of cores, and commits took 100 to 200 ms on average. On several brokers the busiest producers
 fell behind for as long as the load lasted, by up to 457 s, while the median wait stayed near 230 ms.
@@ -14,4 +14,8 @@ held back only the large batches, which cost the least for each byte.
 **What is left.** The floor takes seconds to rise, and noise can mislead it: one real run of three gained nothing. It gives less and less as commits near five times
 `clients.write_queue_time`, since longer queues would come close to `broker.stall_timeout`. Such a cluster still needs that setting raised.
 
-**Tests.** `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
+**An attempt that failed.** We let the floor's bound rise to 1.5 times what writes take with the window at its narrowest. The model then carried its load at 800 and 1,600 ms.
+Real brokers with fsyncs of 400 ms gained nothing: 1.4 of 3 MB/s, against 1.3. Their samples at one window ranged from 0.9 to 3.4 s, which drowns a step of a fifth, and a trial took 4 to 12 s. It was taken out.
+A target that follows the time of a lone write would be quick. But leaders that share a bottleneck would each take the others' queue for that time, and all open wide.
+
+**Tests.** `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.

@@ -107,6 +107,21 @@ fn commits_that_are_slow_whatever_the_window_do_not_cost_throughput() {
 }
 
 #[test]
+#[should_panic = "of what it can take"] // See `journal/bugs/slow-commits-starve-busy-producers.md`.
+fn nor_do_commits_that_take_many_times_the_queue_time() {
+    for latency in [800 * MS, 1600 * MS] {
+        let mut rig = Rig::flooded(8e6, latency);
+        rig.run_for(Duration::from_secs(90));
+        let used = rig.run_for(Duration::from_secs(60));
+        assert!(used > 0.8, "the cluster gets {used:.2} of what it can take at {latency:?}");
+
+        rig.latency = 5 * MS;
+        rig.run_for(Duration::from_secs(30));
+        assert!(rig.busy_until - rig.now < 5 * QUEUE_TIME);
+    }
+}
+
+#[test]
 fn the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards() {
     let mut rig = Rig::flooded(30e6, 5 * MS);
     for latency in [300 * MS, 550 * MS] {
