@@ -5,6 +5,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
+- [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
+- [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
 - [A promotion lacked the records that a restore had brought back to the source](copy-lacks-restored-records.md)
 - [The way back lost a group's offsets to a dead member](dead-members-cost-a-group-its-offsets.md)
@@ -317,6 +320,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)
 - [Disks that hung together on three brokers excused each other](hung-disks-excuse-each-other.md)
 - [A repair went to a broker that no other reached, and stayed there](repair-goes-to-an-unreachable-broker.md)
+- [An odd answer to a bulk delete aborted the broker, and Amazon's Object Lock would refuse every put](stores-answer-aborts-the-broker.md)
+- [If every tiered topic lost all its objects, no new topic uploaded](lost-topic-stops-new-topics-uploads.md)
+- [Once a cluster had been taken for a copy, each lost upload hid earlier objects](fork-mark-is-permanent.md)
+- [A cluster whose disks were replaced, or one of them copied for the upgrade, deleted no objects](changed-disks-stop-the-deletion-of-objects.md)
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
@@ -601,6 +608,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
+- [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
@@ -611,8 +619,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
-- [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
-- [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
@@ -630,6 +636,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
 - [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
 - [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
-- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
-- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
 - [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)

@@ -1,9 +1,14 @@
-# A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects
+# A cluster whose disks were replaced, or one of them copied for the upgrade, deleted no objects
 
-Open. A regression of [the roll call](../store-ownership.md), found by its tester in two runs of two. The status warns, and [the manual's remedy](../../docs/tiering.md#choose-a-store) works.
+**Found by.** The tester of [the roll call](../store-ownership.md), whose regression it was.
 
-**How it shows.** Every disk is replaced by `hawser disk open`, and later everything restarts. Or each broker gets a copy of its disk and the new release in one restart.
+**How it showed.** Every disk was replaced by `hawser disk open`, and later everything restarted. Or brokers got a copy of their disk and the new release in one restart.
 
-**Cause.** `Receipts::note` creates no file on a new disk. And the roll call counts brokers of the old release as new ones, which do not outvote a copy.
+**Cause.** Only the disks that a broker had at its start got its last sign. And disks of the old release had no vote, so one copy among them decided for good.
 
-**Test.** None yet.
+**Fix.** A disk gets the files when it comes into use. An old disk that [is shown to be an original](rehearsal-with-the-old-release-owns-the-store.md) votes.
+
+**Cost.** If half of the brokers move to copies while they are upgraded, the operator's word is still needed, and the changelog says so. A rehearsal of that very procedure has the same disks and the same store,
+since the original, on the old release, renews no sign.
+
+**Tests.** `a_cluster_whose_disks_were_all_replaced_while_it_ran_still_deletes`, `one_disk_that_was_copied_for_the_upgrade_is_outvoted`.

@@ -1,13 +1,13 @@
-# If every tiered topic loses all its objects, no new topic uploads
-
-Open.
+# If every tiered topic lost all its objects, no new topic uploaded
 
 **Found by.** A tester of the fixes to tiering.
 
-**How it shows.** The only tiered topic loses its one upload. A new topic uploads nothing until DeleteRecords gives the lost records up, as the status advises.
+**How it showed.** The only tiered topic lost its one upload. A new topic uploaded nothing until DeleteRecords gave the lost records up.
 
-**Cause.** That looks like a wrong store that all brokers were given together.
+**Cause.** That looked like a wrong store that all brokers were given together.
 
-**Design, not tried.** The disks note whether `tiering.url` has ever changed. If it has not, the roll call is proof enough.
+**Fix.** The first upload that succeeds leaves a mark beside the signs. A store with that mark is no wrong one.
 
-**Test.** `the_loss_of_all_objects_of_the_only_topic_stops_no_other_topics_uploads` is expected to fail.
+**Cost.** One put. A store that `f8a60b92` filled gets the mark with its next upload.
+
+**Tests.** `the_loss_of_all_objects_of_the_only_topic_stops_no_other_topics_uploads`. `nothing_is_uploaded_to_a_wrong_store_that_all_brokers_have` guards the other side.

@@ -105,6 +105,9 @@ pub struct StoredHistory {
     /// Those of the partition's other manifests.
     pub other_configs: Vec<BTreeMap<String, String>>,
     pub greatest_time: Option<hawser_model::Timestamp>,
+    /// Whether a cluster wrote it that ran on copies or backups of the disks.
+    #[serde(default)]
+    pub is_of_copy: bool,
     /// Its transactions in doubt, if any.
     pub in_doubt: Option<hawser_model::metadata::Loss>,
     /// The producer and the first offset of each committed transaction whose end was not uploaded.

@@ -50,7 +50,7 @@ fn abort_on_panic() {
 
 /// Runs work that touches the state of one disk and nothing else. If it panics, the process goes on,
 /// and the caller must take that disk offline: what a disk holds would set off the same bug at every
-/// start, and must not keep the node's other disks from serving.
+/// start, and must not keep the node's other disks from serving. One request to the object store is such work too.
 pub fn contain_panic<T>(work: impl FnOnce() -> T) -> Result<T, OpenError> {
     let was_contained = IS_CONTAINED.replace(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));

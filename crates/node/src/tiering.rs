@@ -11,8 +11,8 @@ mod receipts;
 mod roll;
 mod signer;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -20,14 +20,14 @@ use bytes::Bytes;
 use hawser_model::metadata::{Cluster, TopicFolder};
 use hawser_model::{Map, Nonce};
 use hawser_tiering::{
-    Command, Failure, Job, Limits, Output, Reply, Request, Response, StoreError, object_key,
-    topic_folder,
+    Command, Failure, Job, Limits, Output, Reply, Request, Response, StoreError, copy_mark,
+    object_key, topic_folder,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use self::bucket::Bucket;
-use self::roll::Roll;
+use self::roll::{Roll, Signs, use_mark};
 use self::signer::Signer;
 use crate::config::{Config, Role, TieringSettings};
 use crate::mailbox::Mailbox;
@@ -60,6 +60,8 @@ struct Running {
     boot: Nonce,
     /// The checksum of `tiering.url`.
     url: u64,
+    /// See [`Signer::deletes_from`].
+    deletes_from: Arc<OnceLock<tokio::time::Instant>>,
     roll: watch::Sender<Option<Roll>>,
     /// The index in the metadata log as of which `roll` is.
     learned: AtomicU64,
@@ -67,7 +69,7 @@ struct Running {
 
 impl Running {
     /// See [`roll`].
-    async fn call_roll(&self, deletes: bool) -> Result<(), Failure> {
+    async fn call_roll(&self, deletes: bool) -> Result<(Roll, Signs), Failure> {
         loop {
             let roll = self.roll.borrow().clone();
             let roll = roll.ok_or(Failure::Unavailable("this broker has not registered".into()))?;
@@ -77,10 +79,22 @@ impl Running {
                 false => roll.ensure_shared(&signs, self.url),
             };
             if verdict.is_ok() || roll.since.elapsed() > WAIT_FOR_SIGNS {
-                return verdict;
+                return verdict.map(|()| (roll, signs));
             }
             tokio::time::sleep(LOOK_FOR_SIGNS_EVERY).await;
         }
+    }
+
+    /// A roll call that lets this process delete. See [`signer`].
+    async fn call_owners(&self) -> Result<(Roll, Signs), Failure> {
+        let found = self.call_roll(true).await?;
+        let from = self.deletes_from.get();
+        let &from = from.ok_or(Failure::Unavailable("it shows no sign of this broker".into()))?;
+        if found.1.asked_at >= from.into_std() {
+            return Ok(found);
+        }
+        tokio::time::sleep_until(from).await;
+        self.call_roll(true).await
     }
 
     /// All brokers may have been given a wrong store together.
@@ -119,6 +133,7 @@ impl Tiering {
         let (signer, (roll, rolls)) =
             (Signer::new(config, boot, bucket.clone()), watch::channel(None));
         let (url, learned) = (signer.url(), AtomicU64::default());
+        let deletes_from = signer.deletes_from.clone();
         thread.spawn(signer.run(rolls));
         let running = Running {
             inputs: inputs.clone(),
@@ -126,6 +141,7 @@ impl Tiering {
             thread,
             boot,
             url,
+            deletes_from,
             roll,
             learned,
         };
@@ -147,8 +163,9 @@ impl Tiering {
             && it.learned.swap(index, Ordering::Relaxed) != index
         {
             let new = Roll::of(cluster, it.boot);
-            if it.roll.borrow().as_ref().map(|it| &it.members) != new.as_ref().map(|it| &it.members)
-            {
+            let is_same = it.roll.borrow().as_ref().map(|it| (&it.members, &it.disks))
+                == new.as_ref().map(|it| (&it.members, &it.disks));
+            if !is_same {
                 it.roll.send_replace(new);
             }
         }
@@ -170,16 +187,26 @@ impl Tiering {
         };
         let (thread, tiering) = (running.thread.clone(), self.clone());
         let checked = async move {
-            running.call_roll(deletes).await?;
-            running.ensure_has_any(&folders).await?;
+            let (roll, signs) = match deletes {
+                true => running.call_owners().await?,
+                false => running.call_roll(false).await?,
+            };
+            let (used, copied) = (use_mark(roll.cluster), copy_mark(roll.cluster, running.boot));
+            if !signs.has(&used) {
+                running.ensure_has_any(&folders).await?;
+            }
+            if !deletes && roll.may_be_copy(&signs) && !signs.has(&copied) {
+                running.bucket.mark(copied).await?;
+            }
             let reply = tiering.ask(command).await?;
             running.call_roll(false).await?;
             // It may also have come back since the write.
             if let Reply::Written(it) = &reply {
-                running
-                    .bucket
-                    .call(Request::Get { key: object_key(it.manifest), range: 0..1 })
-                    .await?;
+                let get = Request::Get { key: object_key(it.manifest), range: 0..1 };
+                running.bucket.call(get).await?;
+                if !signs.has(&used) {
+                    running.bucket.mark(used).await?;
+                }
             }
             Ok(reply)
         };
@@ -190,7 +217,7 @@ impl Tiering {
     pub async fn ensure_shared(&self) -> Result<(), Failure> {
         let Some(running) = self.0.clone() else { return Ok(()) };
         let call = running.thread.clone().spawn(async move { running.call_roll(false).await });
-        call.await.expect("the store's threads never end")
+        call.await.expect("the store's threads never end").map(drop)
     }
 
     fn submit(&self, command: Command, then: Recipient) {

@@ -117,6 +117,8 @@ pub struct History {
     /// Those of the partition's other manifests.
     pub other_configs: Vec<BTreeMap<String, String>>,
     pub greatest_time: Option<Timestamp>,
+    /// See [`crate::copy_mark`].
+    pub is_of_copy: bool,
 }
 
 /// What a restore needs in order to create the topic again.

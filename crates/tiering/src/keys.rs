@@ -6,7 +6,7 @@
 //! A key and a [`ManifestName`] each give the other, and a partition's keys sort by end offset.
 
 use hawser_model::metadata::{ManifestName, TopicFolder};
-use hawser_model::{MetadataLogId, Offset, TopicId};
+use hawser_model::{MetadataLogId, Nonce, Offset, TopicId};
 
 const SPARE_SUFFIX: &str = ".head";
 
@@ -29,6 +29,11 @@ pub fn signs_folder(cluster: MetadataLogId) -> String {
 /// partitions' folders may then hold several histories.
 pub fn fork_mark(cluster: MetadataLogId) -> String {
     signs_folder(cluster) + "forked"
+}
+
+/// The same, and also that what this process writes may not be the original cluster's doing.
+pub fn copy_mark(cluster: MetadataLogId, boot: Nonce) -> String {
+    format!("{}.{boot}", fork_mark(cluster))
 }
 
 pub fn partition_folder(folder: TopicFolder, partition: u32) -> String {

@@ -14,7 +14,7 @@ use hawser_protocol::batch::{Batch, Kind};
 use crate::command::{Failure, Reply};
 use crate::condition::{Condition, examine, unless_lost};
 use crate::keys::partition_folder;
-use crate::objects::listing::all_names;
+use crate::objects::listing::{Forks, all_names};
 use crate::objects::{Found, Objects};
 
 pub async fn verify_at(
@@ -46,7 +46,15 @@ pub async fn swept_end(
         _ => {}
     }
     let names = all_names(objects, partition_folder(manifest.folder, manifest.partition)).await?;
-    let decided = names.iter().map(|it| it.start).max().unwrap_or_default();
+    let (forks, mut decided) = (Forks::of(objects, manifest.folder.cluster).await?, start);
+    for &name in names.iter().rev() {
+        // A copy of the cluster sweeps nothing.
+        if name.start > decided
+            && !unless_lost(objects.head(name).await)?.is_some_and(|it| forks.is_copy(it.attempt.0))
+        {
+            decided = name.start;
+        }
+    }
     let kept = first_kept(objects, names, start).await?;
     Ok(decided.min(kept).min(manifest.end).max(start))
 }

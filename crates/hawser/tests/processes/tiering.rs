@@ -1,5 +1,6 @@
 //! Tiered storage in a folder, with nothing installed.
 
+mod copies;
 mod lost_markers;
 mod owners;
 mod plans;
@@ -353,7 +354,11 @@ fn a_restore_leaves_the_choice_between_two_histories_to_the_operator() -> Result
         say(&new, &format!("restore scans --as {id} --history {id}"))?;
         restored.push(say(&new, &format!("consume {id} --until end"))?);
     }
-    restored[..2].sort();
-    assert_eq!(restored, ["1\n2\nabandoned\n", "1\n2\nkept\n", "1\n2\nkept\n"], "{complaint}");
+    restored[..3].sort();
+    assert_eq!(
+        restored,
+        ["1\n2\n", "1\n2\nabandoned\n", "1\n2\nkept\n", "1\n2\nkept\n"],
+        "{complaint}"
+    );
     new.finish()
 }

@@ -76,7 +76,7 @@ async fn histories(
         unreachable!("each command has its own reply")
     };
     let mut told = Vec::new();
-    for History { uploaded, topic, other_configs, greatest_time } in histories {
+    for History { uploaded, topic, other_configs, greatest_time, is_of_copy } in histories {
         let (manifest, TopicDescription { name: topic, partitions, configs }) =
             (uploaded.manifest, topic);
         let found = node.tiering.ask(Command::Withheld { manifest }).await;
@@ -103,6 +103,7 @@ async fn histories(
             configs,
             other_configs,
             greatest_time,
+            is_of_copy,
             in_doubt,
             unended,
         });

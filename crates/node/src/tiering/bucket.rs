@@ -6,12 +6,14 @@
 //! credential, although stores quote them in their refusals. "Not found" is said only of a store that was there
 //! before and after: a missing bucket, or a share that is not mounted, is a failure.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use hawser_tiering::{Request, Response, StoreError};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
@@ -22,6 +24,7 @@ use tokio::sync::OnceCell;
 
 use super::folder;
 use crate::config::{Cloud, StoreLocation};
+use crate::process::contain_panic;
 
 /// A request may take this long, and as long again as its bytes take at the next.
 const LEAST_PATIENCE: Duration = Duration::from_secs(20);
@@ -64,6 +67,25 @@ impl Bucket {
         self.send(Request::Folders { folder }).await.map(keys)
     }
 
+    /// Puts an empty object.
+    pub async fn mark(&self, key: String) -> Result<(), StoreError> {
+        self.send(Request::Put { key, parts: Vec::new() }).await.map(drop)
+    }
+
+    /// By the store's own clock, which is read from a new object.
+    pub async fn age_of(&self, key: &str) -> Result<Duration, StoreError> {
+        let probe = format!("{key}.clock");
+        self.mark(probe.clone()).await?;
+        let age = async {
+            let store = self.opened().await?;
+            let now = store.head(&probe.as_str().into()).await?.last_modified;
+            Ok((now - store.head(&key.into()).await?.last_modified).to_std().unwrap_or_default())
+        };
+        let age = within(LEAST_PATIENCE.as_secs(), age).await?;
+        self.send(Request::Delete { keys: vec![probe] }).await?;
+        age.map_err(|error| StoreError::Failed(describe(error)))
+    }
+
     /// A bare mount point is not always empty, since a write may have been under way when the share went.
     async fn ensure_there(&self) -> Result<(), StoreError> {
         let is_there = match self.anchor.get().and_then(|key| Some((key, key.rsplit_once('/')?.0)))
@@ -78,24 +100,26 @@ impl Bucket {
     async fn send(&self, request: Request) -> Result<Response, StoreError> {
         let seconds = LEAST_PATIENCE.as_secs() + request.bytes() / SLOWEST_BYTES_PER_SECOND;
         let is_read = matches!(request, Request::Get { .. });
-        match tokio::time::timeout(Duration::from_secs(seconds), self.carry(request)).await {
-            Ok(Ok(response)) => Ok(response),
-            Ok(Err(Error::NotFound { .. })) if is_read => Err(StoreError::NotFound),
-            Ok(Err(error)) => Err(StoreError::Failed(describe(error))),
-            Err(_) => Err(StoreError::Failed(format!("it gave no answer in {seconds} s"))),
-        }
+        within(seconds, self.carry(request)).await?.map_err(|error| match error {
+            Error::NotFound { .. } if is_read => StoreError::NotFound,
+            error => StoreError::Failed(describe(error)),
+        })
+    }
+
+    async fn opened(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
+        let location = self.location.clone();
+        let open = async || tokio::task::spawn_blocking(|| open(location)).await?;
+        self.store.get_or_try_init(open).await
     }
 
     async fn carry(&self, request: Request) -> object_store::Result<Response> {
-        let location = self.location.clone();
-        if let StoreLocation::Folder(root) = location.clone()
+        if let StoreLocation::Folder(root) = self.location.clone()
             && !matches!(request, Request::Put { .. } | Request::Get { .. })
         {
             let outcome = tokio::task::spawn_blocking(move || in_folder(&root, request)).await?;
             return outcome.map_err(|it| Error::Generic { store: "folder", source: it.into() });
         }
-        let open = async || tokio::task::spawn_blocking(|| open(location)).await?;
-        let store = self.store.get_or_try_init(open).await?;
+        let store = self.opened().await?;
         match request {
             Request::Put { key, parts } => {
                 store.put(&key.into(), parts.into_iter().collect()).await.map(|_| Response::Done)
@@ -154,6 +178,20 @@ impl Bucket {
     }
 }
 
+/// Gives the library a deadline. It panics at some answers, such as an error for a key that a bulk delete did not have.
+async fn within<T>(seconds: u64, work: impl Future<Output = T>) -> Result<T, StoreError> {
+    let mut work = pin!(work);
+    let guarded =
+        std::future::poll_fn(|context| match contain_panic(|| work.as_mut().poll(context)) {
+            Ok(poll) => poll.map(Ok),
+            Err(_) => Poll::Ready(Err("its answer made no sense".into())),
+        });
+    let outcome = tokio::time::timeout(Duration::from_secs(seconds), guarded).await;
+    outcome
+        .unwrap_or_else(|_| Err(format!("it gave no answer in {seconds} s")))
+        .map_err(StoreError::Failed)
+}
+
 fn keys(response: Response) -> Vec<String> {
     let Response::Keys(keys) = response else { unreachable!("it was a listing") };
     keys
@@ -205,7 +243,7 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
         Cloud::Amazon => {
             let builder = AmazonS3Builder::from_env().with_unsigned_payload(true);
             refuse_unused_credentials(&builder)?;
-            build!(builder, AmazonS3ConfigKey, "AWS_ALLOW_HTTP")
+            build!(with_checksum(builder), AmazonS3ConfigKey, "AWS_ALLOW_HTTP")
         }
         Cloud::Google => {
             build!(GoogleCloudStorageBuilder::from_env(), GoogleConfigKey, "GOOGLE_ALLOW_HTTP")
@@ -214,6 +252,16 @@ fn open(location: StoreLocation) -> object_store::Result<Arc<dyn ObjectStore>> {
             build!(MicrosoftAzureBuilder::from_env(), AzureConfigKey, "AZURE_ALLOW_HTTP")
         }
     })
+}
+
+/// A bucket with Object Lock takes no put without one. Amazon knows this cheap one, but a compatible store may not.
+fn with_checksum(builder: AmazonS3Builder) -> AmazonS3Builder {
+    use AmazonS3ConfigKey as Key;
+    let is_set = |key| builder.get_config_value(key).is_some();
+    if [Key::Checksum, Key::Endpoint, Key::S3Endpoint].iter().any(is_set) {
+        return builder;
+    }
+    builder.with_checksum_algorithm(Checksum::CRC64NVME)
 }
 
 /// The library would pass over these, and silently take the machine's identity.
@@ -269,6 +317,61 @@ mod tests {
             .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, "http://127.0.0.1:1/");
         assert!(refuse_unused_credentials(&builder).is_err());
         assert!(refuse_unused_credentials(&builder.with_access_key_id("key")).is_ok());
+    }
+
+    #[test]
+    fn a_put_to_amazon_has_the_checksum_that_object_lock_demands() {
+        let chosen = |it| with_checksum(it).get_config_value(&AmazonS3ConfigKey::Checksum);
+        let amazon = AmazonS3Builder::new;
+        assert_eq!(chosen(amazon()).unwrap(), "crc64nvme");
+        assert_eq!(chosen(amazon().with_checksum_algorithm(Checksum::SHA256)).unwrap(), "sha256");
+        assert_eq!(chosen(amazon().with_endpoint("http://127.0.0.1:1")), None);
+    }
+
+    /// A bucket on loopback. It gives `answer` to a bulk delete, and lists these keys in this order.
+    async fn mock(answer: (u16, &'static str), keys: &[&str]) -> Bucket {
+        let rows = String::from_iter(keys.iter().map(|key| {
+            format!(
+                "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            )
+        }));
+        let listing = format!("<ListBucketResult>{rows}</ListBucketResult>");
+        let status = axum::http::StatusCode::from_u16(answer.0).unwrap();
+        let routes = axum::routing::get(listing).post((status, answer.1));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("bucket")
+            .with_access_key_id("key")
+            .with_secret_access_key("secret");
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(routes)).into_future());
+        let bucket =
+            Bucket::new(StoreLocation::Cloud(Cloud::Amazon, "s3://bucket".parse().unwrap()));
+        bucket.store.set(Arc::new(store.build().unwrap())).unwrap();
+        bucket
+    }
+
+    #[tokio::test]
+    async fn an_error_for_a_key_that_was_not_to_be_deleted_fails_only_its_request() {
+        let answer = "<DeleteResult><Error><Key>other</Key><Code>InternalError</Code><Message/></Error></DeleteResult>";
+        let outcome =
+            mock((200, answer), &[]).await.call(Request::Delete { keys: vec!["a/x".into()] }).await;
+        assert_eq!(outcome, Err(StoreError::Failed("its answer made no sense".into())));
+    }
+
+    #[tokio::test]
+    async fn a_deletion_that_is_not_found_counts_only_if_its_keys_are_gone() {
+        let delete = Request::Delete { keys: vec!["a/x".into()] };
+        assert!(mock((404, ""), &["a/x"]).await.call(delete.clone()).await.is_err());
+        assert_eq!(mock((404, ""), &["a/y"]).await.call(delete).await, Ok(Response::Done));
+    }
+
+    #[tokio::test]
+    async fn a_page_has_the_first_keys_although_the_store_lists_in_no_order() {
+        let list = Request::List { folder: "a/".into(), after: String::new(), most: 2 };
+        let page = mock((404, ""), &["a/3", "a/2", "a/1"]).await.call(list).await;
+        assert_eq!(page.map(keys).unwrap(), ["a/1", "a/2"]);
     }
 
     #[tokio::test]

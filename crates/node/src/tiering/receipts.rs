@@ -5,15 +5,17 @@
 //! A disk has a sign's serial before the store does. So a sign with a higher serial shows that the disks have gone
 //! back, or are copies. A disk that hangs takes one thread, and holds nothing up for long.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fmt, fs};
 
 use futures::future::join_all;
 use hawser_model::{MetadataLogId, Nonce};
+use hawser_storage::checksum::long_checksum;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -34,8 +36,12 @@ pub enum Standing {
     Blank,
     /// It goes on from that process, or its cluster does.
     Heir,
-    /// Its disks are copies, or older than the store's sign. The originals may be in use elsewhere.
+    /// Its disks are copies, or have been moved. The originals may be in use elsewhere.
     Copy,
+    /// Its disks look like the originals, but another process has gone on from them. Either ran on an image.
+    Behind,
+    /// It is behind, and its cluster does not vouch for it. The other process then loses its vote too.
+    Rival,
 }
 
 impl Standing {
@@ -44,7 +50,7 @@ impl Standing {
     }
 
     pub fn parse(word: &str) -> Option<Self> {
-        [Self::New, Self::Blank, Self::Heir, Self::Copy]
+        [Self::New, Self::Blank, Self::Heir, Self::Copy, Self::Behind, Self::Rival]
             .into_iter()
             .find(|it| it.to_string() == word)
     }
@@ -57,6 +63,8 @@ impl fmt::Display for Standing {
             Self::Blank => "blank",
             Self::Heir => "heir",
             Self::Copy => "copy",
+            Self::Behind => "behind",
+            Self::Rival => "rival",
         })
     }
 }
@@ -75,56 +83,90 @@ pub struct Remembered {
     pub last: Option<LastSign>,
     /// Whether they have neither file. An operator deletes only the receipt.
     pub is_blank: bool,
+    /// When the oldest receipt was born, if an earlier release has left them.
+    pub born: Option<SystemTime>,
+}
+
+/// One disk's files.
+struct Found {
+    receipt: String,
+    /// With whether its file is a copy of the one that it was written to.
+    last: Option<(LastSign, bool)>,
+    /// The receipt's birth. `None` if that is unknown, or after its last change, as it is in a copy.
+    born: Option<SystemTime>,
 }
 
 pub struct Receipts {
     /// Each is locked while a thread works on it.
-    disks: Vec<Arc<Mutex<PathBuf>>>,
+    disks: BTreeMap<PathBuf, Arc<Mutex<Disk>>>,
     cluster: MetadataLogId,
     receipt: String,
+    host: String,
+}
+
+struct Disk {
+    path: PathBuf,
+    /// The checksum of that path and of the broker's host. An image of a device keeps all else.
+    place: String,
 }
 
 impl Receipts {
-    pub fn new(disks: Vec<PathBuf>, cluster: MetadataLogId, url: &str) -> Self {
-        let disks = disks.into_iter().map(|it| Arc::new(Mutex::new(it))).collect();
-        Self { disks, cluster, receipt: format!("{cluster} {url}\n") }
+    pub fn new(disks: &[PathBuf], host: String, cluster: MetadataLogId, url: &str) -> Self {
+        let receipt = format!("{cluster} {url}\n");
+        let mut receipts = Self { disks: BTreeMap::new(), cluster, receipt, host };
+        receipts.add(disks);
+        receipts
+    }
+
+    fn add(&mut self, disks: &[PathBuf]) {
+        for path in disks {
+            let plain = PathBuf::from_iter(path.components());
+            let place = long_checksum(format!("{} {}", self.host, plain.display()).as_bytes());
+            let disk = Disk { path: path.clone(), place: format!("{place:x}") };
+            self.disks.entry(plain).or_insert_with(|| Arc::new(disk.into()));
+        }
     }
 
     /// `None` if no disk can be read.
     pub async fn read(&self) -> Option<Remembered> {
-        let read = |disk: &Path| Ok((text_of(&disk.join(RECEIPT))?, read_last(disk)?));
         let mut found =
-            Some(self.on_each(READ_PATIENCE, read).await).filter(|it| !it.is_empty())?;
-        let is_blank = found.iter().all(|(receipt, last)| receipt.is_empty() && last.is_none());
-        found.retain(|(receipt, _)| receipt.starts_with(&self.cluster.to_string()));
-        let signs = || found.iter().filter_map(|&(_, last)| last);
-        let mut last = signs().map(|(it, _)| it).max_by_key(|it| it.serial);
-        if let Some(last) = last.as_mut().filter(|_| signs().all(|(_, is_copy)| is_copy)) {
+            Some(self.on_each(READ_PATIENCE, Disk::read).await).filter(|it| !it.is_empty())?;
+        let is_blank = found.iter().all(|it| it.receipt.is_empty() && it.last.is_none());
+        found.retain(|it| it.receipt.starts_with(&self.cluster.to_string()));
+        let signs = || found.iter().filter_map(|it| it.last);
+        let mut last = signs().map(|(it, _)| it).max_by_key(|it| it.serial).unwrap_or_default();
+        if signs().all(|(_, is_copy)| is_copy) {
             last.standing = Standing::Copy;
         }
         Some(Remembered {
             is_blank,
-            has_signed: found.iter().any(|(receipt, _)| *receipt == self.receipt),
-            last: (!found.is_empty()).then(|| last.unwrap_or_default()),
+            has_signed: found.iter().any(|it| it.receipt == self.receipt),
+            last: (!found.is_empty()).then_some(last),
+            born: found.iter().filter(|it| it.last.is_none()).filter_map(|it| it.born).min(),
         })
+    }
+
+    /// Leaves no receipt yet. After a crash amid the first sign, the disks then do not pass for emptied ones.
+    pub async fn prepare(&self) {
+        self.on_each(WRITE_PATIENCE, |disk| disk.note(LastSign::default(), true)).await;
     }
 
     /// Any one disk's will do.
     pub async fn create(&self, last: LastSign) {
         let receipt = self.receipt.clone();
-        let create = move |disk: &Path| {
-            let mut options = fs::OpenOptions::new();
-            options.write(true).create(true).truncate(false);
-            write_last(options.open(disk.join(LAST_SIGN))?, last)?;
-            overwrite(options.open(disk.join(RECEIPT))?, &receipt)
-        };
-        self.on_each(WRITE_PATIENCE, create).await;
+        self.on_each(WRITE_PATIENCE, move |disk| disk.create(last, &receipt)).await;
     }
 
-    /// Returns whether any disk has taken it. One that has been unmounted meanwhile gets no file.
-    pub async fn note(&self, last: LastSign) -> bool {
-        let note = move |disk: &Path| {
-            write_last(fs::OpenOptions::new().write(true).open(disk.join(LAST_SIGN))?, last)
+    /// Returns whether any disk has taken it. One that has come into use gets both files. The empty mount point of one
+    /// that has been unmounted meanwhile gets none.
+    pub async fn note(&mut self, last: LastSign, in_use: &[PathBuf]) -> bool {
+        self.add(in_use);
+        let (receipt, in_use) = (self.receipt.clone(), in_use.to_vec());
+        let note = move |disk: &Disk| {
+            let is_new = in_use.contains(&disk.path)
+                && !fs::exists(disk.path.join(LAST_SIGN))?
+                && fs::read_dir(&disk.path)?.next().is_some();
+            if is_new { disk.create(last, &receipt) } else { disk.note(last, false) }
         };
         !self.on_each(WRITE_PATIENCE, note).await.is_empty()
     }
@@ -133,14 +175,56 @@ impl Receipts {
     async fn on_each<T: Send + 'static>(
         &self,
         patience: Duration,
-        work: impl Fn(&Path) -> io::Result<T> + Clone + Send + 'static,
+        work: impl Fn(&Disk) -> io::Result<T> + Clone + Send + 'static,
     ) -> Vec<T> {
-        let idle = self.disks.iter().filter_map(|it| it.clone().try_lock_owned().ok());
+        let idle = self.disks.values().filter_map(|it| it.clone().try_lock_owned().ok());
         let tasks = Vec::from_iter(idle.map(|disk| {
             let work = work.clone();
             timeout(patience, tokio::task::spawn_blocking(move || work(&disk)))
         }));
         join_all(tasks).await.into_iter().flatten().flatten().flatten().collect()
+    }
+}
+
+impl Disk {
+    fn read(&self) -> io::Result<Found> {
+        let path = self.path.join(RECEIPT);
+        let born = fs::metadata(&path).and_then(|it| Ok((it.created()?, it.modified()?)));
+        let born = born.ok().and_then(|(born, changed)| (born <= changed).then_some(born));
+        Ok(Found { receipt: text_of(&path)?, last: self.read_last()?, born })
+    }
+
+    fn read_last(&self) -> io::Result<Option<(LastSign, bool)>> {
+        let (path, number) = (self.path.join(LAST_SIGN), |it| u64::from_str_radix(it, 16).ok());
+        let text = text_of(&path)?;
+        if let [serial, boot, standing, file, ref place @ ..] =
+            Vec::from_iter(text.split_whitespace())[..]
+            && let (Some(serial), Some(boot)) = (number(serial), number(boot).map(Nonce::new))
+            && let Some(standing) = Standing::parse(standing)
+        {
+            let is_copy =
+                file != identity(&fs::metadata(&path)?) || place.iter().any(|&it| it != self.place);
+            return Ok(Some((LastSign { serial, boot, standing }, is_copy)));
+        }
+        Ok(None)
+    }
+
+    fn create(&self, last: LastSign, receipt: &str) -> io::Result<()> {
+        self.note(last, true)?;
+        overwrite(self.open(RECEIPT, true)?, receipt)
+    }
+
+    /// The file's size never changes, so a crash leaves it whole.
+    fn note(&self, last: LastSign, may_create: bool) -> io::Result<()> {
+        let (LastSign { serial, boot, standing }, file) = (last, self.open(LAST_SIGN, may_create)?);
+        let line =
+            format!("{serial:x} {boot} {standing} {} {}", identity(&file.metadata()?), self.place);
+        overwrite(file, &format!("{line:99}\n"))
+    }
+
+    fn open(&self, name: &str, may_create: bool) -> io::Result<fs::File> {
+        let path = self.path.join(name);
+        fs::OpenOptions::new().write(true).create(may_create).truncate(false).open(path)
     }
 }
 
@@ -150,29 +234,6 @@ fn text_of(path: &Path) -> io::Result<String> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
         bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
     }
-}
-
-/// With whether its file is a copy of the one that it was written to.
-fn read_last(disk: &Path) -> io::Result<Option<(LastSign, bool)>> {
-    let (path, number) = (disk.join(LAST_SIGN), |it| u64::from_str_radix(it, 16).ok());
-    let text = text_of(&path)?;
-    if let [serial, boot, standing, file] = Vec::from_iter(text.split_whitespace())[..]
-        && let (Some(serial), Some(boot)) = (number(serial), number(boot).map(Nonce::new))
-        && let Some(standing) = Standing::parse(standing)
-    {
-        let is_copy = file != identity(&fs::metadata(&path)?);
-        return Ok(Some((LastSign { serial, boot, standing }, is_copy)));
-    }
-    // An earlier release has left only a receipt. A copy of that is born after it was written.
-    let Ok(receipt) = fs::metadata(disk.join(RECEIPT)) else { return Ok(None) };
-    let is_copy = receipt.created().ok() > Some(receipt.modified()?);
-    Ok(Some((LastSign::default(), is_copy)))
-}
-
-/// Its size never changes, so a crash leaves it whole.
-fn write_last(file: fs::File, LastSign { serial, boot, standing }: LastSign) -> io::Result<()> {
-    let line = format!("{serial:x} {boot} {standing} {}", identity(&file.metadata()?));
-    overwrite(file, &format!("{line:99}\n"))
 }
 
 /// In place, which a full disk allows too.

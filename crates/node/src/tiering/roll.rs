@@ -9,6 +9,7 @@
 //! disks for a mistyped prefix, a bare mount point or a copy of the store. A deletion also needs those brokers to be
 //! the ones that wrote there last, so a copy of a cluster deletes nothing of the original's.
 
+use std::path::PathBuf;
 use std::time::Instant;
 
 use hawser_model::metadata::Cluster;
@@ -61,11 +62,19 @@ pub fn first_sign(cluster: MetadataLogId, broker: NodeId) -> String {
     format!("{}{broker}", signs_folder(cluster))
 }
 
+/// An empty object, which says that the cluster has uploaded to this store. A wrong store never gets it.
+pub fn use_mark(cluster: MetadataLogId) -> String {
+    signs_folder(cluster) + "has.uploads"
+}
+
 /// The brokers that have an object store, by this broker's metadata.
 #[derive(Clone)]
 pub struct Roll {
     pub cluster: MetadataLogId,
     pub members: Vec<Member>,
+    /// This broker's process, and the disks that it has in use.
+    own: Nonce,
+    pub disks: Vec<PathBuf>,
     pub since: Instant,
 }
 
@@ -81,6 +90,7 @@ pub struct Member {
 pub struct Signs {
     pub keys: Vec<String>,
     pub renewed: Vec<Sign>,
+    pub asked_at: Instant,
 }
 
 impl Roll {
@@ -92,9 +102,10 @@ impl Roll {
             is_up: it.is_up(),
             renews: it.feature_levels.newest >= RENEWS_SIGNS,
         });
-        let (cluster, members) = (cluster.metadata_log_id()?, Vec::from_iter(members));
-        let is_listed = members.iter().any(|it| it.boot == own);
-        is_listed.then(|| Self { cluster, members, since: Instant::now() })
+        let disks = cluster.brokers().find(|it| it.boot == own)?.disks.values();
+        let disks = disks.filter(|it| it.state.is_in_use()).map(|it| (&it.path).into()).collect();
+        let (cluster, members) = (cluster.metadata_log_id()?, members.collect());
+        Some(Self { cluster, members, own, disks, since: Instant::now() })
     }
 
     /// It covers this broker's own process, so a sign that has it was made in this cluster, and since that started.
@@ -104,8 +115,13 @@ impl Roll {
     }
 
     pub async fn call(&self, bucket: &Bucket) -> Result<Signs, Failure> {
+        let asked_at = Instant::now();
         let keys = bucket.list(signs_folder(self.cluster)).await?;
-        Ok(Signs { renewed: keys.iter().filter_map(|it| Sign::parse(it)).collect(), keys })
+        Ok(Signs {
+            renewed: keys.iter().filter_map(|it| Sign::parse(it)).collect(),
+            keys,
+            asked_at,
+        })
     }
 
     /// A broker that is down cannot answer, so its last sign counts if it had this `url`.
@@ -115,20 +131,31 @@ impl Roll {
             .map(drop)
     }
 
-    /// Whether this cluster may delete objects. An error if too few brokers have answered to tell.
+    /// Whether this cluster may delete objects. An error if too few brokers have answered to tell, or this one has not.
     pub fn is_owner(&self, signs: &Signs) -> Result<bool, Failure> {
         let roll = self.checksum();
         let present = self.majority(signs, |_, it| it.roll == roll)?;
         let count = |standing| present.iter().filter(|&&it| it == standing).count();
-        Ok(count(Standing::Copy) < count(Standing::Heir)
-            || present.iter().all(|it| it.is_original()))
+        let against = count(Standing::Copy) + count(Standing::Behind) + count(Standing::Rival);
+        // Brokers of an earlier release count as new ones, whether or not they are copies.
+        if count(Standing::New) == present.len() {
+            let own = signs.standing_of(self.own).map(Standing::is_original);
+            return own.ok_or(Failure::Unavailable("it shows no sign of this broker".into()));
+        }
+        Ok(against < count(Standing::Heir))
+    }
+
+    /// If too few brokers have answered, this one's own disks decide.
+    pub fn may_be_copy(&self, signs: &Signs) -> bool {
+        let is_original = |_| signs.standing_of(self.own).is_some_and(Standing::is_original);
+        !self.is_owner(signs).unwrap_or_else(is_original)
     }
 
     pub fn ensure_owner(&self, signs: &Signs) -> Result<(), Failure> {
         self.is_owner(signs)?.then_some(()).ok_or_else(|| {
             Failure::Unavailable(format!(
-                "no object is deleted, since this cluster runs on empty disks, copies or backups, and \
-                 the original may still need them. If no other cluster with its id uses this store, \
+                "no object is deleted, since another cluster with this one's id may need them: the brokers' disks \
+                 were emptied, moved, copied or restored. If no such cluster uses this store, \
                  delete the file `{RECEIPT}` from each broker's disks and restart it"
             ))
         })
@@ -144,6 +171,10 @@ impl Roll {
             let own =
                 signs.renewed.iter().filter(|it| it.boot == member.boot && counts(member, it));
             let standing = own.max_by_key(|it| it.serial).map(|it| it.standing);
+            let has_rival = signs.renewed.iter().any(|it| {
+                it.broker == member.id && it.boot != member.boot && it.standing == Standing::Rival
+            });
+            let standing = standing.map(|it| if has_rival { Standing::Rival } else { it });
             let standing = standing.or((!member.renews).then_some(Standing::New));
             match standing.filter(|_| signs.has(&first_sign(self.cluster, member.id))) {
                 Some(standing) => present.push(standing),
@@ -162,6 +193,11 @@ impl Roll {
 }
 
 impl Signs {
+    pub fn standing_of(&self, boot: Nonce) -> Option<Standing> {
+        let own = self.renewed.iter().filter(|it| it.boot == boot);
+        own.max_by_key(|it| it.serial).map(|it| it.standing)
+    }
+
     pub fn has(&self, key: &String) -> bool {
         self.keys.binary_search(key).is_ok()
     }

@@ -6,22 +6,27 @@
 //! until the other brokers show that its cluster is no copy, and removes no sign of the original's.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_model::{NodeId, Nonce};
 use hawser_storage::checksum::long_checksum;
-use hawser_tiering::{Failure, Request, fork_mark};
+use hawser_tiering::{Failure, Request, copy_mark, fork_mark};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::bucket::Bucket;
-use super::receipts::{LastSign, Receipts, Standing};
+use super::receipts::{LastSign, Receipts, Remembered, Standing};
 use super::roll::{Roll, Sign, Signs, first_sign};
 use crate::config::Config;
 
-/// An image of a device that is older than this is known for one.
-const RENEW_EVERY: Duration = Duration::from_secs(30);
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// If the disks are images of those of a running process, that has renewed its sign within this time.
+const WATCH_FOR_ORIGINAL: Duration = Duration::from_secs(15);
+/// An earlier release made a disk's receipt right after the first sign. The two ages may differ by this much, and by
+/// one part in the next for the drift of clocks.
+const BIRTH_SLACK: Duration = Duration::from_secs(3);
+const DRIFT_PARTS: u32 = 100;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -29,21 +34,27 @@ pub struct Signer {
     own: NodeId,
     boot: Nonce,
     url: String,
+    host: String,
     disks: Vec<PathBuf>,
     bucket: Arc<Bucket>,
+    /// From when this process may delete. Unset until it has looked for the signs of an earlier one.
+    pub deletes_from: Arc<OnceLock<Instant>>,
 }
 
 struct State {
     receipts: Receipts,
-    /// What the disks had when this process started.
-    before: LastSign,
+    /// The process that had the disks before, and the highest serial that they or the store had when this one started.
+    before: (Nonce, u64),
     last: LastSign,
+    /// Whether another process has signed as this broker since.
+    has_double: bool,
 }
 
 impl Signer {
     pub fn new(config: &Config, boot: Nonce, bucket: Arc<Bucket>) -> Self {
         let url = config.tiering.url.clone().unwrap_or_default();
-        Self { own: config.id, boot, url, disks: config.disks.clone(), bucket }
+        let (host, disks) = (config.advertised_peer().host.clone(), config.disks.clone());
+        Self { own: config.id, boot, url, host, disks, bucket, deletes_from: Arc::default() }
     }
 
     /// See [`Sign::url`].
@@ -80,47 +91,73 @@ impl Signer {
 
     /// Leaves the first sign if need be, and finds out how this broker stands.
     async fn begin(&self, roll: &Roll) -> Option<State> {
-        let receipts = Receipts::new(self.disks.clone(), roll.cluster, &self.url);
-        let remembered = receipts.read().await?;
-        if !remembered.has_signed {
-            self.put(first_sign(roll.cluster, self.own)).await.ok()?;
+        let receipts = Receipts::new(&self.disks, self.host.clone(), roll.cluster, &self.url);
+        let Remembered { has_signed, last, is_blank, born } = receipts.read().await?;
+        let (first, signs) = (first_sign(roll.cluster, self.own), roll.call(&self.bucket).await);
+        if has_signed {
+            self.bucket.anchor.get_or_init(|| first.clone());
         }
-        self.bucket.anchor.get_or_init(|| first_sign(roll.cluster, self.own));
-        let signs = self.signs(roll).await.ok()?;
-        let stored = self.of_originals(&signs).map(|it| it.serial).max().unwrap_or_default();
-        let before = remembered.last.unwrap_or(LastSign { serial: stored, ..LastSign::default() });
-        let standing = match before.standing {
-            _ if stored > before.serial => Standing::Copy,
-            _ if stored > 0 && remembered.is_blank => Standing::Blank,
-            standing => standing,
+        let signs = signs.ok().filter(|it| !has_signed || it.has(&first))?;
+        let newest = self.of_originals(&signs).max_by_key(|it| it.serial);
+        let (was_here, stored) = (signs.has(&first), newest.map_or(0, |it| it.serial));
+        let before = last.unwrap_or(LastSign { serial: stored, ..LastSign::default() });
+        let mut standing = match born.filter(|_| before.serial == 0) {
+            _ if is_blank && was_here => Standing::Blank,
+            Some(born) if was_here => {
+                let signed = self.bucket.age_of(&first).await.ok()?;
+                let age = born.elapsed().unwrap_or_default() + BIRTH_SLACK + signed / DRIFT_PARTS;
+                if age < signed { Standing::Copy } else { Standing::Heir }
+            }
+            Some(_) => Standing::Heir,
+            None => before.standing,
         };
+        if standing.is_original() && stored > before.serial {
+            let went_on = newest.is_some_and(|it| it.boot == before.boot);
+            standing = if went_on { Standing::Copy } else { Standing::Behind };
+        }
+
+        if !was_here {
+            if is_blank {
+                receipts.prepare().await;
+            }
+            self.bucket.mark(first.clone()).await.ok()?;
+        } else if last.is_none() && !is_blank {
+            // The operator says that the cluster is alone, and may have put backups back.
+            self.bucket.mark(fork_mark(roll.cluster)).await.ok()?;
+        }
+        self.bucket.anchor.get_or_init(|| first);
+        let wait = if last.is_some() && stored > 0 { WATCH_FOR_ORIGINAL } else { Duration::ZERO };
+        self.deletes_from.get_or_init(|| Instant::now() + wait);
         let last = LastSign { boot: self.boot, standing, ..before };
         receipts.create(last).await;
-        Some(State { receipts, before, last })
+        let before = (before.boot, before.serial.max(stored));
+        Some(State { receipts, before, last, has_double: false })
     }
 
     async fn renew(&self, roll: &Roll, state: &mut State) -> Result<Standing, Failure> {
-        let (State { receipts, before, last }, signs) = (state, self.signs(roll).await?);
-        let stored = self.of_originals(&signs).map(|it| it.serial).max().unwrap_or_default();
-        // The process from whose disks an image was taken may have gone on.
-        let has_rival = last.standing != Standing::Copy
-            && self
-                .of_originals(&signs)
-                .any(|it| it.boot == before.boot && it.serial > before.serial);
-        let has_answered = signs.renewed.iter().any(|it| it.boot == self.boot);
-        match roll.is_owner(&signs) {
-            _ if has_rival => last.standing = Standing::Copy,
-            Ok(true) if has_answered && last.standing != Standing::Heir => {
-                (last.standing, *before) = (Standing::Heir, LastSign::default());
+        let signs = self.signs(roll).await?;
+        let State { receipts, before: (former, known), last, has_double } = state;
+        let newest = self.of_originals(&signs).max_by_key(|it| it.serial);
+        let mut stale = Vec::new();
+        if let Some(double) = newest.filter(|it| it.serial > *known) {
+            *has_double = true;
+            if last.standing.is_original() {
+                // A process cannot be copied, so one that goes on is the original.
+                last.standing =
+                    if double.boot == *former { Standing::Copy } else { Standing::Rival };
             }
-            Ok(false) if !signs.has(&fork_mark(roll.cluster)) => {
-                self.put(fork_mark(roll.cluster)).await?;
+        }
+        match roll.is_owner(&signs).ok().filter(|_| signs.standing_of(self.boot).is_some()) {
+            Some(true) if !*has_double => {
+                last.standing = Standing::Heir;
+                stale.extend(Some(copy_mark(roll.cluster, self.boot)).filter(|it| signs.has(it)));
             }
+            Some(false) if last.standing == Standing::Behind => last.standing = Standing::Rival,
             _ => {}
         }
-        let next = LastSign { serial: last.serial.max(stored).saturating_add(1), ..*last };
-        if receipts.note(next).await {
-            *last = next;
+        let serial = last.serial.max(newest.map_or(0, |it| it.serial)).saturating_add(1);
+        if receipts.note(LastSign { serial, ..*last }, &roll.disks).await {
+            last.serial = serial;
         }
 
         let LastSign { serial, boot, standing } = *last;
@@ -132,15 +169,19 @@ impl Signer {
             url: self.url(),
             standing,
         };
-        self.put(new.key(roll.cluster)).await?;
+        self.bucket.mark(new.key(roll.cluster)).await?;
         let old = signs.renewed.iter().filter(|it| it.broker == self.own && **it != new);
-        let old = old.filter(|it| {
-            standing == Standing::Heir || !it.standing.is_original() || it.boot == boot
+        let old = old.filter(|it| match standing {
+            _ if it.boot == boot => true,
+            Standing::Heir => it.standing != Standing::Rival,
+            // Only its own successor or the operator's word withdraws a rival's sign.
+            Standing::Copy if it.standing == Standing::Rival => false,
+            _ => !it.standing.is_original(),
         });
-        let keys = Vec::from_iter(old.map(|it| it.key(roll.cluster)));
-        if !keys.is_empty() {
+        stale.extend(old.map(|it| it.key(roll.cluster)));
+        if !stale.is_empty() {
             // The next renewal tries again.
-            _ = self.bucket.call(Request::Delete { keys }).await;
+            _ = self.bucket.call(Request::Delete { keys: stale }).await;
         }
         Ok(standing)
     }
@@ -155,9 +196,5 @@ impl Signer {
     fn of_originals<'a>(&'a self, signs: &'a Signs) -> impl Iterator<Item = &'a Sign> {
         let others = signs.renewed.iter().filter(|it| it.boot != self.boot);
         others.filter(|it| it.broker == self.own && it.standing.is_original())
-    }
-
-    async fn put(&self, key: String) -> Result<(), Failure> {
-        Ok(self.bucket.call(Request::Put { key, parts: Vec::new() }).await.map(drop)?)
     }
 }

@@ -10,13 +10,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use hawser_model::MetadataLogId;
 use hawser_model::metadata::{ManifestName, TopicFolder};
+use hawser_model::{MetadataLogId, Nonce};
 
 use crate::command::{Failure, FolderSummary};
 use crate::condition::unless_lost;
 use crate::keys::{
-    fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder, unstaged,
+    copy_mark, fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder,
+    unstaged,
 };
 use crate::object::Head;
 use crate::objects::Objects;
@@ -98,18 +99,40 @@ pub async fn all_names(
     objects: &Objects,
     folder: String,
 ) -> Result<BTreeSet<ManifestName>, Failure> {
-    let (mut pages, mut all) = (Pages::of(folder), BTreeSet::new());
-    while let Some(names) = pages.next(objects).await? {
-        all.extend(names);
+    let (mut pages, mut all, mut last) = (Pages::of(folder), BTreeSet::new(), None);
+    while let Some(found) = pages.next_keys(objects).await? {
+        // A name's keys sort as the object, its staged file, and the spare head. An earlier release put the spare at
+        // once, so one that follows a staged file shows no loss.
+        for (name, key) in found {
+            if last.replace(name) != Some(name) && unstaged(&key) == key {
+                all.insert(name);
+            }
+        }
     }
     Ok(all)
 }
 
-/// See [`fork_mark`].
-pub async fn is_forked(objects: &Objects, cluster: MetadataLogId) -> Result<bool, Failure> {
-    let list =
-        Request::List { folder: signs_folder(cluster), after: String::new(), most: usize::MAX };
-    Ok(keys(objects, list).await?.contains(&fork_mark(cluster)))
+/// A cluster's [`fork_mark`] and its [`copy_mark`]s.
+pub struct Forks {
+    cluster: MetadataLogId,
+    marks: Vec<String>,
+}
+
+impl Forks {
+    pub async fn of(objects: &Objects, cluster: MetadataLogId) -> Result<Self, Failure> {
+        let (folder, after) = (signs_folder(cluster), String::new());
+        let mut marks = keys(objects, Request::List { folder, after, most: usize::MAX }).await?;
+        marks.retain(|it| it.starts_with(&fork_mark(cluster)));
+        Ok(Self { cluster, marks })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
+    pub fn is_copy(&self, writer: Nonce) -> bool {
+        self.marks.contains(&copy_mark(self.cluster, writer))
+    }
 }
 
 /// At feature level 4, a cluster that has gone back to an older image may give a folder to a second topic.

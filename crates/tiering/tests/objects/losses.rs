@@ -1,7 +1,7 @@
 //! What is lost, late or unfinished is told apart, and costs only its own records.
 
-use hawser_model::Offset;
 use hawser_model::metadata::ManifestName;
+use hawser_model::{Nonce, Offset};
 use hawser_tiering::*;
 
 use crate::rig::{FOLDER, Rig, SMALL};
@@ -63,10 +63,16 @@ fn another_history_never_stands_in_for_a_lost_upload() {
     let (abandoned, from) = (rig.draft(2), rig.end());
     rig.run(Command::Write(abandoned.into())).unwrap();
     rig.store.objects.insert(fork_mark(FOLDER.cluster), Default::default());
+    rig.restart();
     rig.upload(9);
     let lost = rig.manifest();
+    rig.upload(3);
     lose(&mut rig, lost);
-    assert!(rig.read(from..lost.end, 1000).is_err());
+    for manifest in [lost, rig.manifest()] {
+        assert!(
+            rig.run(Command::Read { manifest, range: from..lost.end, max_bytes: 1000 }).is_err()
+        );
+    }
 }
 
 #[test]
@@ -133,13 +139,63 @@ fn a_missing_object_counts_as_swept_only_as_far_as_a_later_manifest_starts() {
     assert_eq!(rig.run(swept), Ok(Reply::Swept(first.end)));
 }
 
+/// The next writes are those of a copy of the cluster.
+fn become_copy(rig: &mut Rig) {
+    let boot = Nonce::new(77);
+    rig.tiering = Tiering::new(rig.limits, boot);
+    rig.store.objects.insert(copy_mark(FOLDER.cluster, boot), Default::default());
+}
+
 #[test]
-#[should_panic(expected = "the original's history is passed over")]
 fn a_deletion_in_a_copy_of_the_cluster_is_a_second_history() {
     let mut rig = Rig::new(18, SMALL).with_objects(2, 3);
     let original = rig.manifest();
-    rig.store.objects.insert(fork_mark(FOLDER.cluster), Default::default());
+    become_copy(&mut rig);
+    rig.start = rig.end();
+    for batches in [0, 3] {
+        rig.upload(batches);
+        assert_eq!(rig.histories(), [rig.manifest(), original]);
+    }
+
+    // It has been told that it is alone.
+    rig.restart();
+    rig.upload(3);
+    assert_eq!(rig.histories(), [rig.manifest()]);
+}
+
+#[test]
+fn a_missing_object_does_not_count_as_swept_by_a_copy_of_the_cluster() {
+    let rig = Rig::new(19, SMALL).with_objects(1, 3);
+    let first = rig.manifest();
+    let mut rig = rig.with_objects(1, 3);
+    let swept = Command::Swept { manifest: rig.manifest(), start: Offset::ZERO };
+    become_copy(&mut rig);
     rig.start = rig.end();
     rig.upload(0);
-    assert!(rig.histories().contains(&original), "the original's history is passed over");
+    lose(&mut rig, first);
+    assert_eq!(rig.run(swept), Ok(Reply::Swept(Offset::ZERO)));
+}
+
+#[test]
+fn long_after_a_fork_a_lost_upload_takes_only_its_own_records() {
+    let mut rig = Rig::new(20, SMALL);
+    rig.store.objects.insert(fork_mark(FOLDER.cluster), Default::default());
+    let names = [(); 5].map(|()| {
+        rig.upload(3);
+        rig.manifest()
+    });
+    lose(&mut rig, names[2]);
+    rig.read(Offset::ZERO..names[1].end, 1000).unwrap();
+}
+
+#[test]
+fn a_spare_head_that_an_earlier_release_put_beside_an_unfinished_upload_is_no_damage() {
+    let mut rig = Rig::new(21, SMALL).with_objects(2, 3);
+    let last = rig.manifest();
+    rig.upload(3);
+    let key = object_key(rig.manifest());
+    rig.store.objects.remove(&key);
+    rig.store.objects.insert(key + "#1", "half".into());
+    rig.restart();
+    assert_eq!((rig.histories(), unreadable(&mut rig)), (vec![last], vec![]));
 }

@@ -49,7 +49,8 @@ pub struct Arguments {
     /// Go on without transactions in doubt and damaged objects, and without the transactions that are open there
     #[arg(long, requires = "topic")]
     accept_loss: bool,
-    /// Where a partition has several histories: one's id, or `newest` for the one with the newest record
+    /// Where a partition has several histories: one's id, `newest` for the one with the newest record, or `original`
+    /// for the one that no copy of the cluster wrote
     #[arg(long, value_name = "ID", requires = "topic")]
     history: Vec<String>,
 }

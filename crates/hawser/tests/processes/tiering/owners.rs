@@ -9,7 +9,7 @@ fn point_at(cluster: &mut Cluster, broker: u32, store: &Path) -> Result<()> {
     cluster.wait_until_ready(broker)
 }
 
-fn three_brokers(store: &Path) -> Result<Cluster> {
+pub fn three_brokers(store: &Path) -> Result<Cluster> {
     Cluster::builder()
         .controllers(1)
         .disks(1)
@@ -58,6 +58,67 @@ fn a_deleted_topic_is_purged_though_the_first_broker_has_another_store() -> Resu
     say(&cluster, "topic delete scans")?;
 
     wait_until("the objects to go", || objects(shared.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn the_runbook_moves_a_cluster_to_another_store_while_it_uploads() -> Result<()> {
+    let (old, new) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let page = include_str!("../../../../../docs/runbooks/object-store.md")
+        .replace("/mnt/old/history", &old.path().to_string_lossy())
+        .replace("/mnt/new/history", &new.path().to_string_lossy());
+    let mut cluster = three_brokers(old.path())?;
+    say(&cluster, &format!("topic create scans -p 3 {TIERED} --set local.retention.ms=1"))?;
+    let mut count = 0;
+    let mut upload = |cluster: &Cluster| {
+        for partition in 0..3 {
+            count += 1;
+            let mut produce = command(cluster, &format!("produce scans --partition {partition}"));
+            feed(&mut produce, numbers(count..count + 1))?;
+        }
+        // The leaders in one of the stores must wait.
+        let is_last = |it: &PathBuf| it.to_string_lossy().contains(&format!("/{:020}-", count / 3));
+        let has_it = |store: &&Path| main_keys(store).iter().any(is_last);
+        wait_until("an upload", || [old.path(), new.path()].iter().any(has_it))
+    };
+    upload(&cluster)?;
+    wait_for_objects(&cluster, "scans", 3)?;
+
+    let printed = Vec::from_iter(page.lines().filter_map(|it| it.strip_prefix("       ")));
+    let [first_copy, check, _restart, status, second_copy, verify] = printed[..] else {
+        panic!("{printed:?}")
+    };
+    let shell = |line| retry_for(PATIENCE, || run(Command::new("sh").args(["-c", line])));
+    let words = |line: &str| line.replace("hawser ", "");
+    shell(first_copy)?;
+    for broker in 1..=3 {
+        let file = cluster.node(broker).command.last().expect("it has a file").clone();
+        let [from, to] = [&old, &new].map(|it| it.path().to_string_lossy());
+        fs::write(&file, fs::read_to_string(&file)?.replace(&*from, &to))?;
+        say(&cluster, &words(check).replace("FILE", &file))?;
+        cluster.terminate(broker)?;
+        cluster.restart(broker)?;
+        say(&cluster, &words(status))?;
+        if broker == 1 {
+            upload(&cluster)?;
+        }
+    }
+    shell(second_copy)?;
+    say(&cluster, &words(verify))?;
+    upload(&cluster)?;
+
+    old.close()?;
+    wait_until("the records to leave the disks", || {
+        list_offset(&cluster, "scans", EARLIEST_LOCAL).is_ok_and(|it| it == 3)
+    })?;
+    let read = say(&cluster, "consume scans --until end")?;
+    let mut read = Vec::from_iter(read.split_inclusive('\n'));
+    read.sort_unstable();
+    assert_eq!(read.concat(), numbers(1..10));
+    say(&cluster, "topic delete scans")?;
+    wait_until("the objects to go", || {
+        !main_keys(new.path()).iter().any(|it| it.to_string_lossy().contains("/0/"))
+    })?;
     cluster.finish()
 }
 
@@ -151,20 +212,27 @@ fn nor_does_a_copy_with_empty_brokers_or_with_the_disks_of_an_earlier_release() 
 }
 
 #[test]
-#[should_panic(expected = "the new topic uploads nothing")]
-fn the_loss_of_all_objects_of_the_only_topic_stops_no_other_topics_uploads() {
-    let is_refused = || -> Result<bool> {
-        let store = tempfile::tempdir()?;
-        let cluster = with_two_objects(store.path())?;
-        fs::remove_dir_all(store.path().join(folder_of(&cluster, "scans", true)?))?;
-        say(&cluster, &format!("topic create bills -p 1 {TIERED}"))?;
-        feed(&mut command(&cluster, "produce bills"), "1\n")?;
-        let has_none = || objects(store.path()).is_empty();
-        let overdue = || cluster.node(1).metrics().ok()?.sum("hawser_tier_upload_overdue_seconds");
-        wait_until("an upload, or its delay", || !has_none() || overdue() >= Some(3.0))?;
-        cluster.finish().map(|()| has_none())
-    };
-    assert!(!is_refused().unwrap(), "the new topic uploads nothing");
+fn the_loss_of_all_objects_of_the_only_topic_stops_no_other_topics_uploads() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = with_two_objects(store.path())?;
+    fs::remove_dir_all(store.path().join(folder_of(&cluster, "scans", true)?))?;
+    upload_numbers(&cluster, "bills", 1)?;
+    cluster.finish()
+}
+
+#[test]
+fn nothing_is_uploaded_to_a_wrong_store_that_all_brokers_have() -> Result<()> {
+    let (store, wrong) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = with_two_objects(store.path())?;
+    point_at(&mut cluster, 1, wrong.path())?;
+    say(&cluster, &format!("topic create bills -p 1 {TIERED}"))?;
+    feed(&mut command(&cluster, "produce bills"), "1\n")?;
+    let overdue = || cluster.node(1).metrics().ok()?.sum("hawser_tier_upload_overdue_seconds");
+    wait_until("an upload, or its delay", || {
+        !objects(wrong.path()).is_empty() || overdue() >= Some(3.0)
+    })?;
+    assert!(objects(wrong.path()).is_empty());
+    cluster.finish()
 }
 
 #[test]

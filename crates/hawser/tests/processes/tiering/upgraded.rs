@@ -15,9 +15,12 @@ fn the_objects_of_an_earlier_release_are_read_restored_and_expired() -> Result<(
     old.down()?;
     old.nodes().iter().try_for_each(|it| old.wipe(it.id))?;
     copy(&scratch.path().join("cluster"), old.dir())?;
-    // These stand for the original disks, whose receipt is no older than its file.
-    let receipt = fs::File::open(old.node(1).disks[0].join("object-store"))?;
-    receipt.set_modified(std::time::SystemTime::now())?;
+    // These stand for the original disks, whose receipt was made with the broker's first sign.
+    for path in
+        [old.node(1).disks[0].join("object-store")].iter().chain(&objects(&store.join("brokers")))
+    {
+        fs::File::open(path)?.set_modified(std::time::SystemTime::now())?;
+    }
     old.up()?;
     assert_eq!(list_offset(&old, "scans", EARLIEST_LOCAL)?, 3);
     assert_eq!(say(&old, "consume scans --until end")?, "1\n2\n3\n");

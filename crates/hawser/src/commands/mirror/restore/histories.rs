@@ -10,6 +10,7 @@ use crate::remote::Target;
 use crate::show;
 
 const NEWEST: &str = "newest";
+const ORIGINAL: &str = "original";
 
 fn id_of(manifest: ManifestName) -> String {
     format!("{:016x}", manifest.checksum)
@@ -18,25 +19,30 @@ fn id_of(manifest: ManifestName) -> String {
 /// Whether a plan has every history that the operator has named.
 pub fn allows(plan: &Source, given: &[String]) -> bool {
     let has = |id: &String| plan.histories.values().flatten().any(|&it| id_of(it) == *id);
-    given.iter().all(|id| id == NEWEST || has(id))
+    given.iter().all(|id| id == NEWEST || id == ORIGINAL || has(id))
 }
 
 /// Returns the plan, with the losses that are known already. The listing may describe the topic by another history, so
 /// it gets the configs and partitions of the chosen.
 pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Result<Source> {
     let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
-    let mut unknown = Vec::from_iter(given.iter().filter(|it| *it != NEWEST));
-    let takes_newest = unknown.len() < given.len();
+    let mut unknown = Vec::from_iter(given.iter().filter(|&it| it != NEWEST && it != ORIGINAL));
+    let [takes_newest, takes_original] = [NEWEST, ORIGINAL].map(|it| given.contains(&it.into()));
+    // The histories of partitions to which only a copy of the cluster has uploaded.
+    let mut of_copies = Vec::new();
     let (mut plan, mut chosen, mut undecided) = (Source::default(), Vec::new(), Vec::new());
     while plan.histories.len() < topic.partitions as usize {
         let index = plan.histories.len() as u32;
         let path = api::filled(api::STORED_HISTORIES, &[&cluster, &id, &index]);
-        let (all, unreadable): (Vec<StoredHistory>, Vec<_>) = target.get(&port, &path, PATIENCE)?;
+        let (mut all, unreadable): (Vec<StoredHistory>, Vec<_>) =
+            target.get(&port, &path, PATIENCE)?;
+        all.retain(|it| !takes_original || !it.is_of_copy || given.contains(&id_of(it.manifest)));
         let named = Vec::from_iter(all.iter().filter(|it| given.contains(&id_of(it.manifest))));
         ensure!(named.len() < 2, "give only one history of partition {index}");
         unknown.retain(|id| named.iter().all(|it| id_of(it.manifest) != **id));
         let own = Vec::from_iter(all.iter().filter(|it| it.topic == topic.name));
-        let newest = own.iter().copied().max_by_key(|it| (it.greatest_time, it.manifest));
+        let newest =
+            own.iter().copied().max_by_key(|it| (it.greatest_time, it.is_of_copy, it.manifest));
         // One whose records have all been deleted has no date.
         let has_newest = own.len() < 2 || own.iter().all(|it| it.greatest_time.is_some());
         let taken = named.first().copied().or(newest);
@@ -51,14 +57,19 @@ pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Res
             && !(takes_newest && has_newest)
         {
             undecided.extend(all);
+        } else if named.is_empty() && !takes_newest {
+            of_copies.extend(all.into_iter().filter(|it| it.is_of_copy));
         }
+    }
+    if chosen.iter().chain(&undecided).any(|it| !it.is_of_copy) {
+        undecided.extend(of_copies);
     }
     ensure!(unknown.is_empty(), "the topic has no history {}", show::list(unknown));
     ensure!(
         undecided.is_empty(),
-        "the store has histories that contradict each other, as it does once a whole cluster has gone back \
-         to a backup. Give --history ID for each partition, or --history {NEWEST} if all have records. With --as, each can be \
-         restored under a name of its own:\n{}",
+        "the store has histories that contradict each other, as it does once a cluster has run on backups or \
+         copies of its disks. Give --history ID for each partition, --history {NEWEST} if all have records, or \
+         --history {ORIGINAL} to leave out those of copies. With --as, each can be restored under a name of its own:\n{}",
         table(&undecided)
     );
     // A partition that has had another's configs, and has replaced them, knows of a later change.
@@ -128,7 +139,8 @@ fn table(histories: &[StoredHistory]) -> String {
             start.to_string(),
             end.to_string(),
             newest,
+            if it.is_of_copy { "copy" } else { ORIGINAL }.into(),
         ]
     });
-    show::table(["ID", "TOPIC", "PARTITION", "START", "END", "NEWEST RECORD"], rows)
+    show::table(["ID", "TOPIC", "PARTITION", "START", "END", "NEWEST RECORD", "WRITER"], rows)
 }
