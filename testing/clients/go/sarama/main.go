@@ -4,6 +4,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -86,9 +87,21 @@ func consume(brokers []string, config *sarama.Config, topic, groupID string) {
 		}
 	}
 	// sarama asks to leave only once, of the coordinator that it last knew.
-	check(client.RefreshCoordinator(groupID))
-	check(group.Close())
+	err = group.Close()
+	if !errors.Is(err, sarama.ErrNotCoordinatorForConsumer) || !hasMoved(client, groupID) {
+		check(err)
+	}
 	check(client.Close())
+}
+
+// hasMoved says whether the group's coordinator is another than the client last knew.
+func hasMoved(client sarama.Client, groupID string) bool {
+	known, err := client.Coordinator(groupID)
+	check(err)
+	check(client.RefreshCoordinator(groupID))
+	present, err := client.Coordinator(groupID)
+	check(err)
+	return present.ID() != known.ID()
 }
 
 type printer struct{}
