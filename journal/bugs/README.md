@@ -315,6 +315,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
 - [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)

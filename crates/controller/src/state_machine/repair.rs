@@ -24,9 +24,6 @@ use crate::rules::{self, Health};
 /// How long the disk of a move's new replica may be unhealthy. A new replica holds little, so its
 /// disk is given up on sooner than others.
 const NEW_REPLICA_GRACE: Duration = Duration::from_secs(30);
-/// With more than one broker in this many away, the fault is likelier to be a rack's power or the
-/// network than the brokers, and rebuilding all their replicas would only swamp the rest.
-const MASS_OUTAGE_ONE_IN: usize = 3;
 /// Bounds the work of one pass. The partitions that it skips come first in a later one.
 const FAILURES_PER_PASS: usize = 64;
 /// Bounds the change of the metadata that one pass makes, which each broker applies in one step.
@@ -38,7 +35,6 @@ pub struct Repair {
     unhealthy_since: BTreeMap<Place, Instant>,
     /// Since when each replica of a moving partition has had none to copy from within its reach.
     cut_off_since: BTreeMap<(PartitionId, Place), Instant>,
-    is_mass_outage: bool,
     passes: usize,
     /// Partitions with a replica that, when last tried, had nowhere to go.
     unplaceable: BTreeSet<PartitionId>,
@@ -52,7 +48,6 @@ pub enum RepairAction {
     /// The replicas are rebuilt elsewhere if the disk has not recovered after this much more time.
     Grace(Duration),
     SelfHealingIsOff,
-    MassOutage,
 }
 
 impl Repair {
@@ -101,10 +96,6 @@ impl Repair {
         let since = |place| self.unhealthy_since.get(&place).copied().unwrap_or(now);
         let unhealthy = places.filter(|&place| pending.health(place) != Health::Healthy);
         self.unhealthy_since = unhealthy.map(|place| (place, since(place))).collect();
-        let brokers = pending.cluster().brokers();
-        let away = brokers.filter(|broker| broker.state != BrokerState::Live).count();
-        self.is_mass_outage =
-            away > 1 && away * MASS_OUTAGE_ONE_IN > pending.cluster().brokers().count();
         let unhealthy = self.unhealthy_since.keys().copied();
         let forgettable = unhealthy.filter(|&place| self.is_forgettable(pending, place));
         for place in forgettable.collect::<Vec<_>>() {
@@ -155,7 +146,6 @@ impl Repair {
             Some(DiskState::Absent) if is_path_taken(pending, place) => {
                 RepairAction::Leave(MoveReason::Repair)
             }
-            _ if self.is_mass_outage => RepairAction::MassOutage,
             _ if grace_left.is_zero() => RepairAction::Leave(MoveReason::Repair),
             _ => RepairAction::Grace(grace_left),
         }

@@ -246,9 +246,6 @@ impl StatusSources<'_> {
                 format!("{fault}; its replica is rebuilt in {} s", left.as_secs())
             }
             RepairAction::SelfHealingIsOff => format!("{fault}; self-healing is off, so drain it"),
-            RepairAction::MassOutage => {
-                format!("{fault}; too many brokers are down to rebuild automatically")
-            }
         }
     }
 

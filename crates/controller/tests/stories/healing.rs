@@ -144,15 +144,25 @@ fn a_replica_with_nowhere_to_go_says_so_and_is_rebuilt_once_there_is_a_place() {
 }
 
 #[test]
-fn a_mass_outage_starts_no_storm() {
-    let mut world = impatient(7);
-    world.create_topic("scans", 30);
+fn a_mass_outage_is_repaired_unaided_and_starts_no_storm() {
+    let mut world = World::new(
+        0,
+        1,
+        7,
+        Settings { repair_grace: seconds(20), moves_per_broker: 1, ..Settings::default() },
+    );
+    let survivors = [4, 5, 6, 7].map(NodeId::new);
+    (0..1200).for_each(|it| _ = world.create_partition(&[survivors[it % 4], A, [B, C][it % 2]]));
 
     [A, B, C].into_iter().for_each(|id| world.kill(id));
-    world.run_for(seconds(100));
+    let mut most_moving = 0;
+    for _ in 0..1500 {
+        world.run_for(seconds(1) / 10);
+        most_moving = moving(&world).len().max(most_moving);
+    }
 
-    assert_eq!([A, B, C].map(|id| world.replicas_on(id) >= 12), [true; 3]);
-    assert_eq!(moving(&world), []);
+    assert_eq!([A, B, C].map(|id| world.replicas_on(id)), [0; 3]);
+    assert!(most_moving <= survivors.len() * 256, "{most_moving} small partitions moved at once");
 }
 
 #[test]
