@@ -132,6 +132,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)
 - [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
+- [A node that was killed lost the audit log's last lines](kill-loses-audit-lines.md)
+- [A node without logins served strangers until it had the metadata, although the cluster had ACLs](open-node-without-metadata-serves-strangers.md)
+- [A broker without its lease told some clients that a replaced password was right](stale-broker-calls-an-old-password-right.md)
 - [Three wrong assumptions about tokens and their keys](token-library-mismatches.md)
 - [A renewed certificate without its intermediate was taken, and shut every client out](renewal-without-its-intermediate.md)
 - [Guesses at the node secret were answered without limit](node-secret-is-guessed-without-limit.md)
@@ -585,6 +588,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Not fixed: no bug, or beyond any cure
 
+- [Without logins and a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
+- [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -618,7 +623,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
-- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
@@ -637,4 +641,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
 - [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
 - [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
+- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
+- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
 - [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)

@@ -12,8 +12,7 @@ Fixed. Broken promise P114. Found by a tester of logins (access 8), by reading o
 | Lines that a stalled standard error did not take | Only a metric counted them | The log gives their total |
 | The names of users beyond the first 100 in 10 s | They shared one allowance | Up to 2,000 get a line and a count each |
 
-A process that is killed outright loses the lines of its last instant, and its last counts. To prevent that, a request would have to wait for standard error, and a hung log would stop the broker.
-A change of rights is in the logs of two nodes, unless one node has both roles.
+[A kill](kill-loses-audit-lines.md) has its own entry. A change of rights is in the logs of two nodes, unless one node has both roles.
 
 **Cost.** With logins on, a user whose consumers assign their own partitions causes up to six lines in 10 s, and each such commit takes a lock.
 

@@ -1,11 +1,16 @@
-# A node without logins serves strangers until it has the metadata, although the cluster has ACLs
+# A node without logins served strangers until it had the metadata, although the cluster had ACLs
 
-Open. Broken promise P44. Found by a tester of [the fix for strangers](open-listener-makes-super-users.md).
+Fixed. Broken promise P44. Found by a tester of [the fix for strangers](open-listener-makes-super-users.md).
 
 **How it showed.** The first step of securing a cluster had not reached one broker. After a blackout, a stranger there read `/metrics`, opened a disk, and made the controllers go on without two brokers.
 
 **Cause.** `User::is_unlimited` takes empty metadata for an open cluster. It cannot just refuse, since the operator of an open cluster must be able to recover it.
 
-**Fix, not yet built.** Until a broker has registered, give the authenticator the ACLs of the copy on its disks, and serve no stranger while those are being opened.
+**Fix.** Until a broker has the metadata, the copy on its disks decides. If that has ACLs, or a disk that is still being opened may have the only copy, strangers get 503 and the Kafka port stays shut.
+A controller serves none until it has read its store.
 
-**Test.** `acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet` is expected to fail.
+A node with no copy at all, and no logins in its settings, still serves strangers until it hears the controllers. Nothing that it has tells it from a node of an open cluster, whose operator must be able to give it a disk.
+
+**Cost.** At its start, a broker without logins decodes its copies, and its `/metrics` waits until a disk with one is open.
+
+**Tests.** `acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet` and `no_stranger_is_served_while_a_disk_may_yet_show_acls`.

@@ -8,8 +8,7 @@ Fixed. Broken promises P85 and P1. Found by a tester of logins (access 2).
 
 **Fix.** Without the lease, a login by a password of the metadata is broken off, or gets 503. The broker's word counts for 0.5 s, and a login waits up to 2.5 s for the next.
 
-KafkaJS, by its source, turns any error during SaslAuthenticate into one that it never retries. So a client that looks like it, with no name and version 1, is still told that
-the last known password is right. The broker closes its connection at its first request, as before. With a newer password it is broken off, and gives up; a broker cannot tell it from the admin any earlier.
+KafkaJS was at first [an exception](stale-broker-calls-an-old-password-right.md).
 
 **Cost.** Logins wait during a stall of the broker's thread.
 

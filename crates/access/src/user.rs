@@ -48,8 +48,12 @@ impl User {
     /// Whether no ACL binds this user. They bind a stranger once the cluster has ACLs, even at a node
     /// whose own settings ask for no login. Users do not, since they can be made before logins are on.
     pub fn is_unlimited(&self, access: &Access) -> bool {
-        let is_open = || access.acls().all(|it| Self::admits_strangers(&it));
-        self.is_super && (self.proof != Proof::Nothing || is_open())
+        self.is_super && (self.proof != Proof::Nothing || Self::is_open(access))
+    }
+
+    /// Whether these ACLs leave a stranger unlimited at a node that asks for no login.
+    pub fn is_open(access: &Access) -> bool {
+        access.acls().all(|it| Self::admits_strangers(&it))
     }
 
     /// Such an ACL leaves an open cluster open. It keeps clients working when logins are turned on.

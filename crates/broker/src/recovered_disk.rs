@@ -1,5 +1,7 @@
 //! What recovery found on a disk, converted into the replicas that the broker will use.
 
+use std::sync::Arc;
+
 use hawser_model::metadata::{Cluster, SeveredLog, Witness};
 use hawser_model::{BrokerEpoch, DiskId, Nonce, ReplicaId};
 use hawser_protocol::peer::control::OpenedDisk;
@@ -76,6 +78,11 @@ impl RecoveredDisk {
             without_state,
             replicas,
         })
+    }
+
+    /// Decodes the disk's copy of the metadata.
+    pub fn metadata(&self) -> Option<Arc<Cluster>> {
+        self.metadata.as_ref()?.decode()
     }
 
     pub(crate) fn arrival(&self, path: String, disk_session: Nonce) -> OpenedDisk {

@@ -10,6 +10,7 @@
 mod barrier;
 pub mod jwks;
 mod lease;
+mod strangers;
 pub mod tokens;
 
 use std::fmt::Display;
@@ -24,11 +25,12 @@ use hawser_model::Now;
 use hawser_model::metadata::{Access, AccessVersion, Cluster, ClusterSecret};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use self::barrier::Barrier;
 use self::jwks::Jwks;
 use self::lease::LeaseWord;
+pub use self::strangers::StoredAcls;
 pub use self::tokens::BadToken;
 use crate::config::{Config, OAuth};
 use crate::login_throttle::LoginThrottle;
@@ -48,6 +50,9 @@ pub struct Authenticator {
     known: RwLock<Known>,
     issuer: Option<(Arc<OAuth>, Jwks)>,
     lease: LeaseWord,
+    has_logins: bool,
+    /// Whether no ACL binds a stranger. `None` until this node can tell.
+    is_open: watch::Sender<Option<bool>>,
     /// It takes the place of the lease on a node without a broker.
     barrier: Option<Barrier>,
     throttle: LoginThrottle,
@@ -61,6 +66,7 @@ struct Known {
     accounts: Arc<Accounts>,
     access: Access,
     secret: Option<ClusterSecret>,
+    is_open: bool,
 }
 
 /// Who tries to log in, and where.
@@ -68,9 +74,6 @@ struct Known {
 pub struct Caller<'a> {
     pub address: IpAddr,
     pub offer: &'a Offer,
-    /// It gives up for good if a login is broken off. So a password that was right when this node last
-    /// knew is let through, and the connection is closed at its first request.
-    pub needs_an_answer: bool,
 }
 
 /// Why a password has not let its client in.
@@ -107,7 +110,8 @@ impl Authenticator {
             .as_ref()
             .map(|url| Jwks::start(url, &config.oauth, Arc::clone(&metrics)));
         let issuer = jwks.transpose()?.map(|jwks| (Arc::new(config.oauth.clone()), jwks));
-        Ok(Self::new(accounts, issuer, peers.map(Barrier::new), hashers, metrics))
+        let new = Self::new(accounts, issuer, peers.map(Barrier::new), hashers, metrics);
+        Ok(Arc::new(Self { has_logins: config.authenticates_clients(), ..new }))
     }
 
     fn new(
@@ -116,37 +120,55 @@ impl Authenticator {
         barrier: Option<Barrier>,
         hashers: Handle,
         metrics: Arc<Metrics>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> Self {
+        Self {
             known: RwLock::new(Known {
                 accounts: Arc::new(accounts),
                 access: Access::default(),
                 secret: None,
+                is_open: true,
             }),
             issuer,
             lease: LeaseWord::default(),
+            has_logins: true,
+            is_open: watch::Sender::new(None),
             barrier,
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),
             hashers,
             metrics,
-        })
+        }
     }
 
     /// Takes over the users and ACLs, even if a recovery has left them with a lower version. The broker
-    /// calls this after each step or, on a node without one, the controller does.
-    pub fn learn(&self, cluster: &Cluster) {
+    /// calls this after each step or, on a node without one, the controller does. `disks_bind_strangers` is
+    /// for a broker that has no metadata yet.
+    pub fn learn(&self, cluster: &Cluster, disks_bind_strangers: bool) {
         let (access, secret) = (cluster.access(), cluster.secret());
         let is_same = |it: &Known| it.access.is_clone_of(access) && it.secret.as_ref() == secret;
         if !is_same(&self.known.read()) {
             let accounts = Arc::clone(&self.known.read().accounts);
             let accounts = Arc::new(accounts.following(secret, access));
-            *self.known.write() =
-                Known { accounts, access: access.clone(), secret: secret.copied() };
+            *self.known.write() = Known {
+                accounts,
+                access: access.clone(),
+                secret: secret.copied(),
+                is_open: User::is_open(access),
+            };
         }
+        let is_open = self.known.read().is_open && !disks_bind_strangers;
+        self.is_open.send_if_modified(|it| it.replace(is_open) != Some(is_open));
         if let Some(barrier) = &self.barrier {
             barrier.note_applied(cluster.metadata_log_id(), cluster.position);
         }
+    }
+
+    pub fn has_logins(&self) -> bool {
+        self.has_logins
+    }
+
+    pub fn is_open(&self) -> Option<bool> {
+        *self.is_open.borrow()
     }
 
     /// The broker says after each step whether it had metadata and its lease at `now`.
@@ -155,24 +177,34 @@ impl Authenticator {
     }
 
     /// Whether this node knows of every change of users and ACLs that has been acknowledged.
-    async fn is_up_to_date(&self) -> bool {
+    pub async fn is_up_to_date(&self) -> bool {
         match &self.barrier {
             Some(barrier) => Box::pin(barrier.pass()).await,
             None => self.lease.is_held().await,
         }
     }
 
-    /// Whether a verdict on this user's password can be relied on. Fails if there is to be no verdict.
-    async fn can_judge(&self, caller: Caller<'_>, name: &str) -> Result<bool, NoLogin> {
+    /// Fails unless a verdict on this user's password can be relied on.
+    async fn can_judge(&self, name: &str) -> Result<(), NoLogin> {
         let is_admin = self.known.read().accounts.is_admin(name);
-        let is_sure = is_admin || self.is_up_to_date().await;
-        (is_sure || caller.needs_an_answer).then_some(is_sure).ok_or(NoLogin::Undecided)
+        (is_admin || self.is_up_to_date().await).then_some(()).ok_or(NoLogin::Undecided)
     }
 
     /// The rights that a request which has arrived by now is served under.
     pub async fn current_rights(&self, user: &User, host: IpAddr) -> Result<Rights, NoRights> {
-        let is_exempt = user.needs_no_metadata() && user.is_unlimited(&self.known.read().access);
-        if !is_exempt && !self.is_up_to_date().await {
+        let can_tell = match user.proof {
+            _ if !user.needs_no_metadata() => self.is_up_to_date().await,
+            Proof::Nothing => {
+                let mut is_open = self.is_open.subscribe();
+                tokio::select! {
+                    biased;
+                    _ = is_open.wait_for(|it| *it == Some(true)) => true,
+                    is_up_to_date = self.is_up_to_date() => is_up_to_date,
+                }
+            }
+            _ => true,
+        };
+        if !can_tell {
             return Err(NoRights::Undecided);
         }
         self.rights(user, host).ok_or(NoRights::Revoked)
@@ -200,7 +232,7 @@ impl Authenticator {
         message: &[u8],
     ) -> Result<Step, NoLogin> {
         if let Some(name) = sasl::challenged_user(mechanism, message) {
-            self.can_judge(caller, &name).await?;
+            self.can_judge(&name).await?;
         }
         let Known { accounts, access, .. } = self.known.read().clone();
         let chosen = (caller.offer, mechanism);
@@ -217,9 +249,9 @@ impl Authenticator {
         message: &[u8],
     ) -> Result<(User, String), NoLogin> {
         let name = proving.name.clone();
-        let is_sure = self.can_judge(caller, &name).await?;
+        self.can_judge(&name).await?;
         let verdict = proving.finish(message, &self.known.read().access);
-        self.release_verdict(caller.address, &name, verdict, is_sure).await
+        self.release_verdict(caller.address, &name, verdict).await
     }
 
     /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
@@ -230,14 +262,14 @@ impl Authenticator {
         name: String,
         password: Secret,
     ) -> Result<User, NoLogin> {
-        let is_sure = self.can_judge(caller, &name).await?;
+        self.can_judge(&name).await?;
         let (this, offer) = (Arc::clone(self), caller.offer.clone());
         let check = move || {
             let Known { accounts, access, .. } = this.known.read().clone();
             (accounts.check_password(&offer, &access, &name, &password), name)
         };
         let (verdict, name) = self.in_turn(check).await.ok_or(NoLogin::Undecided)?;
-        self.release_verdict(caller.address, &name, verdict, is_sure).await
+        self.release_verdict(caller.address, &name, verdict).await
     }
 
     /// Checks an OAuth token, whose user must be `named` if that is given.
@@ -286,13 +318,9 @@ impl Authenticator {
         client: IpAddr,
         name: &str,
         verdict: Result<T, Refused>,
-        is_sure: bool,
     ) -> Result<T, NoLogin> {
         self.throttle.await_turn(client, name, verdict.is_ok()).await;
-        match is_sure {
-            true => self.note_outcome(client, verdict).await.or(Err(NoLogin::Wrong)),
-            false => verdict.or(Err(NoLogin::Undecided)),
-        }
+        self.note_outcome(client, verdict).await.or(Err(NoLogin::Wrong))
     }
 
     /// Logs and delays a refusal, and returns when the client may be told the outcome.
@@ -305,6 +333,7 @@ impl Authenticator {
             self.metrics.logins_refused.inc();
             hawser_access::audit::log_denial("", client, format_args!("refusing a login: {why}"));
             tokio::time::sleep(REFUSAL_DELAY).await;
+            crate::log::await_audit();
         }
         outcome
     }
@@ -316,7 +345,7 @@ impl Authenticator {
     pub fn with_admin(password: &Secret) -> Arc<Self> {
         let password = Secret::new(password.expose());
         let accounts = Accounts::new(Default::default(), [0; 16]).with_admin("admin", password);
-        Self::new(accounts, None, None, Handle::current(), Arc::default())
+        Arc::new(Self::new(accounts, None, None, Handle::current(), Arc::default()))
     }
 }
 
@@ -345,9 +374,9 @@ mod tests {
     async fn the_users_of_a_dropped_history_go_with_it_however_many_changes_it_had() {
         for dropped in [&["leaver"][..], &["ann", "bob", "leaver"]] {
             let node = Authenticator::with_admin(&Secret::new("root"));
-            node.learn(&history_with(dropped));
+            node.learn(&history_with(dropped), false);
 
-            node.learn(&history_with(&["truck"]));
+            node.learn(&history_with(&["truck"]), false);
 
             let access = node.known.read().access.clone();
             assert_eq!(Vec::from_iter(access.accounts().map(|it| it.0)), ["truck"]);

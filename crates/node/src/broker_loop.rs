@@ -1,7 +1,7 @@
 //! The broker's event loop: it steps the state machine with the events that have arrived, and
 //! carries out the effects that come back.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use hawser_broker::{Broker, Caller, Effect, Event};
@@ -9,7 +9,7 @@ use hawser_protocol::kafka::Response;
 use tokio::sync::Notify;
 
 use crate::api::Phase;
-use crate::authenticator::Authenticator;
+use crate::authenticator::{Authenticator, StoredAcls};
 use crate::clients::Outbox;
 use crate::clock::{self, Alarm};
 use crate::config::Role;
@@ -53,6 +53,7 @@ impl BrokerLoop {
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
         let mut configs = crate::dynamic::Watch::default();
+        let (mut stored_acls, mut awaits_operator) = (StoredAcls::default(), false);
         let mut last_step = clock::now().instant;
         self.events.receive_now(&mut events);
         loop {
@@ -64,6 +65,9 @@ impl BrokerLoop {
                 self.answers.put(abandoned, Response::Silence);
             }
             metadata.ration(&mut events, now.instant - replace(&mut last_step, now.instant));
+            if !self.authenticator.has_logins() && broker.cluster().metadata_log_id().is_none() {
+                events.iter().for_each(|it| stored_acls.note(it));
+            }
             let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));
             let next = broker.step(now, due, &mut effects);
             let next = listings.next_due().map_or(next, |due| due.min(next));
@@ -72,8 +76,9 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
-            self.authenticator.learn(broker.cluster());
             let has_metadata = broker.cluster().metadata_log_id().is_some();
+            let disks_bind_strangers = !has_metadata && !stored_acls.leave_it_open();
+            self.authenticator.learn(broker.cluster(), disks_bind_strangers);
             self.authenticator.vouch(now, has_metadata && broker.has_lease());
             self.answers.learn_key(broker.cluster());
             self.tiering.learn(broker.cluster());
@@ -83,7 +88,13 @@ impl BrokerLoop {
             }
             self.lifecycle.set_impaired(!broker.can_serve());
             self.pace.end_round(&effects);
-            effects.drain(..).for_each(|effect| self.carry_out(effect, &broker));
+            crate::log::await_audit();
+            effects
+                .drain(..)
+                .for_each(|effect| self.carry_out(effect, &broker, &mut awaits_operator));
+            if !disks_bind_strangers && take(&mut awaits_operator) {
+                self.awaits_operator.notify_one();
+            }
             let next = self.answers.end_step(took).map_or(next, |due| due.min(next));
             self.inspector.admit(&broker);
             if has_exited {
@@ -100,7 +111,7 @@ impl BrokerLoop {
         }
     }
 
-    fn carry_out(&mut self, effect: Effect, broker: &Broker) {
+    fn carry_out(&mut self, effect: Effect, broker: &Broker, awaits_operator: &mut bool) {
         match effect {
             Effect::Respond { id, response } => self.answers.put(id, response),
             Effect::Close(connection) => self.answers.close(connection),
@@ -125,7 +136,7 @@ impl BrokerLoop {
             Effect::Mirrors(cluster) => self.mirrors.learn(&cluster),
             Effect::MirrorAnswer { id, answer } => self.mirrors.answer(id, answer),
             Effect::Ready => self.ready.notify_one(),
-            Effect::AwaitsOperator => self.awaits_operator.notify_one(),
+            Effect::AwaitsOperator => *awaits_operator = true,
             Effect::Exit(Ok(())) => self.lifecycle.advance(Role::Broker, Phase::Stopped),
             Effect::Exit(Err(reason)) => self.lifecycle.fail(reason),
         }

@@ -58,6 +58,10 @@ impl ControllerLoop {
                 Some(()) = self.decide(stored, &writes) => None,
             };
             self.metrics.active_controller.set(0);
+            // No ACL could be read, and the operator of an open cluster must be able to open the disk again.
+            if self.lifecycle.state().broker.is_none() && self.authenticator.is_open().is_none() {
+                self.authenticator.learn(&metadata::Cluster::default(), false);
+            }
             match failure {
                 Some(Failure::Interrupted(error)) => {
                     shortage::report("write to the controller's disk", &error);
@@ -117,6 +121,7 @@ impl ControllerLoop {
                 true => self.peers.note_controller_step(),
                 false => next = now.instant,
             }
+            crate::log::await_audit();
             effects.drain(..).for_each(|effect| self.carry_out(effect, writes));
             if let Some(reason) = controller.refusal() {
                 self.lifecycle.fail(reason.to_owned());
@@ -131,7 +136,7 @@ impl ControllerLoop {
             if !is_broker {
                 self.lifecycle.set_impaired(controller.is_stalled());
                 configs.news(controller.cluster()).inspect(|it| crate::log::follow(it));
-                self.authenticator.learn(controller.cluster());
+                self.authenticator.learn(controller.cluster(), false);
             }
             self.metrics.active_controller.set(controller.is_active().into());
             self.inspector.admit(&controller);

@@ -3,12 +3,13 @@
 //! # Invariant
 //!
 //! Logging never waits. Lines go through a queue to a thread of their own, and are dropped if it
-//! falls behind, so a stalled disk under the log does not stall the node.
+//! falls behind, so a stalled disk under the log does not stall the node. Only [`await_audit`] waits, briefly.
 //!
 //! An event is one line, and is escaped here, so no name that a client chose can forge another line
 //! or act on the reader's terminal.
 
 mod audit;
+mod backlog;
 mod throttle;
 
 use std::io::{self, Write};
@@ -23,6 +24,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{Registry, fmt, reload};
 
+use self::backlog::Backlog;
 pub use self::throttle::{AddressThrottle, LogThrottle};
 
 const QUEUE_LINES: usize = 4096;
@@ -32,6 +34,7 @@ static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 static LEVEL: OnceLock<(Level, reload::Handle<Targets, Registry>)> = OnceLock::new();
 static AUDIT: OnceLock<audit::AuditLimit> = OnceLock::new();
 static DROPPED: OnceLock<ErrorCounter> = OnceLock::new();
+static BACKLOG: Backlog = Backlog::new();
 
 pub fn start(level: Level, as_json: bool) {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUE_LINES).lossy(true);
@@ -42,10 +45,14 @@ pub fn start(level: Level, as_json: bool) {
     LEVEL.get_or_init(|| (level, handle));
     let log =
         Registry::default().with(filter).with(AUDIT.get_or_init(audit::AuditLimit::start).clone());
+    let queue = move || {
+        BACKLOG.note_line();
+        queue.clone()
+    };
     let lines = fmt::layer().with_target(false).with_writer(queue).log_internal_errors(false);
     match as_json {
-        true => log.with(lines.json().flatten_event(true)).init(),
-        false => log.with(lines).init(),
+        true => log.with(lines.json().flatten_event(true)).with(&BACKLOG).init(),
+        false => log.with(lines).with(&BACKLOG).init(),
     }
 }
 
@@ -71,12 +78,20 @@ struct Escaping<W>(W);
 impl<W: Write> Write for Escaping<W> {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
         let line = escape_line(String::from_utf8_lossy(event).trim_end_matches('\n')) + "\n";
-        self.0.write_all(line.as_bytes()).map(|()| event.len())
+        let outcome = self.0.write_all(line.as_bytes());
+        BACKLOG.note_written();
+        outcome.map(|()| event.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
     }
+}
+
+/// Call it before anything that the audit log tells of is done or answered. It costs nothing unless
+/// that log has new lines.
+pub fn await_audit() {
+    BACKLOG.await_audit(dropped_lines);
 }
 
 /// Gives what is queued a second to be written. Later lines are lost.

@@ -195,8 +195,8 @@ impl Cluster {
         let log = fs::File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).envs(self.shape.environment.clone()).process_group(0);
-        adjust(&mut command);
-        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        adjust(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log));
+        let child = command.spawn()?;
         node.pid = child.id();
         self.processes.insert(id, Process::own(child));
         Ok(())

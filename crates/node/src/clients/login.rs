@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use hawser_access::sasl::{Mechanism, Step};
 use hawser_access::{Proof, User};
-use hawser_broker::{Greeting, minds_a_broken_login};
+use hawser_broker::Greeting;
+use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
 use hawser_protocol::kafka::{ErrorCode, Header, Request, RequestBody, Response, api_versions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -119,10 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         }
         let mut message = self.receive().await?;
         let (authenticator, client) = (self.authenticator, self.client);
-        let version = message.header.as_ref().map(|it| it.version);
-        let needs_an_answer =
-            version.is_some_and(|it| minds_a_broken_login(self.software.as_ref(), it));
-        let caller = Caller { address: client, offer: &self.listener.offer, needs_an_answer };
+        let caller = Caller { address: client, offer: &self.listener.offer };
         let outcome = match authenticator.begin_login(caller, mechanism, &message.bytes).await {
             Ok(Step::Challenge(challenge, proving)) => {
                 self.reply(&message, challenge, None).await?;
@@ -169,6 +167,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             };
             let offered = self.listener.offer.mechanisms();
             let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
+            if chosen.is_some_and(|it| it.takes_password())
+                && self.may_be_kafkajs(&header)
+                && !self.authenticator.is_up_to_date().await
+            {
+                return Err(Failure::Refused);
+            }
             let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
             let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();
             let response = SaslHandshakeResponse::default().with_mechanisms(names);
@@ -176,6 +180,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             self.is_bare = header.version == 0;
             return chosen.ok_or(Failure::Mechanism);
         }
+    }
+
+    /// KafkaJS takes a closure after the handshake for a wrong password, and gives up. So if its password
+    /// cannot be judged it is closed before that, although it has not yet said whether it is the admin.
+    fn may_be_kafkajs(&self, handshake: &Header) -> bool {
+        self.software.as_ref().is_none_or(|it| it.name.is_empty())
+            && handshake.client_id.as_deref() != Some(CLIENT_ID)
     }
 
     async fn receive(&mut self) -> Result<Message, Failure> {

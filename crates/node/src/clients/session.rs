@@ -71,7 +71,7 @@ impl Session {
             }
             (RequestBody::SaslAuthenticate(asked), true) => {
                 let offer = &Offer::new(&[MECHANISM].into(), &[].into());
-                let caller = Caller { address: client, offer, needs_an_answer: false };
+                let caller = Caller { address: client, offer };
                 let step = authenticator.begin_login(caller, MECHANISM, &asked.auth_bytes).await;
                 let Ok(Step::Token { token, .. }) = step else { return Err(End::NotRenewed) };
                 let checked =

@@ -160,6 +160,7 @@ async fn pass(
             }
             head.extensions.insert(author);
             head.extensions.insert(rights);
+            crate::log::await_audit();
             next.run(Request::from_parts(head, body)).await
         }
         Err(refusal) if visitor.scram.lock().is_some() && body.is_end_stream() => {
@@ -169,6 +170,7 @@ async fn pass(
         // body.
         Err(refusal) => ([(header::CONNECTION, "close")], refusal).into_response(),
     };
+    crate::log::await_audit();
     response.headers_mut().extend(reply);
     browsers::protect(response.headers_mut());
     response

@@ -72,7 +72,7 @@ impl<'a> Login<'a> {
     }
 
     fn caller(&self) -> Caller<'a> {
-        Caller { address: self.visitor.address, offer: self.offer, needs_an_answer: false }
+        Caller { address: self.visitor.address, offer: self.offer }
     }
 
     async fn begin_scram(&mut self, hash: ScramHash, greeting: &str) -> Refusal {

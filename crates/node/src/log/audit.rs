@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Each user has an allowance for each kind of line, so a flood of one kind hides
-//! nothing else. What is left out is counted, and the count is logged.
+//! nothing else. What is left out is counted, and the count is logged. The first is counted at once, so the
+//! log of a process that was killed shows whose last count is missing.
 
 use std::collections::HashMap;
 use std::fmt::Debug;
@@ -33,7 +34,8 @@ struct Counts(Mutex<HashMap<String, Count>>);
 
 struct Count {
     left: u64,
-    dropped: u64,
+    /// How many were left out after the first.
+    dropped: Option<u64>,
 }
 
 impl AuditLimit {
@@ -45,6 +47,7 @@ impl AuditLimit {
             loop {
                 std::thread::sleep(INTERVAL);
                 shared.end_interval();
+                super::BACKLOG.end_interval();
                 // If this line is dropped too, that raises the total, so it is logged again.
                 let total = super::dropped_lines();
                 if std::mem::replace(&mut reported, total) < total {
@@ -63,9 +66,8 @@ impl AuditLimit {
         for (Counts(counts), (target, _)) in self.0.iter().zip(ALLOWANCES) {
             let (counts, kind) =
                 (std::mem::take(&mut *counts.lock()), target.replace("audit::", ""));
-            for (user, Count { dropped: more, .. }) in
-                counts.into_iter().filter(|it| it.1.dropped > 0)
-            {
+            let counts = counts.into_iter().filter_map(|(user, it)| Some((user, it.dropped?)));
+            for (user, more) in counts.filter(|it| it.1 > 0) {
                 tracing::warn!(target: "audit", audit = "overflow", user, "{more} more {kind} were not logged");
             }
         }
@@ -76,9 +78,15 @@ impl<S: Subscriber> Layer<S> for AuditLimit {
     fn event_enabled(&self, event: &Event, _: Context<S>) -> bool {
         let mut kinds = self.0.iter().zip(ALLOWANCES);
         let kind = kinds.find(|(_, (target, _))| *target == event.metadata().target());
-        kind.is_none_or(|(counts, (_, most))| {
-            let mut counter = Counter { counts, most, is_allowed: true };
+        kind.is_none_or(|(counts, (target, most))| {
+            let mut counter = Counter { counts, most, is_allowed: true, overflowing: None };
             event.record(&mut counter);
+            if let Some(user) = counter.overflowing {
+                tracing::warn!(
+                    target: "audit", audit = "overflow", user,
+                    "1 of the {} was not logged; further ones are counted", target.replace("audit::", "")
+                );
+            }
             counter.is_allowed
         })
     }
@@ -89,6 +97,8 @@ struct Counter<'a> {
     counts: &'a Counts,
     most: u64,
     is_allowed: bool,
+    /// The user, if this is the first of its lines that is left out.
+    overflowing: Option<String>,
 }
 
 impl Visit for Counter<'_> {
@@ -97,10 +107,14 @@ impl Visit for Counter<'_> {
             let mut counts = self.counts.0.lock();
             let has_own = counts.len() < MOST_USERS || counts.contains_key(user);
             let left = if counts.len() < USERS_WITH_AN_ALLOWANCE { self.most } else { 1 };
-            let count = counts.entry(if has_own { user } else { "" }.to_owned());
-            let count = count.or_insert(Count { left, dropped: 0 });
+            let user = if has_own { user } else { "" };
+            let count = counts.entry(user.to_owned()).or_insert(Count { left, dropped: None });
             self.is_allowed = count.left > 0;
-            if self.is_allowed { count.left -= 1 } else { count.dropped += 1 }
+            match &mut count.dropped {
+                _ if self.is_allowed => count.left -= 1,
+                Some(more) => *more += 1,
+                None => (count.dropped, self.overflowing) = (Some(0), Some(user.to_owned())),
+            }
         }
     }
 

@@ -143,12 +143,15 @@ impl Mirrors {
     /// The caller must be a super user.
     pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
         self.ask_source(move |mirrors, cluster| {
-            let NewMirror { name, source, selection, is_plan } = new;
+            let NewMirror { name, mut source, selection, is_plan } = new;
             // The copies would bind every client, and nobody could log in to remove them.
             ensure!(
                 !selection.acls || mirrors.home.has_logins,
                 "ACLs need authentication, so leave out --acls"
             );
+            if mirrors.home.has_logins {
+                mirrors.home.seal.demand_for(&mut source)?;
+            }
             Topic::check_name(&name).map_err(anyhow::Error::msg)?;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;

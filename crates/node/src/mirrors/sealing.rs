@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hawser_access::NodeSecret;
 use hawser_mirror::topics::steward;
 use hawser_model::metadata::{Cluster, Source};
@@ -30,6 +30,16 @@ impl Seal {
         self.secret
             .as_ref()
             .filter(|_| !self.is_optional && cluster.feature_level() >= Source::SEALED_FROM)
+    }
+
+    /// Fails for a new source with a password or a key, if the nodes share no secret to encrypt that with.
+    pub fn demand_for(&self, source: &mut Source) -> Result<()> {
+        ensure!(
+            source.secrets().count() == 0 || self.secret.is_some(),
+            "the source's password or key would be readable on every node's disk; first give the \
+             nodes a security.node_secret_file, with which it is encrypted"
+        );
+        Ok(())
     }
 
     /// The source as it is to be stored.

@@ -1,5 +1,10 @@
 //! What the log says of changes and denials.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use hawser_harness::{run, wait_until};
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
@@ -7,6 +12,9 @@ use hawser_protocol::kafka::messages::*;
 use serde_json::Value;
 
 use super::{Locked, http, name, one_broker, password, scan, with};
+
+/// How long a node waits for its standard error.
+const MOST_WAIT: Duration = Duration::from_millis(250);
 
 fn start() -> Result<Locked> {
     let locked = Locked::with_truck(one_broker().set("process.log_json", true))?;
@@ -124,4 +132,38 @@ fn a_node_that_stops_says_how_many_denials_it_has_left_out() -> Result<()> {
     let counts = counts.iter().map(|it| it.split(' ').next().unwrap().parse::<usize>().unwrap());
     assert_eq!(messages(&locked, "denial", "truck").len() + counts.sum::<usize>(), 1000);
     locked.finish()
+}
+
+#[test]
+fn a_kill_takes_no_line_of_what_was_answered_and_hides_no_flood() -> Result<()> {
+    let mut locked = start()?;
+    locked.cluster.terminate(1).and_then(|()| locked.cluster.restart(1))?;
+    let groups = (0..60).map(|number| name(&number.to_string())).collect();
+    let began = Instant::now();
+    locked.log_in("truck")?.call(&with!(DescribeGroupsRequest { groups: groups }), 5)?;
+    let has_stalled = began.elapsed() >= MOST_WAIT;
+
+    locked.cluster.kill(1)?;
+
+    let [lines, counts] = ["denial", "overflow"].map(|it| messages(&locked, it, "truck").len());
+    assert!(has_stalled || lines == 60 || (lines >= 50 && counts > 0), "{lines} and {counts}");
+    Ok(())
+}
+
+#[test]
+fn a_denial_waits_a_little_for_a_standard_error_that_is_full() -> Result<()> {
+    let mut locked = Locked::with_truck(one_broker())?;
+    let (mut log, _unread) = UnixStream::pair()?;
+    log.set_nonblocking(true)?;
+    while log.write(&[0; 1000]).is_ok() {}
+    log.set_nonblocking(false)?;
+    locked.cluster.terminate(1)?;
+    locked.cluster.spawn_with(1, |node| _ = node.stderr(OwnedFd::from(log)))?;
+    wait_until("a login", || locked.log_in("truck").is_ok())?;
+
+    let (mut truck, began) = (locked.log_in("truck")?, Instant::now());
+    truck.call(&with!(DescribeGroupsRequest { groups: vec![name("billing")] }), 5)?;
+
+    assert!(began.elapsed() >= MOST_WAIT, "it was answered while a kill would have lost its line");
+    locked.cluster.kill(1)
 }

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, run, wait_until};
+use hawser_harness::{Authority, Cluster, run, wait_until};
 
 use super::{Locked, password};
 use crate::listeners::restart_with;
@@ -59,6 +59,34 @@ fn even_without_a_node_secret_a_deleted_mirrors_password_leaves_every_file() -> 
 
     let outcome = wait_until("the password to go", || files_with_the_password(&copy).is_empty());
     assert!(outcome.is_ok(), "{}", files_with_the_password(&copy));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+#[should_panic(expected = "the password is readable")]
+fn no_disk_of_a_cluster_without_logins_shows_a_mirrors_password() {
+    let (source, copy) = (Locked::start(one_broker()).unwrap(), one_broker().start().unwrap());
+    mirror(&source, &copy).unwrap();
+    assert_eq!(files_with_the_password(&copy), "", "the password is readable");
+}
+
+#[test]
+fn a_cluster_with_logins_takes_no_password_that_it_cannot_encrypt() -> Result<()> {
+    let (source, authority) = (Locked::start(one_broker())?, Authority::new()?);
+    let admin = tempfile::NamedTempFile::new()?;
+    std::fs::write(&admin, password("admin"))?;
+    let shape = one_broker().set("tls.certificate", authority.issue("node")?);
+    let shape = shape.set("tls.peer_ca", authority.root()).set("security.sasl", "SCRAM-SHA-512");
+    let copy = shape.set("security.admin_password_file", admin.path().display()).start()?;
+
+    let (from, root) = (source.cluster.bootstrap(), authority.root());
+    let words =
+        format!("mirror create old --from {from} --from-user admin --user admin --tls-ca {root}");
+    let passwords = ["HAWSER_PASSWORD", "HAWSER_FROM_PASSWORD"].map(|it| (it, password("admin")));
+    let said = crate::complaint_of(command(&copy, &words).envs(passwords));
+
+    assert!(said.contains("security.node_secret_file"), "{said}");
+    assert_eq!(files_with_the_password(&copy), "");
     copy.finish().and(source.finish())
 }
 

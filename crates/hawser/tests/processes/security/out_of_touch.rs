@@ -1,5 +1,6 @@
 //! Nodes that may have missed a change of users or ACLs.
 
+use std::process::Command;
 use std::time::Instant;
 
 use anyhow::Result;
@@ -28,6 +29,34 @@ fn a_broker_without_its_lease_calls_no_password_wrong_or_right() -> Result<()> {
 
     [1001, 1, 2].into_iter().try_for_each(|id| locked.cluster.resume(id))?;
     wait_until("a login", || locked.log_in_at(3, "van").is_ok())?;
+    locked.finish()
+}
+
+/// KafkaJS gives up at any failure after its handshake.
+#[test]
+fn kafkajs_gets_no_verdict_without_the_lease_either_and_tries_again() -> Result<()> {
+    const SCRIPT: &str = "
+        const [broker, username, password] = process.argv.slice(1)
+        const sasl = { mechanism: 'scram-sha-512', username, password }
+        const logCreator = () => ({ log }) => console.log(log.message)
+        new (require('kafkajs').Kafka)({ brokers: [broker], sasl, logLevel: 5, logCreator })
+            .admin({ retry: { retries: 1 } }).connect()
+            .catch(error => console.log(error.name)).finally(() => process.exit())";
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    locked.cluster.pause(3)?;
+    locked.log_in("admin")?.add_user("van")?;
+    [1001, 1, 2].into_iter().try_for_each(|id| locked.cluster.pause(id))?;
+    locked.cluster.resume(3)?;
+
+    for user in ["truck", "van"] {
+        let mut node = Command::new("node");
+        node.env("NODE_PATH", hawser_stock::node_path()?).args(["-e", SCRIPT]);
+        let said = run(node.args(&locked.cluster.node(3).kafka).args([user, &password(user)]))?;
+        assert!(!said.contains("successful"), "{user} was told that its password is right");
+        assert!(said.contains("KafkaJSNumberOfRetriesExceeded"), "{user} gave up: {said}");
+    }
+
+    [1001, 1, 2].into_iter().try_for_each(|id| locked.cluster.resume(id))?;
     locked.finish()
 }
 

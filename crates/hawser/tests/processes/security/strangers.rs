@@ -64,14 +64,20 @@ fn with_acls_and_no_logins(secret: &tempfile::NamedTempFile) -> Result<Cluster> 
 }
 
 #[test]
-#[should_panic(expected = "a stranger is served")]
-fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() {
-    let secret = tempfile::NamedTempFile::new().unwrap();
-    let mut cluster = with_acls_and_no_logins(&secret).unwrap();
-    cluster.kill_together(&[1, 1001]).and_then(|()| cluster.spawn(1)).unwrap();
-    wait_until("its HTTP port", || cluster.node(1).get("/health").is_ok()).unwrap();
-    let status = status(cluster.node(1), "GET /metrics", &["host: localhost"]);
-    assert_ne!(status, 200, "a stranger is served");
+fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() -> Result<()> {
+    let secret = tempfile::NamedTempFile::new()?;
+    let mut cluster = with_acls_and_no_logins(&secret)?;
+    cluster.kill_together(&[1, 1001])?;
+    for alone in [1, 1001] {
+        cluster.spawn(alone)?;
+        wait_until("its HTTP port", || cluster.node(alone).get("/health").is_ok())?;
+        for request in ["GET /metrics", "POST /disks {}"] {
+            let status = status(cluster.node(alone), request, &["host: localhost"]);
+            assert!([403, 503].contains(&status), "node {alone} answers {request} with {status}");
+        }
+        cluster.kill(alone)?;
+    }
+    Ok(())
 }
 
 #[test]
