@@ -6,12 +6,16 @@
 mod compare;
 mod latest;
 mod objects;
+mod subject;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use hawser_model::Offset;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
 use indicatif::ProgressBar;
@@ -19,10 +23,13 @@ use serde::Serialize;
 
 use self::compare::{Finding, compare};
 use self::objects::Objects;
+use self::subject::Subject;
 use super::mirror::verify::compare_with_sources;
-use crate::remote::{self, Brokers, Connection, Resource, Target};
+use crate::remote::{self, Brokers, Target};
 use crate::show;
 
+/// How many partitions are compared at once. A busy broker makes each request wait, however small it is.
+const WORKERS: usize = 16;
 /// Retention, a move or a repair may get in the way of one try.
 const TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -65,34 +72,63 @@ pub fn run(Arguments { target, topics }: &Arguments) -> Result<ExitCode> {
 /// Compares the replicas of the named topics, or of all topics if none is named.
 pub fn compare_topics(target: &Target, topics: &[String]) -> Result<Report> {
     let all = target.metadata(topics)?;
-    let bar = ProgressBar::new(all.topics.iter().map(|it| it.partitions.len() as u64).sum());
-    let mut report = Report::default();
-    for topic in &all.topics {
-        let name = remote::name_of(topic);
-        let (mut partitions, mut brokers) = (topic.partitions.clone(), Brokers::of(target)?);
-        let tiering =
-            |it: &mut Connection| it.setting(Resource::Topic, name, "remote.storage.enable");
-        let is_tiered = target.with_any_broker(tiering)?.as_deref() == Some("true");
-        for index in 0..partitions.len() {
-            let check =
-                || objects::check(target, &mut brokers, remote::id_of(topic), &partitions[index]);
-            let objects = is_tiered.then(check).unwrap_or_else(|| Ok(Objects::default()));
-            let from = objects.as_ref().map_or(Offset::ZERO, |it| it.local_start);
-            let mut outcome = compare(&mut brokers, name, &partitions[index], from);
-            for _ in 1..TRIES {
-                if outcome.is_err() {
-                    std::thread::sleep(RETRY_AFTER);
-                    (partitions, brokers) = (target.topic(name)?.partitions, Brokers::of(target)?);
-                    outcome = compare(&mut brokers, name, &partitions[index], from);
-                }
-            }
-            report.add(format!("{name}-{index}"), &partitions[index], outcome);
-            report.add_objects(format!("{name}-{index}"), objects);
+    let subjects = Vec::from_iter(all.topics.iter().map(Subject::of));
+    let jobs = subjects.iter().zip(&all.topics);
+    let jobs = jobs.flat_map(|(subject, it)| it.partitions.iter().map(move |it| (subject, it)));
+    let (jobs, report) = (Vec::from_iter(jobs), Mutex::new(Report::default()));
+    let (bar, next) = (ProgressBar::new(jobs.len() as u64), AtomicUsize::new(0));
+    let work = || {
+        let mut brokers = Brokers::of(target)?;
+        while let Some(&(topic, partition)) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
+            check(target, &mut brokers, topic, partition.clone(), &report)?;
             bar.inc(1);
         }
-    }
+        anyhow::Ok(())
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter(jobs.iter().take(WORKERS).map(|_| scope.spawn(work)));
+        workers.into_iter().try_for_each(|it| it.join().expect("no worker panics"))
+    })?;
     bar.finish_and_clear();
-    Ok(report)
+    Ok(report.into_inner().expect("no worker panics"))
+}
+
+fn check<'a>(
+    target: &'a Target,
+    brokers: &mut Brokers<'a>,
+    topic: &Subject,
+    mut partition: MetadataResponsePartition,
+    report: &Mutex<Report>,
+) -> Result<()> {
+    let index = partition.partition_index;
+    brokers.close_others_if_many(&partition.isr_nodes);
+    let objects = match topic.settings(target) {
+        Ok(settings) if settings.is_tiered => objects::check(target, brokers, topic.id, &partition),
+        settings => settings.map(|_| Objects::default()),
+    };
+    let from = objects.as_ref().map_or(Offset::ZERO, |it| it.local_start);
+    let mut outcome = compare(target, brokers, topic, &partition, from);
+    for _ in 1..TRIES {
+        if outcome.is_ok() {
+            break;
+        }
+        thread::sleep(RETRY_AFTER);
+        *brokers = Brokers::of(target)?;
+        let now = target.topic(topic.name)?;
+        let is_same = remote::id_of(&now) == topic.id;
+        let found = now.partitions.into_iter().find(|it| is_same && it.partition_index == index);
+        let Some(found) = found else {
+            outcome = Err(anyhow!("its topic has been deleted and created again"));
+            break;
+        };
+        partition = found;
+        outcome = compare(target, brokers, topic, &partition, from);
+    }
+    let (name, mut report) =
+        (format!("{}-{index}", topic.name), report.lock().expect("no worker panics"));
+    report.add(name.clone(), &partition, outcome);
+    report.add_objects(name, objects);
+    Ok(())
 }
 
 impl Report {

@@ -119,6 +119,14 @@ impl<'a> Brokers<'a> {
         Ok(self.open.get_mut(&id).expect("it was just opened"))
     }
 
+    /// Keeps a command that has many of these within the limit on open files.
+    pub fn close_others_if_many(&mut self, needed: &[BrokerId]) {
+        const MANY: usize = 16;
+        if self.open.len() > MANY {
+            self.open.retain(|id, _| needed.contains(id));
+        }
+    }
+
     pub fn call<C: Call>(
         &mut self,
         id: BrokerId,

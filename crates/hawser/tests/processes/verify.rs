@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Result;
+use hawser_harness::{run, wait_until};
 use hawser_protocol::kafka::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
@@ -43,6 +44,13 @@ fn relay(mut client: TcpStream, broker: &str, before_fetch: &BeforeFetch) -> Res
 fn verify_with(
     before_fetch: impl Fn(&mut TcpStream, &str) -> Result<bool> + Send + Sync + 'static,
 ) -> Result<String> {
+    verify_topics(&[TOPIC], before_fetch)
+}
+
+fn verify_topics(
+    topics: &[&str],
+    before_fetch: impl Fn(&mut TcpStream, &str) -> Result<bool> + Send + Sync + 'static,
+) -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let cluster =
         one_broker().set("advertise.kafka", listener.local_addr()?.to_string()).start()?;
@@ -53,11 +61,12 @@ fn verify_with(
             thread::spawn(move || relay(client, &broker, &*before_fetch));
         }
     });
-    say(&cluster, "topic create scans")?;
-    feed(&mut command(&cluster, "produce scans"), numbers(0..20))?;
-    let report = say(&cluster, "verify scans")?;
-    cluster.finish()?;
-    Ok(report)
+    for topic in topics {
+        say(&cluster, &format!("topic create {topic}"))?;
+        feed(&mut command(&cluster, &format!("produce {topic}")), numbers(0..20))?;
+    }
+    let report = say(&cluster, &format!("verify {}", topics.join(" ")));
+    cluster.finish().and(report)
 }
 
 fn delete_before(broker: &str, offset: i64) -> Result<()> {
@@ -124,4 +133,35 @@ fn verify_asks_nothing_more_on_a_connection_that_still_owes_an_answer() -> Resul
     assert!(!has_asked_again.recv()?, "a late answer would pass for that of the next request");
     assert_records_were_compared(&report);
     Ok(())
+}
+
+#[test]
+fn verify_compares_other_partitions_while_one_waits_for_its_broker() -> Result<()> {
+    static FETCHES: AtomicI64 = AtomicI64::new(0);
+
+    let report = verify_topics(&["a", "b", "c", "d", "e", "f", "g", "h"], |_, _| {
+        FETCHES.fetch_add(1, Ordering::SeqCst);
+        wait_until("a fetch of each topic", || FETCHES.load(Ordering::SeqCst) >= 8).map(|()| true)
+    })?;
+
+    assert_records_were_compared(&report);
+    assert_eq!(FETCHES.load(Ordering::SeqCst), 8, "some fetches were given up");
+    Ok(())
+}
+
+#[test]
+fn verify_does_not_take_a_namesake_for_the_topic_that_it_began_with() {
+    static IS_FIRST: AtomicBool = AtomicBool::new(true);
+
+    let outcome = verify_with(|_, broker| {
+        if IS_FIRST.swap(false, Ordering::SeqCst) {
+            for verb in ["delete", "create"] {
+                run(hawser().args(["topic", verb, TOPIC, "-b", broker]))?;
+            }
+            feed(hawser().args(["produce", TOPIC, "-b", broker]), numbers(0..30))?;
+        }
+        Ok(true)
+    });
+
+    assert!(format!("{outcome:?}").contains("deleted and created again"), "{outcome:?}");
 }

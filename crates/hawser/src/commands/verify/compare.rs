@@ -8,20 +8,21 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use hawser_model::Offset;
-use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponsePartition;
-use hawser_protocol::kafka::messages::{BrokerId, FetchRequest, TopicName};
+use hawser_protocol::kafka::messages::{BrokerId, FetchRequest};
 
 use super::latest::LatestRecords;
-use crate::remote::{self, Brokers, Connection, Resource};
+use super::subject::Subject;
+use crate::remote::{self, Brokers, Connection, Target};
 use crate::show;
 
 /// As in Kafka, a Fetch with this replica id reads a broker's own replica, leader or not.
 const DEBUGGING_CONSUMER_ID: BrokerId = BrokerId(-2);
-const FETCH_VERSION: i16 = 12;
+/// The first that names a topic by its id.
+const FETCH_VERSION: i16 = 13;
 const FETCH_BYTES: i32 = 4 << 20;
 const FETCH_WAIT_MS: i32 = 2000;
 
@@ -39,20 +40,42 @@ struct Cursor {
 
 /// Records that are deleted before they have been read are left out.
 pub fn compare(
+    target: &Target,
     brokers: &mut Brokers,
-    topic: &str,
+    topic: &Subject,
     partition: &MetadataResponsePartition,
     local_start: Offset,
 ) -> Result<Finding> {
-    let mut range = brokers.bounds(topic, partition.partition_index)?;
+    let is_compacted = topic.settings(target)?.was_ever_compacted;
+    let finding = compare_as(brokers, topic, partition, local_start, is_compacted)?;
+    let is_in_doubt = !is_compacted && matches!(finding, Finding::Differ(_));
+    if is_in_doubt && topic.latest_settings(target)?.was_ever_compacted {
+        return compare_as(brokers, topic, partition, local_start, true);
+    }
+    Ok(finding)
+}
+
+fn compare_as(
+    brokers: &mut Brokers,
+    topic: &Subject,
+    partition: &MetadataResponsePartition,
+    local_start: Offset,
+    is_compacted: bool,
+) -> Result<Finding> {
+    let mut range = brokers.bounds(topic.name, partition.partition_index)?;
     range.start = range.start.max(local_start);
+    if range.is_empty() {
+        // The bounds were asked for by name, so they may be a namesake's.
+        let leader = brokers.connection(partition.leader_id)?;
+        fetch(leader, topic, partition.partition_index, range.end, 0)?;
+    }
     loop {
-        let error = match compare_from(brokers, topic, partition, range.clone()) {
+        let error = match compare_from(brokers, topic, partition, range.clone(), is_compacted) {
             // After any other error, a connection may still owe an answer.
             Err(error) if error.is::<ErrorCode>() => error,
             outcome => return outcome,
         };
-        match brokers.bounds(topic, partition.partition_index) {
+        match brokers.bounds(topic.name, partition.partition_index) {
             Ok(now) if range.start < now.start && now.start < range.end => range.start = now.start,
             _ => return Err(error),
         }
@@ -61,14 +84,12 @@ pub fn compare(
 
 fn compare_from(
     brokers: &mut Brokers,
-    topic: &str,
+    topic: &Subject,
     partition: &MetadataResponsePartition,
     range: Range<Offset>,
+    is_compacted: bool,
 ) -> Result<Finding> {
     let (index, replicas) = (partition.partition_index, &partition.isr_nodes);
-    let leader = brokers.connection(partition.leader_id)?;
-    let ever_compacted = leader.setting(Resource::Topic, topic, Topic::EVER_COMPACTED)?;
-    let is_compacted = ever_compacted.as_deref() == Some("true");
     let mut latest = is_compacted.then(|| LatestRecords::new(replicas.len()));
     let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;
     let (Finding::Agree { .. }, Some(mut latest)) = (&finding, latest) else { return Ok(finding) };
@@ -84,7 +105,7 @@ fn compare_from(
     if latest.first_missing().is_none() {
         return Ok(finding);
     }
-    let since = range.end..brokers.bounds(topic, index)?.end;
+    let since = range.end..brokers.bounds(topic.name, index)?.end;
     let later = compare_range(brokers, topic, partition, since, Some(&mut latest))?;
     latest.drop_compacted(|replica, offset| {
         has_record(brokers.connection(replicas[replica])?, topic, index, offset)
@@ -106,7 +127,7 @@ impl Finding {
 /// `latest` is given for a compacted topic.
 fn compare_range(
     brokers: &mut Brokers,
-    topic: &str,
+    topic: &Subject,
     partition: &MetadataResponsePartition,
     Range { start, end }: Range<Offset>,
     mut latest: Option<&mut LatestRecords>,
@@ -174,7 +195,12 @@ fn agree_where_both_kept(one: &Batch, other: &Batch) -> Result<bool> {
     Ok(other.iter().all(|it| kept.get(&it.offset).is_none_or(|same| is_same_origin && *same == it)))
 }
 
-fn has_record(broker: &mut Connection, topic: &str, index: i32, offset: Offset) -> Result<bool> {
+fn has_record(
+    broker: &mut Connection,
+    topic: &Subject,
+    index: i32,
+    offset: Offset,
+) -> Result<bool> {
     let batches = fetch(broker, topic, index, offset, 1)?;
     let records = batches.first().context("a replica lags")?.records()?;
     Ok(records.iter().any(|it| it.offset == offset))
@@ -182,7 +208,7 @@ fn has_record(broker: &mut Connection, topic: &str, index: i32, offset: Offset) 
 
 fn fetch(
     broker: &mut Connection,
-    topic: &str,
+    topic: &Subject,
     index: i32,
     from: Offset,
     max_bytes: i32,
@@ -191,11 +217,10 @@ fn fetch(
         .with_partition(index)
         .with_fetch_offset(from.to_wire())
         .with_partition_max_bytes(max_bytes);
-    let name = TopicName(topic.to_owned().into());
-    let topic = FetchTopic::default().with_topic(name).with_partitions(vec![wanted]);
+    let topic = FetchTopic::default().with_topic_id(topic.uuid).with_partitions(vec![wanted]);
     let request = FetchRequest::default()
         .with_replica_id(DEBUGGING_CONSUMER_ID)
-        .with_min_bytes(1)
+        .with_min_bytes(max_bytes.min(1))
         .with_max_wait_ms(FETCH_WAIT_MS)
         .with_topics(vec![topic]);
     let answer = broker.call(&request, FETCH_VERSION)?;
