@@ -319,6 +319,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
+- [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
+- [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
 - [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)

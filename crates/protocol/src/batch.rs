@@ -28,6 +28,7 @@ pub use compression::Compression;
 pub use copied::{Copied, Likeness, Uncopyable};
 pub use digest::FingerprintKey;
 pub use fingerprint::{Fingerprint, Fingerprints};
+pub use intake::IntakeCost;
 pub use invalid::Invalid;
 pub use keyless::Keyless;
 pub use record::{Record, RecordHeader, Records};
@@ -126,6 +127,8 @@ pub struct Submitted {
     /// Why its topic takes it only if it is a retry. See [`Self::take_in`].
     pub objection: Option<kafka_protocol::ResponseError>,
     pub fingerprints: Fingerprints,
+    /// The size of its records once they are decompressed.
+    pub plain_bytes: u32,
     pub body: Bytes,
 }
 

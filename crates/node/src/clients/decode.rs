@@ -8,6 +8,8 @@
 //! allowances. The last try has threads of its own, so an ordinary request never waits behind those
 //! that expand enormously.
 
+mod intakes;
+
 use std::cell::Cell;
 use std::sync::{Arc, OnceLock};
 
@@ -19,11 +21,12 @@ use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use self::intakes::IntakeLanes;
 use super::screen::Screen;
 use crate::metrics::Metrics;
-use crate::{clock, threads};
+use crate::threads;
 
 /// Frames larger than this are decoded in the thread pool.
 const CHEAP_FRAME_BYTES: usize = super::budget::ORDINARY_BYTES;
@@ -50,7 +53,7 @@ pub struct Decoder {
     pub intakes: RwLock<Arc<Intakes>>,
     pub key: Arc<OnceLock<FingerprintKey>>,
     /// Apart, so that a topic with a slow codec holds up no write to an ordinary one.
-    for_intakes: Pool,
+    for_intakes: IntakeLanes,
 }
 
 struct Pool {
@@ -71,7 +74,7 @@ impl Decoder {
     pub fn new() -> anyhow::Result<Self> {
         let ordinary = Pool::new("decode", MAX_THREADS)?;
         let enormous = Pool::new("decompress", MAX_THREADS_FOR_ENORMOUS)?;
-        let for_intakes = Pool::new("compress", MAX_THREADS)?;
+        let for_intakes = IntakeLanes::new()?;
         Ok(Self {
             ordinary,
             enormous,
@@ -81,24 +84,17 @@ impl Decoder {
         })
     }
 
-    /// Gives each batch its topic's codec, and compares its records with the topic's limits.
-    pub async fn take_in(&self, write: &mut produce::Request, account: &mut Account) {
+    /// Gives each batch its topic's codec, and compares its records with the topic's limits. The permit is for
+    /// the memory by which they have grown, and must be kept until the write is admitted.
+    pub async fn take_in(
+        &self,
+        write: &mut produce::Request,
+        account: &mut Account,
+    ) -> Option<OwnedSemaphorePermit> {
         let is_concerned =
             |it: &Intakes| write.partitions.iter().any(|to| it.contains_key(&to.topic));
-        let Some(intakes) = Some(&*self.intakes.read()).filter(|it| is_concerned(it)).cloned()
-        else {
-            return;
-        };
-        let (bytes, mut partitions) = (write.batch_bytes(), std::mem::take(&mut write.partitions));
-        let work = move || {
-            for produce::PartitionData { topic, batch, .. } in &mut partitions {
-                if let (Some(intake), Ok(batch)) = (intakes.get(topic), batch) {
-                    batch.take_in(intake, clock::now().wall);
-                }
-            }
-            partitions
-        };
-        write.partitions = Box::pin(self.for_intakes.in_turn(bytes, account, work)).await;
+        let intakes = Some(&*self.intakes.read()).filter(|it| is_concerned(it)).cloned()?;
+        Box::pin(self.for_intakes.take_in(intakes, write, account)).await
     }
 
     /// `account` is the connection's, and counts only its turns in the pool.
@@ -237,7 +233,7 @@ mod tests {
 
     use super::*;
 
-    fn write(compression: Compression, value_bytes: usize) -> Bytes {
+    pub fn write(compression: Compression, value_bytes: usize) -> Bytes {
         let (builder, value) = (Builder::new().compression(compression), vec![7; value_bytes]);
         let batch = builder.record(Timestamp::new(1), None, Some(&value)).finish();
         let (request, mut bytes) =

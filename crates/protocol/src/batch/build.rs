@@ -110,6 +110,7 @@ impl Builder {
             keyless: summary.keyless,
             objection: None,
             fingerprints: summary.fingerprints,
+            plain_bytes: self.records.len() as u32,
             body,
         }
     }

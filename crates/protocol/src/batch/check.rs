@@ -36,10 +36,13 @@ impl Submitted {
             return Err(Invalid::NotOneBatch);
         }
         check_fields(&fields)?;
-        let Summary { max_timestamp, keyless, fingerprints } = match fields.compression()? {
-            Compression::None => summarize(records, &fields, Origin::Producer, key)?,
-            codec => summarize_compressed(codec, records, &fields, allowance, key)?,
-        };
+        let (Summary { max_timestamp, keyless, fingerprints }, plain_bytes) =
+            match fields.compression()? {
+                Compression::None => {
+                    (summarize(records, &fields, Origin::Producer, key)?, records.len())
+                }
+                codec => summarize_compressed(codec, records, &fields, allowance, key)?,
+            };
 
         // Some clients leave the greatest timestamp unset, and lookups by time depend on it.
         let corrected = Fields { max_timestamp, ..fields };
@@ -49,7 +52,14 @@ impl Submitted {
         } else {
             corrected.encode_body(records)
         };
-        Ok(Self { contents, keyless, objection: None, fingerprints, body })
+        Ok(Self {
+            contents,
+            keyless,
+            objection: None,
+            fingerprints,
+            plain_bytes: plain_bytes as u32,
+            body,
+        })
     }
 
     /// Completes the fingerprints of a batch that was checked without the cluster's key. That may
@@ -121,17 +131,18 @@ pub fn summarize(
     Ok(Summary { max_timestamp, keyless, fingerprints })
 }
 
+/// Also returns the size of the plain records.
 fn summarize_compressed(
     codec: Compression,
     records: &[u8],
     fields: &Fields,
     allowance: &mut Allowance,
     key: Option<&FingerprintKey>,
-) -> Result<Summary, Invalid> {
+) -> Result<(Summary, usize), Invalid> {
     let limit = allowance.bytes.min(Allowance::BATCH_BYTES);
     let (result, bytes) = codec.stream(records, limit, Origin::Producer, |plain| {
         summarize(plain, fields, Origin::Producer, key)
     });
     allowance.bytes = allowance.bytes.saturating_sub(bytes);
-    result
+    Ok((result?, bytes))
 }

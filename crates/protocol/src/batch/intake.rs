@@ -13,17 +13,55 @@ use super::{Allowance, Compression, Record, Records, Submitted};
 
 /// A batch that would grow more keeps its producer's codec, so that a small request cannot take much memory.
 const MOST_GROWTH: usize = 32;
+/// The levels above these can take seconds for a megabyte, and zstd's take over ten times the batch's size in memory.
+const QUICK_GZIP_LEVEL: u8 = 6;
+const QUICK_ZSTD_LEVEL: i64 = 9;
+/// A batch with more plain bytes gets at most a quick level, so that none takes a thread for more than seconds.
+const MOST_BYTES_AT_A_SLOW_LEVEL: u32 = 2 << 20;
+
+/// Bounds on what [`Submitted::take_in`] takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IntakeCost {
+    /// In bytes that could be decompressed in that time.
+    pub work: usize,
+    pub growth_bytes: usize,
+}
 
 impl Submitted {
-    /// This takes as long as decompressing and compressing the batch does.
-    pub fn take_in(&mut self, intake: &Intake, now: Timestamp) {
+    /// The codec that the batch is to have, and the intake as it applies to it. `None` if there is nothing to do.
+    fn fit(&self, mut intake: Intake) -> Option<(Compression, Intake)> {
         let sent_as = self.compression();
         let wanted = intake.compression.map_or(sent_as, |it| Compression::ALL[it as usize]);
-        let most_bytes = intake.most_record_bytes.filter(|_| sent_as != Compression::None);
-        let has_limits = intake.most_before.or(intake.most_after).is_some() || most_bytes.is_some();
-        if wanted == sent_as && !has_limits {
-            return;
+        intake.most_record_bytes.take_if(|_| sent_as == Compression::None);
+        if self.plain_bytes > MOST_BYTES_AT_A_SLOW_LEVEL {
+            intake.gzip_level = intake.gzip_level.min(Some(QUICK_GZIP_LEVEL));
+            intake.zstd_level = intake.zstd_level.min(Some(QUICK_ZSTD_LEVEL));
         }
+        let has_limits = intake.most_before.or(intake.most_after).is_some()
+            || intake.most_record_bytes.is_some();
+        (wanted != sent_as || has_limits).then_some((wanted, intake))
+    }
+
+    pub fn intake_cost(&self, intake: &Intake) -> IntakeCost {
+        let Some((wanted, intake)) = self.fit(*intake) else { return IntakeCost::default() };
+        let (plain_bytes, sent_bytes) = (self.plain_bytes as usize, self.body.len());
+        let slowness = match wanted {
+            _ if wanted == self.compression() => {
+                return IntakeCost { work: plain_bytes, growth_bytes: 0 };
+            }
+            Compression::Gzip if intake.gzip_level > Some(QUICK_GZIP_LEVEL) => 256,
+            Compression::Zstd if intake.zstd_level > Some(QUICK_ZSTD_LEVEL) => 256,
+            Compression::Gzip | Compression::Zstd => 8,
+            Compression::None | Compression::Snappy | Compression::Lz4 => 2,
+        };
+        let growth_bytes = plain_bytes.min(MOST_GROWTH * sent_bytes).saturating_sub(sent_bytes);
+        IntakeCost { work: slowness * plain_bytes, growth_bytes }
+    }
+
+    /// This takes as long as decompressing and compressing the batch does.
+    pub fn take_in(&mut self, intake: &Intake, now: Timestamp) {
+        let Some((wanted, ref intake)) = self.fit(*intake) else { return };
+        let (sent_as, most_bytes) = (self.compression(), intake.most_record_bytes);
         let records = Records::of(Offset::ZERO, &self.body).expect("the batch was checked");
         self.objection = records.iter().find_map(|record| {
             if most_bytes.is_some_and(|most| record.encoded.len() > most as usize) {
@@ -95,6 +133,18 @@ mod tests {
             taken_in(Compression::Zstd, 1, &[0; 100_000], intake).compression(),
             Compression::Zstd
         );
+    }
+
+    #[test]
+    fn only_a_batch_that_is_not_huge_is_compressed_at_a_slow_level() {
+        let text = String::from_iter((0..400_000_u64).map(|it| (it * it).to_string()));
+        let size_at = |level, bytes| {
+            let (compression, zstd_level) = (Some(Codec::Zstd), Some(level));
+            let intake = Intake { compression, zstd_level, ..Intake::default() };
+            taken_in(Compression::None, 1, &text.as_bytes()[..bytes], intake).size()
+        };
+        assert_ne!(size_at(22, 100_000), size_at(QUICK_ZSTD_LEVEL, 100_000));
+        assert_eq!(size_at(22, 3 << 20), size_at(QUICK_ZSTD_LEVEL, 3 << 20));
     }
 
     #[test]
