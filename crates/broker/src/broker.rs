@@ -180,6 +180,7 @@ impl Broker {
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
+            Event::Silent(connection) => self.requests.note_silence(connection, env.view),
             Event::Disconnected(connection) => {
                 self.requests.disconnect(env.out, connection);
                 self.replicas.withdraw_reads(env, connection);

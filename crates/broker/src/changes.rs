@@ -6,7 +6,7 @@
 //! controller refuses it if its subject has been changed since. It is then sent again with a later
 //! index only if the client proves that it still waits, which makes the two changes concurrent.
 //!
-//! Some clients keep their connection after a timeout. So a change that the cluster may have held up
+//! Some clients keep their connection after a timeout. So a change that may have been held up
 //! for that long is not sent again at all.
 
 use std::time::Duration;
@@ -58,7 +58,7 @@ pub fn resume(env: &mut Env, mut change: Box<Change>, outcome: Outcome) {
                     .at
                     .is_some_and(|at| env.view.clock.most_time_since(at) < change.timeout) =>
         {
-            (change.sent.as_of, change.proven_at) = (index, Some(outside));
+            (change.sent.as_of.index, change.proven_at) = (index, Some(outside));
             env.out.probe(change.caller, Proof::Acknowledged, Waiter::Change(change));
         }
         Outcome::Probed(_) | Outcome::Answered(Some(Reply::Overtaken(_))) => {

@@ -38,8 +38,6 @@ pub enum Proof {
     /// Its machine has also acknowledged the answer's first byte. That takes a round trip, and often
     /// 40 ms more. It is fresh only the first time for each request.
     Acknowledged,
-    /// Nor has it sent anything behind the request, as it would after a timeout.
-    Latest,
 }
 
 /// Identifies one disk session within this process. A disk that is reopened gets a new slot.

@@ -34,6 +34,8 @@ pub enum Event {
         id: RequestId,
         request: Request,
     },
+    /// Nothing has been heard of the client's machine for several seconds, although it was asked.
+    Silent(ConnectionId),
     Disconnected(ConnectionId),
     /// Answers an [`Effect::Probe`](crate::Effect::Probe), with the time at which the client still waited.
     Probed {

@@ -48,7 +48,7 @@ pub fn ask(
         }
         // Nothing says since when the client has waited.
         (_, request, _) if has_client => {
-            let sent = Sent { as_of: 0, at: Some(env.view.clock.outside()) };
+            let sent = Sent { as_of: Default::default(), at: Some(env.view.clock.outside()) };
             return changes::ask(
                 env,
                 (Caller::Http(id), sent),

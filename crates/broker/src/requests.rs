@@ -9,6 +9,7 @@ pub mod admin;
 mod audit;
 mod connections;
 mod context;
+mod deletions;
 mod describe_producers;
 mod fetch;
 mod find_coordinator;
@@ -41,7 +42,7 @@ use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_conf
 pub use self::prefetching::written_by;
 pub use self::profile::minds_a_broken_login;
 use crate::config::ListenerId;
-use crate::event::{ConnectionId, Effect, Greeting, Proof, RequestId};
+use crate::event::{ConnectionId, Effect, Greeting, RequestId};
 use crate::input::Event;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
@@ -93,6 +94,10 @@ impl Requests {
         self.connections.note_software(connection, greeting);
     }
 
+    pub fn note_silence(&mut self, connection: ConnectionId, view: &View) {
+        self.connections.note_silence(connection, view.now());
+    }
+
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
         self.connections.close(connection);
         self.producers.disconnect(connection);
@@ -126,7 +131,7 @@ impl Requests {
         if let RequestBody::ApiVersions(it) = &request.body {
             self.note_software(id.connection, &Greeting::new(it, request.header.version));
         }
-        self.connections.note_use(id.connection, &request);
+        self.connections.note_use(id.connection, &request, cx.view.now());
         let reviewed =
             self.connections.review(id.connection, cx.view.cluster.access(), Some(&request.body));
         let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
@@ -165,10 +170,11 @@ impl Requests {
             RequestBody::DeleteRecords(_)
             | RequestBody::DeleteGroups(_)
             | RequestBody::OffsetDelete(_) => self.purgatory.begin(cx, id, |cx| {
-                if sender.sent(cx.view).at.is_none() {
-                    return respond(Response::HangUp);
+                if sender.is_held_up(cx.view) {
+                    return respond(deletions::refusal(request.body));
                 }
-                cx.probe(0, Proof::Acknowledged);
+                cx.late_commits().watch(sender.source);
+                cx.probe(0);
                 Progress::Wait(Waiting::Unproven((id, request).into()))
             }),
             _ => self
@@ -202,7 +208,7 @@ impl Requests {
                     (Outcome::Probed(true), Some((sender, rights))) => {
                         handle(cx, &mut self.metadata, sender, rights, request)
                     }
-                    _ => respond(Response::HangUp),
+                    _ => respond(deletions::refusal(request.body)),
                 }
             }
             Held(mut response) => {
@@ -297,10 +303,11 @@ fn handle(
         Heartbeat(it) => membership::heartbeat(cx, &rights, it).map(Waiting::Member),
         LeaveGroup(it) => respond(membership::leave(cx, &rights, version, it)),
         ConsumerGroupHeartbeat(it) => {
-            respond(membership::consumer_heartbeat(cx, &rights, sender.client, header, it))
+            respond(membership::consumer_heartbeat(cx, &rights, sender, header, it))
         }
-        OffsetCommit(it) => offset_commit::handle(cx, (source, profile), &rights, version, it)
-            .map(Waiting::OffsetCommit),
+        OffsetCommit(it) => {
+            offset_commit::handle(cx, sender, &rights, version, it).map(Waiting::OffsetCommit)
+        }
         OffsetFetch(it) => {
             offset_fetch::handle(cx, &rights, profile, version, it).map(Waiting::OffsetFetch)
         }

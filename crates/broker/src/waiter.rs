@@ -17,7 +17,7 @@ use hawser_model::{
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin;
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::control::{AsOf, AskId};
 use hawser_protocol::peer::transaction::Delivery;
 use hawser_storage::{Headers, ReadError, TimeMatch};
 use hawser_tiering::{Aborted, Failure};
@@ -46,9 +46,8 @@ pub enum Waiter {
 /// What is known of when a request was sent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sent {
-    /// An index of the metadata log from before its client was last known to wait.
-    pub as_of: u64,
-    /// When it came. `None` if it may have lain in its socket through a pause of this broker.
+    pub as_of: AsOf,
+    /// When it came. `None` if it may have been held up by a cut, or a pause of this broker.
     pub at: Option<Now>,
 }
 

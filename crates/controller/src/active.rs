@@ -233,9 +233,9 @@ impl Active {
         let may_revoke = request.may_revoke();
         let storing = Storing::before(&request);
         let (cluster, index) = (self.state_machine.pending().cluster(), quorum.last().index + 1);
-        let admission = self.overtaking.admit(cluster, (&request, as_of), index);
+        let refusal = self.overtaking.refuse_or_note(cluster, (id, &request, as_of), index);
         let mut reply = match request {
-            _ if let Err(later) = admission => Reply::Overtaken(later),
+            _ if let Some(refusal) = refusal => refusal,
             Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),
             request => self.state_machine.ask(now, id, request, &quorum.heard(now)),
         };

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
 use hawser_protocol::peer::admin::{Edit, Layout, Request};
-use hawser_protocol::peer::control::AskId;
+use hawser_protocol::peer::control::{AsOf, AskId};
 
 use crate::leases::LAPSES_AFTER;
 
@@ -44,7 +44,7 @@ pub struct Ask {
     pub from: NodeId,
     pub id: AskId,
     pub request: Request,
-    pub as_of: Option<u64>,
+    pub as_of: Option<AsOf>,
 }
 
 impl CreationQueue {

@@ -3,9 +3,12 @@
 //! # Invariant
 //!
 //! A client's change is served only if none of its *subjects*, such as a topic or a user, has been
-//! changed since that client was last known to wait for it. A request counts as a change even if it
+//! changed by another connection since that client was last known to wait for it. A request counts as a change even if it
 //! left everything as it was. So however long a request lies in a socket, a paused broker or a queue,
 //! it takes no effect behind one that was made after its client had given up.
+//!
+//! A topic that another connection has deleted and created again is probably not the one that a deletion
+//! means. So that is refused once, even if its client seems to wait.
 //!
 //! Nothing here is stored. All subjects count as changed when a controller takes over.
 
@@ -14,16 +17,28 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::metadata::{AccessChange, Cluster};
 use hawser_model::{FeatureLevel, PartitionId, TopicId};
-use hawser_protocol::peer::admin::{Operation, Request};
+use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::{Operation, Rejection, Reply, Request};
+use hawser_protocol::peer::control::{AsOf, AskId};
 
 /// With this many, all subjects count as just changed, and are forgotten.
 const MOST_SUBJECTS: usize = 100_000;
 
 pub struct Overtaking {
-    /// For each subject, the index in the metadata log of its last change, and a hash of that request.
-    changes: BTreeMap<Subject, (u64, u64)>,
+    /// The last change of each subject.
+    changes: BTreeMap<Subject, Change>,
     /// Any other subject may have been changed up to this index.
     forgotten: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Change {
+    /// In the metadata log.
+    index: u64,
+    /// A hash of the request.
+    contents: u64,
+    /// A hash of the broker's process and the client's connection.
+    author: Option<u64>,
 }
 
 /// A hash. If two subjects share one, a client is asked once more whether it waits.
@@ -32,7 +47,7 @@ type Subject = u64;
 #[derive(Default)]
 struct Subjects {
     changed: Vec<Subject>,
-    /// The topics whose partitions are changed. Their names may have meant other topics to the client.
+    /// What it must not follow a change of either, such as the name of a changed partition's topic.
     named: Vec<Subject>,
 }
 
@@ -41,37 +56,66 @@ impl Overtaking {
         Self { changes: BTreeMap::new(), forgotten: index }
     }
 
-    /// Notes a request that is about to be served at `index`. Fails with the index of the last change
-    /// that has overtaken it.
-    pub fn admit(
+    /// Notes a request that is about to be served at `index`, or returns its refusal.
+    pub fn refuse_or_note(
         &mut self,
         cluster: &Cluster,
-        (request, as_of): (&Request, Option<u64>),
+        (id, request, as_of): (AskId, &Request, Option<AsOf>),
         index: u64,
-    ) -> Result<(), u64> {
+    ) -> Option<Reply> {
         if request.is_harmless_to_repeat() {
-            return Ok(());
+            return None;
+        }
+        if self.changes.len() > MOST_SUBJECTS {
+            *self = Self::after(index);
         }
         let Subjects { changed, named } = Subjects::of(cluster, request);
         let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
+        let author = as_of.and_then(|it| it.connection).map(|it| hash((id.boot, it)));
+        let change = Change { index, contents, author };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
         let may_repeat = !matches!(request, Request::Operate { .. } | Request::Mirror(..));
         let last_change = |subject| match self.changes.get(subject) {
-            Some(&(_, last)) if may_repeat && last == contents => 0,
-            Some(&(index, _)) => index,
+            Some(last) if may_repeat && last.contents == contents => 0,
+            Some(last) if author.is_some() && last.author == author => 0,
+            Some(last) => last.index,
             None => self.forgotten,
         };
         let latest = changed.iter().chain(&named).map(last_change).max().unwrap_or_default();
-        if as_of.is_some_and(|it| it < latest) {
-            return Err(latest);
+        let deleted = if let Request::DeleteTopics(_) = request { &changed[..] } else { &[] };
+        let deletions = Vec::from_iter(deleted.iter().map(|it| hash(("deletion", it))));
+        if let Some(since) = as_of.map(|it| it.index).filter(|&it| it < latest) {
+            let mut earlier = deletions.iter().filter_map(|it| self.changes.get(it));
+            if let (Request::DeleteTopics(topics), Some(_)) = (request, author)
+                && earlier.any(|it| it.index > since && it.author != author)
+                && !self.is_repeat(id, change)
+            {
+                return Some(Reply::Each(vec![Err(replaced()); topics.len()]));
+            }
+            return Some(Reply::Overtaken(latest));
         }
-        self.changes.extend(changed.into_iter().map(|it| (it, (index, contents))));
-        if self.changes.len() > MOST_SUBJECTS {
-            *self = Self::after(index);
+        for subject in changed.into_iter().chain(deletions) {
+            // One that has passed only as the twin of another's does not vouch for those behind it.
+            let is_twin = |it: &Change| it.contents == contents && it.author != author;
+            let author = author.filter(|_| !self.changes.get(&subject).is_some_and(is_twin));
+            self.changes.insert(subject, Change { author, ..change });
         }
-        Ok(())
+        None
     }
+
+    /// Whether its client has sent this change before. The broker's own repeat has the same `id`.
+    fn is_repeat(&mut self, id: AskId, change: Change) -> bool {
+        let refusal = self.changes.entry(hash(("refusal", change.author, change.contents)));
+        refusal.or_insert(Change { contents: id.serial, ..change }).contents != id.serial
+    }
+}
+
+/// Most admin clients meet this code by repeating their request.
+fn replaced() -> Rejection {
+    let why = "a topic of this request has been deleted and created again since this client \
+        connected; repeat the request to delete the new one";
+    Rejection::new(ErrorCode::NotController, why)
 }
 
 impl Subjects {
@@ -93,7 +137,19 @@ impl Subjects {
             Request::AlterSettings { changes, .. } => {
                 changes.iter().map(|it| hash(("settings", &it.group))).collect()
             }
-            Request::ChangeAccess(lists) => lists.iter().flatten().map(of_access).collect(),
+            Request::ChangeAccess(lists) => {
+                let changed = lists.iter().flatten().map(of_access).collect();
+                let mut all = Self { changed, named: Vec::new() };
+                // A filter stands for more ACLs than it has matched, and may have matched none.
+                for list in lists {
+                    match list.first() {
+                        None | Some(AccessChange::RemoveAcl(_)) => all.changed.push(hash("ACLs")),
+                        Some(AccessChange::AddAcl(_)) => all.named.push(hash("ACLs")),
+                        Some(AccessChange::Credential { .. }) => {}
+                    }
+                }
+                return all;
+            }
             Request::SetQuotas(lists) => {
                 lists.iter().flatten().map(|it| hash(format!("{:?}", it.entity))).collect()
             }
@@ -135,4 +191,33 @@ fn of_operation(operation: &Operation) -> (Subject, Option<PartitionId>) {
 
 fn hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::Nonce;
+    use hawser_model::metadata::{self, Acl, Matching, Pattern, Permission, ResourceKind, Rule};
+
+    use super::*;
+
+    #[test]
+    fn a_grant_is_overtaken_by_a_revocation_that_matched_nothing() {
+        let (kind, matching) = (ResourceKind::Topic, Matching::Literal);
+        let (permission, operation) = (Permission::Allow, metadata::Operation::Write);
+        let grant = AccessChange::AddAcl(Acl {
+            pattern: Pattern { kind, matching, name: "scans".into() },
+            user: "leaver".into(),
+            rule: Rule { permission, operation, host: None },
+        });
+        let mut overtaking = Overtaking::after(0);
+        let mut ask = |serial, list| {
+            let (id, request) =
+                (AskId { boot: Nonce::default(), serial }, Request::ChangeAccess(vec![list]));
+            let as_of = AsOf { index: 0, connection: Some(serial) };
+            overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), serial)
+        };
+
+        assert!(ask(1, Vec::new()).is_none());
+        assert!(matches!(ask(2, vec![grant]), Some(Reply::Overtaken(1))));
+    }
 }

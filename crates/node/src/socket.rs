@@ -33,8 +33,10 @@ const BACKLOG: i32 = 65_535;
 const BIND_TIMEOUT: Duration = Duration::from_secs(3);
 const BIND_RETRY: Duration = Duration::from_millis(10);
 /// Detects connections whose other end has vanished without closing them.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(60))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(9);
 
 /// The most that [`read_little`] reads at once.
 pub const LITTLE_BYTES: usize = 32 << 10;

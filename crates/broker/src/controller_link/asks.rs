@@ -15,6 +15,7 @@ use std::time::Duration;
 use hawser_model::Instant;
 use hawser_model::metadata::{AccessVersion, Position};
 use hawser_protocol::peer::admin::{Reply, Request};
+use hawser_protocol::peer::control::AsOf;
 
 use crate::outbox::Outbox;
 use crate::waiter::{Outcome, Waiter};
@@ -88,7 +89,7 @@ impl Asks {
         allowed
     }
 
-    pub fn as_of(&self, serial: u64) -> Option<u64> {
+    pub fn as_of(&self, serial: u64) -> Option<AsOf> {
         if let Waiter::Change(it) = &self.open.get(&serial)?.waiter {
             Some(it.sent.as_of)
         } else {

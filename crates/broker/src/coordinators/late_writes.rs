@@ -9,12 +9,13 @@
 //!
 //! A write is admitted only if it is known to have been sent after its producer's barrier in the
 //! partition. That is known if its connection was opened later, or if it follows there an admitted
-//! write, or a request of the transaction that it would join. Any other connection is closed. A
-//! repeat proves nothing, since both copies may be late. Only a client that a closure would harm is
-//! probed first, and its write is admitted if it still waits for that and for no later one.
+//! write, or a request of the transaction that it would join. Any other connection is closed, at
+//! once or at the next abort. A repeat on it proves nothing, since both copies may be late. Nor does a
+//! probe, since a client may keep its connection after a timeout.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier,
-//! except for the new records of a producer epoch that has never aborted in the partition.
+//! except for the new records of a producer epoch that has never aborted in the partition. One that
+//! has returned keeps the barriers of the producers that have been idle meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -40,8 +41,7 @@ pub struct LateWrites {
     barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
     forgotten_at: Option<Instant>,
     /// The open connections that have carried a request of transactions v1.
-    /// With how many requests that was.
-    connections: Map<ConnectionId, (Activity, u64)>,
+    connections: Map<ConnectionId, Activity>,
 }
 
 /// What was known of a connection when a write came on it. What is learnt while the write waits may
@@ -51,19 +51,6 @@ pub struct Arrival {
     source: Source,
     activity: Activity,
     closes_at_abort: bool,
-    number: u64,
-}
-
-impl Arrival {
-    /// When its connection carried an abort, if that was its last request of a transaction.
-    pub fn follows_abort(&self) -> Option<Instant> {
-        if let Activity::Aborting(at) = self.activity { Some(at) } else { None }
-    }
-
-    /// A probe that began at this time has shown that the client still waits for the write.
-    pub fn note_proof(&mut self, at: Instant) {
-        self.source.opened_at = at;
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,18 +59,24 @@ enum Activity {
     Unknown,
     /// It has carried a request of this transaction.
     In(Granted),
-    /// It has carried an abort at this time, so it will carry the next transaction's first request,
-    /// unless the coordinator moves.
-    Aborting(Instant),
+    /// It has carried an abort, so it will carry the next transaction's first request, unless the
+    /// coordinator moves.
+    Aborting,
+    /// Its client has been told to repeat an InitProducerId.
+    Starting,
 }
 
 struct Barrier {
     leader_epoch: LeaderEpoch,
     producer_epoch: ProducerEpoch,
+    /// The producer's last marker, if this broker has appended it.
+    last_marker: Option<TransactionSerial>,
     /// `None` if nothing of this producer epoch can be late.
     at: Option<Instant>,
     /// The connection of the last write that was admitted since.
     trusted: Option<Trusted>,
+    /// The connection of the last write that was refused since, if it is to be closed at the abort.
+    refused: Option<ConnectionId>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,47 +96,33 @@ struct Tally {
 
 impl LateWrites {
     pub fn arrive(&mut self, source: Source, closes_at_abort: bool) -> Arrival {
-        let (activity, count) =
-            self.connections.entry(ConnectionId(source.connection)).or_default();
-        *count += 1;
-        Arrival { source, activity: *activity, closes_at_abort, number: *count }
+        let activity = *self.connections.entry(ConnectionId(source.connection)).or_default();
+        Arrival { source, activity, closes_at_abort }
     }
 
-    /// Whether a probe could settle that a write is not late. It could not if the producer has written
-    /// anything else since, here or on another connection, as it would after giving this write up.
-    pub fn may_be_awaited(
-        &self,
-        arrival: &Arrival,
-        writer: (ReplicaId, ProducerId),
-        epoch: LeaderEpoch,
-    ) -> bool {
-        let latest = self.connections.get(&ConnectionId(arrival.source.connection));
-        let barrier = self.barriers.get(&writer).filter(|it| it.leader_epoch == epoch);
-        latest.is_some_and(|(_, count)| *count == arrival.number)
-            && barrier.is_none_or(|it| it.trusted.is_none())
-    }
-
-    /// Like [`Self::arrive`], for a request that adds partitions to a transaction.
+    /// Like [`Self::arrive`], for a request to the transaction coordinator.
     pub fn watch(&mut self, source: Source) {
         self.arrive(source, false);
     }
 
     /// A request that has arrived belongs to this transaction. Its connection may have closed since.
     pub fn note_transaction(&mut self, source: Source, transaction: Granted) {
-        if let Some((activity, _)) = self.connections.get_mut(&ConnectionId(source.connection)) {
+        if let Some(activity) = self.connections.get_mut(&ConnectionId(source.connection)) {
             *activity = Activity::In(transaction);
         }
     }
 
-    pub fn last_transaction(&self, source: Source) -> Option<TransactionSerial> {
-        let (activity, _) = self.connections.get(&ConnectionId(source.connection))?;
-        if let Activity::In(it) = activity { Some(it.serial) } else { None }
+    /// Whether an InitProducerId that may be late is the repeat of one that was refused for that.
+    pub fn is_repeated_start(&mut self, source: Source) -> bool {
+        self.connections.get_mut(&ConnectionId(source.connection)).is_some_and(|activity| {
+            let is_repeat = *activity == Activity::Starting;
+            *activity = if is_repeat { Activity::Unknown } else { Activity::Starting };
+            is_repeat
+        })
     }
 
-    pub fn note_abort(&mut self, source: Source, now: Instant) {
-        let (activity, count) =
-            self.connections.entry(ConnectionId(source.connection)).or_default();
-        (*activity, *count) = (Activity::Aborting(now), *count + 1);
+    pub fn note_abort(&mut self, source: Source) {
+        self.connections.insert(ConnectionId(source.connection), Activity::Aborting);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
@@ -159,7 +138,7 @@ impl LateWrites {
         &mut self,
         out: &mut Outbox,
         leading: Leading,
-        Marker { producer, outcome, .. }: Marker,
+        Marker { producer, outcome, serial }: Marker,
         offset_adds: Option<u32>,
         now: Instant,
     ) {
@@ -168,15 +147,16 @@ impl LateWrites {
             let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
             let barrier = self.barrier(leading, producer, now);
             barrier.at = Some(now);
-            if let Some(suspect) = barrier.trusted.take_if(|_| tally != complete)
-                && suspect.closes_at_abort
-                && self
-                    .connections
-                    .get(&suspect.connection)
-                    .is_none_or(|it| !matches!(it.0, Activity::Aborting(_)))
-            {
-                out.push(Effect::Close(suspect.connection));
+            let trusted = barrier.trusted.take_if(|_| tally != complete);
+            let trusted = trusted.filter(|it| it.closes_at_abort).map(|it| it.connection);
+            for suspect in [trusted, barrier.refused.take()].into_iter().flatten() {
+                if self.connections.get(&suspect) != Some(&Activity::Aborting) {
+                    out.push(Effect::Close(suspect));
+                }
             }
+        }
+        if self.barriers.contains_key(&(leading.replica_id, producer.id)) {
+            self.barrier(leading, producer, now).last_marker = Some(serial);
         }
     }
 
@@ -198,7 +178,7 @@ impl LateWrites {
     pub fn admit(
         &mut self,
         (leading, has_lost_records): (Leading, bool),
-        Arrival { source, activity, closes_at_abort, .. }: Arrival,
+        Arrival { source, activity, closes_at_abort }: Arrival,
         (stamp, serial): (Stamp, Option<TransactionSerial>),
         now: Instant,
     ) -> Result<(), ErrorCode> {
@@ -215,6 +195,11 @@ impl LateWrites {
             || serial.is_some_and(follows_its_transaction)
             || !has_lost_records && log.rules_out_earlier_transaction(stamp);
         if !is_timely {
+            barrier.refused = closes_at_abort.then_some(connection);
+            // An abort that it has carried must not spare it at the next.
+            if let Some(it @ Activity::Aborting) = self.connections.get_mut(&connection) {
+                *it = Activity::Unknown;
+            }
             return Err(MAY_BE_LATE);
         }
         let tally = Tally { answered: earlier.map_or(0, |it| it.tally.answered), is_pending: true };
@@ -235,11 +220,24 @@ impl LateWrites {
             (self.barriers, self.forgotten_at) = (BTreeMap::new(), Some(now));
         }
         let (leader_epoch, producer_epoch) = (leading.leader.epoch(), producer.epoch);
-        let new = |at| Barrier { leader_epoch, producer_epoch, at, trusted: None };
+        let new = |at| Barrier {
+            leader_epoch,
+            producer_epoch,
+            last_marker: None,
+            at,
+            trusted: None,
+            refused: None,
+        };
         let unknown = leading.elected_at().max(self.forgotten_at);
         let barrier =
             self.barriers.entry((leading.replica_id, producer.id)).or_insert(new(unknown));
-        if barrier.leader_epoch != leader_epoch {
+        let was_idle = || {
+            barrier.last_marker.is_some()
+                && leading.log.last_marker(producer.id) == Ok(barrier.last_marker)
+                && !leading.log.in_transaction(producer.id)
+        };
+        if std::mem::replace(&mut barrier.leader_epoch, leader_epoch) != leader_epoch && !was_idle()
+        {
             *barrier = new(unknown);
         } else if barrier.producer_epoch < producer_epoch {
             *barrier = new(None);

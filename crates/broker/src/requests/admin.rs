@@ -32,7 +32,6 @@ use std::net::IpAddr;
 
 use hawser_access::audit::Author;
 use hawser_access::{Rights, User};
-use hawser_model::Now;
 use hawser_protocol::kafka::messages::create_topics_response::CreatableTopicResult;
 use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
@@ -50,7 +49,7 @@ pub struct Forwarded {
     version: i16,
     body: RequestBody,
     exchange: Exchange,
-    came_at: Option<Now>,
+    sent: Sent,
     /// What a DescribeConfigs has built of its answer.
     rows: Option<ConfigRows>,
     /// The same for a DescribeAcls.
@@ -75,8 +74,8 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let Sent { as_of, at: came_at } = sender.sent(cx.view);
-    let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::as_of(as_of));
+    let sent = sender.sent(cx.view);
+    let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {
         author,
@@ -85,7 +84,7 @@ pub fn handle(
         version,
         body,
         exchange,
-        came_at,
+        sent,
         rows,
         acls,
         created,
@@ -129,7 +128,7 @@ impl Forwarded {
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {
         use RequestBody::*;
         let author = Author::new(&self.author, self.client);
-        cx.came_at = self.came_at;
+        cx.sent = self.sent;
         let admin = &mut Admin::new(cx, author, &self.rights, &mut self.exchange);
         Some(match &mut self.body {
             CreateTopics(it) => create_topics::handle(admin, it, &mut self.created)?.into(),

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_access::{Proof, Rights, User};
-use hawser_coordinator::transactions::{Probing, Source};
-use hawser_model::Map;
+use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{Access, AccessVersion};
+use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
+use hawser_protocol::peer::control::AsOf;
 
 use super::profile::{Profile, Software};
 use crate::config::ListenerId;
@@ -37,6 +38,10 @@ pub struct Connection {
     pub source: Source,
     /// The index of the metadata log when it was opened.
     as_of: u64,
+    /// When its client's machine was last found silent, if no request has come since.
+    silent_at: Option<Instant>,
+    /// Until then, its requests may have been sent during that silence.
+    held_up_until: Instant,
     /// For its latest request.
     pub profile: Profile,
     software: Software,
@@ -52,22 +57,32 @@ pub enum Payer {
 }
 
 /// How long after a pause a connection that was opened during it may still be accepted, and a request that
-/// came during it may still be read.
+/// was held up by it, or by a cut, may still be read.
 const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
 const READ_WITHIN: Duration = Duration::from_secs(4);
 
+/// How long after a cut TCP may wait before it sends a request again.
+const RESENT_WITHIN: Duration = Duration::from_secs(130);
+
 impl Connection {
+    /// Whether the request that has just been read may have been held up, by a pause of this broker or a
+    /// cut, until its client has timed out. Some clients keep their connection then.
+    pub fn is_held_up(&self, view: &View) -> bool {
+        view.now() < self.held_up_until
+            || view.clock.woke_at().is_some_and(|at| {
+                self.source.opened_at < at + ACCEPTED_WITHIN && view.now() < at + READ_WITHIN
+            })
+    }
+
     /// For the request that has just been read.
     pub fn sent(&self, view: &View) -> Sent {
-        let is_held_up = view.clock.woke_at().is_some_and(|at| {
-            self.source.opened_at < at + ACCEPTED_WITHIN && view.now() < at + READ_WITHIN
-        });
-        match is_held_up {
-            // The metadata may have caught up before the connection was accepted.
-            true if Some(self.source.opened_at) >= view.clock.woke_at() => Sent::default(),
-            true => Sent { as_of: self.as_of, at: None },
-            false => Sent { as_of: self.as_of, at: Some(view.clock.outside()) },
-        }
+        let is_held_up = self.is_held_up(view);
+        // After a pause, the metadata may have caught up before the connection was accepted.
+        let is_accepted_late = |at| (at..at + ACCEPTED_WITHIN).contains(&self.source.opened_at);
+        let is_unknown = is_held_up && view.clock.woke_at().is_some_and(is_accepted_late);
+        let index = if is_unknown { 0 } else { self.as_of };
+        let as_of = AsOf { index, connection: Some(self.source.connection) };
+        Sent { as_of, at: (!is_held_up).then(|| view.clock.outside()) }
     }
 
     pub fn payer(&self) -> Payer {
@@ -91,12 +106,23 @@ impl Connections {
             connection: id.0,
             opened_at: since,
             abort_awaits_add: false,
-            probing: Probing::Needless,
+            is_probed: false,
         };
-        let (profile, software, rights) = Default::default();
+        let (silent_at, held_up_until, profile, software, rights) = Default::default();
         self.open.insert(
             id,
-            Connection { client, listener, user, source, as_of, profile, software, rights },
+            Connection {
+                client,
+                listener,
+                user,
+                source,
+                as_of,
+                silent_at,
+                held_up_until,
+                profile,
+                software,
+                rights,
+            },
         );
     }
 
@@ -120,14 +146,16 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
-        if let Some(Connection { source, profile, software, .. }) = self.open.get_mut(&id) {
-            *profile = software.profile(request.header.key, request.header.version);
-            source.probing = if profile.is_probed_in_transactions {
-                Probing::Possible
-            } else {
-                Probing::Needless
-            };
+    pub fn note_silence(&mut self, id: ConnectionId, now: Instant) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.silent_at = Some(now));
+    }
+
+    pub fn note_use(&mut self, id: ConnectionId, request: &Request, now: Instant) {
+        if let Some(it) = self.open.get_mut(&id) {
+            it.profile = it.software.profile(request.header.key, request.header.version);
+            if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
+                it.held_up_until = now + READ_WITHIN;
+            }
         }
     }
 

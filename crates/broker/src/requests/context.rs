@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
 use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Name, Ticket, Transactions, Workload};
+use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    LeaderEpoch, NodeId, Now, Offset, PartitionId, ProducerId, ReplicaId, Timestamp,
-    TransactionSerial,
+    LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
 };
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
@@ -41,8 +40,8 @@ pub struct Context<'a> {
     key: usize,
     waits: usize,
     request: RequestId,
-    /// A handler sets this before it asks for a [change](Self::change). See [`Sent::at`].
-    pub came_at: Option<Now>,
+    /// A handler sets this before it asks for a [change](Self::change).
+    pub sent: Sent,
 }
 
 /// How far a handler has come with its request.
@@ -82,7 +81,7 @@ impl<'a> Context<'a> {
             key: 0,
             waits: 0,
             request,
-            came_at: None,
+            sent: Sent::default(),
         }
     }
 
@@ -129,23 +128,17 @@ impl<'a> Context<'a> {
         self.env.ask(request, timeout, waiter);
     }
 
-    /// Like [`Self::ask`], for a change. See [`Sent::as_of`].
-    pub fn change(
-        &mut self,
-        place: Option<usize>,
-        as_of: u64,
-        request: admin::Request,
-        timeout: Duration,
-    ) {
+    /// Like [`Self::ask`], for a change.
+    pub fn change(&mut self, place: Option<usize>, request: admin::Request, timeout: Duration) {
         let waiter = place.map_or(Waiter::Nobody, |place| self.begin_wait(place).into());
-        let sent = Sent { as_of, at: self.came_at };
+        let sent = self.sent;
         changes::ask(&mut self.env, (Caller::Kafka(self.request), sent), request, timeout, waiter);
     }
 
     /// Waits for proof that the client has not abandoned the request.
-    pub fn probe(&mut self, place: usize, proof: Proof) {
+    pub fn probe(&mut self, place: usize) {
         let waiter = self.begin_wait(place);
-        self.env.out.probe(Caller::Kafka(self.request), proof, waiter);
+        self.env.out.probe(Caller::Kafka(self.request), Proof::Acknowledged, waiter);
     }
 }
 
@@ -353,22 +346,6 @@ impl Context<'_> {
             partition.written_off.is_some() || partition.retained_skips().next().is_some(),
         );
         self.coordinators.late_writes().admit(log, arrival, write, self.view.now())
-    }
-
-    /// Whether a probe could settle that a transaction's write is not late.
-    pub fn may_be_awaited(
-        &mut self,
-        partition: PartitionId,
-        arrival: &Arrival,
-        Writer { transactional_id, producer, .. }: &Writer,
-    ) -> bool {
-        let coordinator = self.coordinating::<Transactions>(transactional_id);
-        if coordinator.is_some_and(|it| it.elected_at() < arrival.follows_abort()) {
-            return false;
-        }
-        let Some(partition) = self.view.cluster.partition(partition) else { return false };
-        let Ok(replica_id) = self.leading(partition).map(|it| it.replica_id) else { return false };
-        self.late_writes().may_be_awaited(arrival, (replica_id, producer.id), partition.epoch)
     }
 
     /// A transaction's offsets are stored, and their client is being told so.

@@ -21,7 +21,6 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
-use super::profile::Profile;
 use super::wire::{code_of, distinct, message};
 use crate::coordinators::{Intent, REPEAT, Subjects};
 use crate::waiter::Outcome;
@@ -113,7 +112,7 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 /// A DeleteGroups that is under way.
 #[derive(Debug)]
 pub struct Deletion {
-    sender: (Source, Profile),
+    sender: Source,
     rights: Rights,
     results: Vec<DeletableGroupResult>,
     /// How many of the groups have been looked at.
@@ -129,8 +128,11 @@ pub fn delete(
 ) -> Progress<Deletion> {
     let groups = distinct(request.groups_names, GroupId::clone).into_iter();
     let results = groups.map(|it| DeletableGroupResult::default().with_group_id(it)).collect();
-    Deletion { sender: (sender.source, sender.profile), rights, results, done: 0, written_bytes: 0 }
-        .resume(cx, 0, Outcome::Due)
+    Deletion { sender: sender.source, rights, results, done: 0, written_bytes: 0 }.resume(
+        cx,
+        0,
+        Outcome::Due,
+    )
 }
 
 impl Deletion {
@@ -176,13 +178,13 @@ impl Deletion {
 /// must be repeated too, since a proxy may have answered. No partition stands for the whole group.
 fn delete_unless_late<T>(
     cx: &mut Context,
-    (source, profile): (Source, Profile),
+    source: Source,
     (group, partitions): (&str, &[PartitionId]),
     delete: impl FnOnce(&mut Context) -> Result<T, ErrorCode>,
 ) -> Result<T, ErrorCode> {
     let (subjects, now) = (Subjects::partitions(group, partitions.iter().copied()), cx.view.now());
     let doubt = cx.late_commits().doubts(&subjects, source, None).forward;
-    if !profile.is_probed_for_offsets && cx.late_commits().must_be_repeated(source, doubt) {
+    if cx.late_commits().must_be_repeated((&subjects, source), doubt, now) {
         return Err(REPEAT);
     }
     delete(cx).inspect(|_| cx.late_commits().note(&subjects, source, true, now))
@@ -228,7 +230,7 @@ pub fn delete_offsets(
     };
     let results = match known[..] {
         [] => delete(cx),
-        _ => delete_unless_late(cx, (sender.source, sender.profile), (&group_id, &known), delete),
+        _ => delete_unless_late(cx, sender.source, (&group_id, &known), delete),
     };
     let mut results = match results {
         Ok(results) => results.into_iter(),

@@ -16,6 +16,7 @@ use hawser_protocol::kafka::messages::{
 };
 use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
 
+use super::connections::Connection;
 use super::context::{Context, Progress, respond};
 use super::wire::{self, code_of, text, user_of};
 use crate::coordinators::Intent;
@@ -164,7 +165,7 @@ pub fn refuse_leave(code: ErrorCode) -> LeaveGroupResponse {
 pub fn consumer_heartbeat(
     cx: &mut Context,
     rights: &Rights,
-    host: IpAddr,
+    &Connection { client: host, source, .. }: &Connection,
     header: &Header,
     request: ConsumerGroupHeartbeatRequest,
 ) -> ConsumerGroupHeartbeatResponse {
@@ -173,6 +174,10 @@ pub fn consumer_heartbeat(
         .and_then(|()| topics.try_for_each(|name| rights.demand(Describe, Resource::Topic(name))));
     if let Err(why) = permitted {
         return refuse_heartbeat(why.code, Some(text(why.message)));
+    }
+    let (member, now) = ((request.group_id.as_str(), request.member_id.as_str()), cx.view.now());
+    if let Err(code) = cx.late_commits().admit_heartbeat(member, source, now) {
+        return refuse_heartbeat(code.code(), None);
     }
     let joins_or_leaves = request.member_epoch <= 0;
     let intent = if joins_or_leaves { Intent::Write } else { Intent::Read };

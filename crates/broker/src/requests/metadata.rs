@@ -140,9 +140,8 @@ impl Responder {
         });
         let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
         let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
-        let sent = sender.sent(cx.view);
-        cx.came_at = sent.at;
-        cx.change(may_wait.then_some(0), sent.as_of, request, WAIT_FOR_CREATION);
+        cx.sent = sender.sent(cx.view);
+        cx.change(may_wait.then_some(0), request, WAIT_FOR_CREATION);
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();
         self.awaited_partitions += partitions;

@@ -7,8 +7,8 @@ use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::{Commit, Committed, Committer, Position};
-use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
-use hawser_model::{Instant, LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
+use hawser_coordinator::transactions::{MAY_BE_LATE, NEEDS_PROBE, Source};
+use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -22,13 +22,13 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::kafka::{ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::transaction::Protocol;
 
+use super::connections::Connection;
 use super::context::{Context, Progress};
 use super::profile::Profile;
 use super::wire::{code_of, user_of};
 use crate::coordinators::{
     Arrival, Doubt, Doubts, Intent, REPEAT, Subjects, Writer, coordinating_partition,
 };
-use crate::event::Proof;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -73,8 +73,8 @@ struct Joining {
     version: i16,
     arrival: Arrival,
     source: Source,
-    /// If it can be probed and then join again, with when it came.
-    again: Option<(Writer, Instant)>,
+    /// How it is refused if it may be late.
+    if_late: ErrorCode,
     producer: ProducerIdentity,
     /// The group's partition of `__consumer_offsets`.
     partition: PartitionId,
@@ -127,7 +127,7 @@ fn committed(view: &View, offset: i64, epoch: i32, metadata: Option<&StrBytes>) 
 
 pub fn handle(
     cx: &mut Context,
-    (source, profile): (Source, Profile),
+    sender: &Connection,
     rights: &Rights,
     version: i16,
     mut request: OffsetCommitRequest,
@@ -159,15 +159,14 @@ pub fn handle(
         doubted: None,
     };
     if commit.stored.is_ok() {
+        let source = sender.source;
         let plain =
             Plain { request, rights: rights.clone(), version, source, offsets: offsets.valid };
-        let doubt;
-        (commit.stored, doubt) = store(cx, rights, plain.commit(), (source, false));
-        let most = if profile.is_probed_for_offsets { Doubt::Overtaken } else { Doubt::Replaced };
-        match doubt.min(most) {
-            Doubt::None => {}
-            doubt if cx.late_commits().must_be_repeated(source, doubt) => {}
-            _ => commit.doubted = Some(plain),
+        let timing = if sender.is_held_up(cx.view) { Timing::HeldUp } else { Timing::Unknown };
+        cx.late_commits().watch(source);
+        commit.stored = store(cx, rights, plain.commit(), (source, timing));
+        if commit.stored == Err(NEEDS_PROBE) {
+            (commit.stored, commit.doubted) = (Err(REPEAT), Some(plain));
         }
     }
     cx.complete(commit, OffsetCommit::into_response)
@@ -218,20 +217,22 @@ pub fn in_transaction(
         let transactional_id = request.transactional_id.as_str().into();
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
-        let again = profile.is_probed_in_transactions.then(|| (writer.clone(), cx.view.now()));
+        cx.late_commits().watch(source);
         cx.add_to_transaction(0, writer, partition);
         if profile.counts_offset_commits && offsets.valid.len() == count {
             storing = Some((partition, producer.id, source));
         }
         let arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
         let (rights, offsets) = (rights.clone(), offsets.valid);
+        let if_late =
+            if profile.fails_doubtful_writes { ErrorCode::InvalidTxnState } else { MAY_BE_LATE };
         Ok(Joining {
             request,
             rights,
             version,
             arrival,
             source,
-            again,
+            if_late,
             producer,
             partition,
             offsets,
@@ -252,14 +253,7 @@ impl OffsetCommit {
                 let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: None };
                 let admission = admission
                     .and_then(|serial| cx.refuse_if_late(partition, arrival, (stamp, serial)));
-                if admission == Err(MAY_BE_LATE)
-                    && let Some((writer, _)) = &joining.again
-                    && cx.may_be_awaited(partition, &arrival, writer)
-                {
-                    cx.probe(0, Proof::Latest);
-                    return Progress::Wait(Self { joining: Some(joining), ..self });
-                }
-                let Joining { request, rights, version, source, offsets, .. } = joining;
+                let Joining { request, rights, version, source, if_late, offsets, .. } = joining;
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -269,29 +263,22 @@ impl OffsetCommit {
                     offsets,
                 };
                 admission
-                    .map_err(|code| refusal(code, version))
-                    .and_then(|()| store(cx, &rights, commit, (source, true)).0)
+                    .map_err(
+                        |code| if code == MAY_BE_LATE { if_late } else { refusal(code, version) },
+                    )
+                    .and_then(|()| store(cx, &rights, commit, (source, Timing::Timely)))
             }
             (None, Outcome::Released(Ok(()))) if self.doubted.is_some() => {
-                cx.probe(0, Proof::Acknowledged);
-                Err(MAY_BE_LATE)
+                cx.probe(0);
+                Err(REPEAT)
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
             (None, Outcome::Probed(true)) if let Some(plain) = self.doubted.take() => {
                 let now = cx.view.now();
                 cx.late_commits().note_proof(plain.source, now);
-                store(cx, &plain.rights, plain.commit(), (plain.source, true)).0
+                store(cx, &plain.rights, plain.commit(), (plain.source, Timing::Timely))
             }
-            (Some(mut it), Outcome::Probed(true))
-                if let Some((writer, came_at)) = it.again.clone()
-                    && cx.may_be_awaited(it.partition, &it.arrival, &writer) =>
-            {
-                it.arrival.note_proof(came_at);
-                cx.add_to_transaction(0, writer, it.partition);
-                self.joining = Some(Joining { again: None, ..it });
-                Ok(())
-            }
-            (_, Outcome::Probed(_)) => Err(MAY_BE_LATE),
+            (_, Outcome::Probed(_)) => Err(REPEAT),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
         };
         if let (Some((log, producer, source)), Ok(()), 0) = (self.storing, self.stored, cx.waits())
@@ -323,27 +310,34 @@ impl OffsetCommit {
     }
 }
 
-/// A commit that is not known to be timely is refused with [`REPEAT`] if it is in any doubt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timing {
+    Timely,
+    Unknown,
+    /// It may have been on its way for so long that its client has timed out.
+    HeldUp,
+}
+
+/// A commit that is in doubt fails with [`NEEDS_PROBE`] or [`REPEAT`].
 fn store(
     cx: &mut Context,
     rights: &Rights,
     commit: Commit,
-    (source, is_timely): (Source, bool),
-) -> (Result<(), ErrorCode>, Doubt) {
-    let (subjects, since, now) = (
-        Subjects::of(&commit),
-        cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at()),
-        cx.view.now(),
-    );
-    let doubts = if is_timely {
-        Doubts::default()
-    } else {
-        cx.late_commits().doubts(&subjects, source, since)
-    };
+    (source, timing): (Source, Timing),
+) -> Result<(), ErrorCode> {
+    let (subjects, now) = (Subjects::of(&commit), cx.view.now());
+    let elected_at = cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at());
+    let late = cx.late_commits();
+    let [if_unchanged, if_changed] = [None, elected_at].map(|elected_at| match timing {
+        Timing::Timely => Doubts::default(),
+        _ => late.doubts(&subjects, source, elected_at),
+    });
+    let (advanced_at, stored_at) =
+        (late.advanced_at(source), commit.offsets.first().map(|it| it.1.at));
     let (mut doubt, mut is_rewind) = (Doubt::None, false);
     let stored =
         cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
-            let mut undoes = false;
+            let (mut undoes, mut doubts) = (false, if_unchanged);
             for (partition, new) in &commit.offsets {
                 let Position { committed: old, pending } =
                     groups.position(commit.group, *partition, context.cluster);
@@ -353,18 +347,37 @@ fn store(
                     || old.is_some_and(|old| {
                         old.offset == new.offset && old.metadata != new.metadata
                     });
+                // It may be meant for an earlier topic of the same name.
+                let topic = context.cluster.topic(partition.topic);
+                if old.is_none()
+                    && timing != Timing::Timely
+                    && topic.is_some_and(|it| it.recreation.is_some())
+                {
+                    doubt = Doubt::Overtaken;
+                }
+                // Another coordinator may have changed it.
+                if pending || old.is_none_or(|old| Some(old.at) > advanced_at) {
+                    doubts = if_changed;
+                }
             }
-            doubt = if is_rewind || undoes { doubts.back } else { doubts.forward };
+            doubt = doubt.max(if is_rewind || undoes { doubts.back } else { doubts.forward });
             if doubt != Doubt::None {
                 return Err(REPEAT);
             }
             context.user = user_of(rights);
             groups.commit(context, commit)
         });
-    if stored.is_ok() {
-        cx.late_commits().note(&subjects, source, is_rewind, now);
+    let late = cx.late_commits();
+    if doubt != Doubt::None
+        && timing != Timing::HeldUp
+        && !late.must_be_repeated((&subjects, source), doubt, now)
+    {
+        return Err(NEEDS_PROBE);
     }
-    (stored, doubt)
+    stored?;
+    late.note(&subjects, source, is_rewind, now);
+    stored_at.filter(|_| !is_rewind).into_iter().for_each(|at| late.note_advance(source, at));
+    Ok(())
 }
 
 fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
@@ -374,7 +387,7 @@ fn refusal(code: ErrorCode, version: i16) -> ErrorCode {
             ErrorCode::TransactionAbortable
         }
         ErrorCode::NotLeaderOrFollower | ErrorCode::KafkaStorageError => ErrorCode::NotCoordinator,
-        MAY_BE_LATE | ErrorCode::CoordinatorLoadInProgress => code,
+        ErrorCode::CoordinatorLoadInProgress => code,
         _ if code.is_retriable() => ErrorCode::CoordinatorNotAvailable,
         _ => code,
     }

@@ -39,7 +39,7 @@ use super::profile::Profile;
 use crate::config::ListenerId;
 use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
-use crate::event::{ConnectionId, Effect, Proof};
+use crate::event::{ConnectionId, Effect};
 use crate::metrics::Counters;
 use crate::replica_manager::LONGEST_HAND_OVER;
 use crate::waiter::Outcome;
@@ -90,10 +90,7 @@ pub struct Produce {
 #[derive(Debug)]
 enum Stage {
     /// Waits for the partition to be added to the producer's transaction.
-    /// It comes with its writer if it can be probed and then join again.
-    Joining(Submitted, Option<Box<Writer>>),
-    /// May be late, and has waited since this time for proof that its client still waits.
-    Probing(Submitted, Box<(Writer, Instant)>),
+    Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error. It comes with the
     /// partition if the client may go on to use the same sequence there again.
     Rejecting(ErrorCode, Option<PartitionId>),
@@ -162,14 +159,9 @@ impl Producers {
                 Ok(batch) if batch.contents.kind == Kind::Plain => {
                     self.write(cx, place, &origin, batch, None, timeout)
                 }
-                Ok(batch) => join_transaction(
-                    cx,
-                    place,
-                    &origin,
-                    batch,
-                    transactional_id.as_ref(),
-                    (rights, profile),
-                ),
+                Ok(batch) => {
+                    join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), rights)
+                }
                 Err(refusal) => Ok(self.fail(refusal)),
             };
             let mut stage = stage.unwrap_or_else(|code| self.refuse(cx, &origin, code));
@@ -209,23 +201,9 @@ impl Producers {
         let stage = std::mem::replace(&mut request.batches[place].1, unset);
         let origin = &request.batches[place].0;
         let next = match (stage, outcome) {
-            (Stage::Joining(batch, writer), Outcome::Admitted(admission)) => {
-                admission.map_err(|code| fit_for_producer(code, request.version)).and_then(
-                    |serial| self.write_unless_late(cx, &request, place, (batch, writer), serial),
-                )
-            }
-            (Stage::Probing(batch, probe), Outcome::Probed(waits)) => {
-                let arrival = request.arrival.as_deref_mut().expect("only such a write is probed");
-                match awaited_in(cx, arrival, origin, &probe.0).filter(|_| waits) {
-                    // The transaction may have ended meanwhile.
-                    Some(partition) => {
-                        arrival.note_proof(probe.1);
-                        cx.add_to_transaction(place, probe.0, partition);
-                        Ok(Stage::Joining(batch, None))
-                    }
-                    None => Err(MAY_BE_LATE),
-                }
-            }
+            (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
+                .map_err(|code| fit_for_producer(code, request.version))
+                .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),
             (Stage::Paging(batch), Outcome::Due) if cx.view.now() <= request.deadline => {
                 self.write(cx, place, origin, batch, None, request.timeout)
             }
@@ -289,7 +267,7 @@ impl Producers {
         cx: &mut Context,
         request: &Produce,
         place: usize,
-        (batch, writer): (Submitted, Option<Box<Writer>>),
+        batch: Submitted,
         serial: Option<TransactionSerial>,
     ) -> Result<Stage, ErrorCode> {
         let origin = &request.batches[place].0;
@@ -303,12 +281,8 @@ impl Producers {
                 cx.out().push(Effect::Close(origin.connection));
                 return Err(ErrorCode::NotEnoughReplicas);
             }
-            Err(MAY_BE_LATE)
-                if let Some(writer) = writer
-                    && awaited_in(cx, arrival, origin, &writer).is_some() =>
-            {
-                cx.probe(place, Proof::Latest);
-                return Ok(Stage::Probing(batch, (*writer, cx.view.now()).into()));
+            Err(MAY_BE_LATE) if request.profile.fails_doubtful_writes => {
+                return Err(ErrorCode::InvalidTxnState);
             }
             admission => admission?,
         }
@@ -420,17 +394,6 @@ impl Producers {
     }
 }
 
-/// The write's partition, if a probe could settle that the write is not late.
-fn awaited_in(
-    cx: &mut Context,
-    arrival: &Arrival,
-    origin: &Origin,
-    writer: &Writer,
-) -> Option<PartitionId> {
-    let named = cx.view.find(&origin.topic, origin.index).ok()?;
-    cx.may_be_awaited(named.id, arrival, writer).then_some(named.id)
-}
-
 /// Holds back a refusal during a hand-over, until it can name a new leader that will take the batch.
 fn await_successor(cx: &mut Context, place: usize, origin: &Origin, stage: &mut Stage) {
     if let Stage::Done(Err(refusal)) = stage
@@ -465,7 +428,7 @@ fn join_transaction(
     origin: &Origin,
     batch: Submitted,
     transactional_id: Option<&StrBytes>,
-    (rights, profile): (&Rights, Profile),
+    rights: &Rights,
 ) -> Result<Stage, ErrorCode> {
     let (transactional_id, Stamp { id, epoch, .. }) =
         transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
@@ -477,9 +440,8 @@ fn join_transaction(
         protocol: Protocol::at(origin.version, TRANSACTIONS_V2_VERSION),
         is_trusted: rights.are_unlimited(),
     };
-    let kept = profile.is_probed_in_transactions.then(|| writer.clone().into());
     cx.add_to_transaction(place, writer, named.id);
-    Ok(Stage::Joining(batch, kept))
+    Ok(Stage::Joining(batch))
 }
 
 /// Turns a transaction coordinator's error into one that a producer expects from Produce.

@@ -2,10 +2,10 @@
 //!
 //! # Invariant
 //!
-//! A profile follows from the greeting and the request's version, never from the client id. A client
-//! that gives no name is only guessed at, so it gets nothing but what any client must expect: a
-//! later answer, a retriable error, a closed connection, or its records from the leader. Only
-//! [`Profile::counts_offset_commits`] trusts it.
+//! A profile follows from the greeting and the request's version, never from the client id. It
+//! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
+//! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
+//! records from the leader. Only [`Profile::counts_offset_commits`] trusts it.
 
 use hawser_protocol::kafka::messages::ApiKey;
 
@@ -27,7 +27,6 @@ enum Library {
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
     KafkaPython3,
-    Sarama,
     Other,
 }
 
@@ -60,12 +59,9 @@ pub struct Profile {
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
     /// that one has died.
     pub ignores_rack: bool,
-    /// KafkaJS's write or call that may be late is taken if a probe shows that its client still
-    /// waits. Other clients prove that by sending it again on a new connection.
-    pub is_probed_in_transactions: bool,
-    /// Likewise a change of a group's offsets. sarama, and the admin clients of librdkafka and
-    /// kafka-python, do not repeat one.
-    pub is_probed_for_offsets: bool,
+    /// A transaction's write that may be late gets a final error, and its connection is closed only at
+    /// the abort. KafkaJS would meet a closure with a retry in which it spreads its records anew.
+    pub fails_doubtful_writes: bool,
 }
 
 impl Software {
@@ -75,7 +71,6 @@ impl Software {
             "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
-            "sarama" => Library::Sarama,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
             _ => Library::OldLibrdkafka,
@@ -91,7 +86,7 @@ impl Software {
                     closes_at_abort: is_like_kafkajs,
                     waits_for_archive: is_like_kafkajs,
                     ignores_rack: is_like_kafkajs,
-                    is_probed_in_transactions: is_like_kafkajs,
+                    fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
                     ..none
                 }
@@ -103,16 +98,10 @@ impl Software {
                 lists_departed_brokers: true,
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
-                is_probed_for_offsets: true,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
                 ..none
             },
-            Library::KafkaPython3 => Profile {
-                makes_transaction_errors_fatal: true,
-                is_probed_for_offsets: true,
-                ..none
-            },
-            Library::Sarama => Profile { is_probed_for_offsets: true, ..none },
+            Library::KafkaPython3 => Profile { makes_transaction_errors_fatal: true, ..none },
             Library::Other => none,
         }
     }

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Probing, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, NEEDS_PROBE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -25,7 +25,6 @@ use super::profile::Profile;
 use super::wire::code_of;
 use super::wire::user_of;
 use crate::coordinators::coordinating_partition;
-use crate::event::Proof;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -42,7 +41,7 @@ pub struct Transaction {
     source: Source,
     version: i16,
     asked: Asked,
-    /// The user, the transactional id and the call, if a probe may settle that it is not late.
+    /// The user, the transactional id and the call, until it has been probed.
     again: Option<(Option<Name>, Name, Call)>,
 }
 
@@ -171,8 +170,7 @@ pub fn end(
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
     if is_v1_abort {
-        let now = cx.view.now();
-        cx.late_writes().note_abort(source, now);
+        cx.late_writes().note_abort(source);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction { source, version, asked: Asked::End { renews }, again: None }.call(
@@ -195,10 +193,8 @@ impl Transaction {
         id: &str,
         call: Result<Call, ErrorCode>,
     ) -> Progress<Self> {
-        if matches!(call, Ok(Call::Add { .. })) {
+        if let (Ok(call), false) = (&call, self.source.is_probed) {
             cx.late_writes().watch(self.source);
-        }
-        if let (Ok(call), Probing::Possible) = (&call, self.source.probing) {
             self.again = Some((user.clone(), id.into(), call.clone()));
         }
         match call.map(|call| cx.call_transactions(user, id, self.source, call)) {
@@ -209,22 +205,28 @@ impl Transaction {
 
     pub fn resume(mut self, cx: &mut Context, outcome: Outcome) -> Progress<Self> {
         if let Outcome::Probed(waits) = outcome {
+            self.source.is_probed = true;
             let Some((user, id, call)) = self.again.take().filter(|_| waits) else {
                 return self.answer(Err(MAY_BE_LATE));
             };
-            self.source.probing =
-                Probing::Passed { last: cx.late_writes().last_transaction(self.source) };
             return self.call(cx, user, &id, Ok(call));
         }
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
             let granted = outcome.granted();
-            if granted == Err(MAY_BE_LATE) && self.again.is_some() {
-                let is_end = matches!(self.asked, Asked::End { .. });
-                cx.probe(0, if is_end { Proof::Latest } else { Proof::Acknowledged });
+            if granted == Err(NEEDS_PROBE) {
+                // Every client repeats this request, which is the better proof.
+                if matches!(self.asked, Asked::Init)
+                    && !cx.late_writes().is_repeated_start(self.source)
+                {
+                    return self.answer(Err(ErrorCode::ConcurrentTransactions));
+                }
+                cx.probe(0);
                 return Progress::Wait(self);
             }
+            // A probe is not enough to vouch for the writes behind a request.
             if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =
                 (granted, &self.asked)
+                && !self.source.is_probed
             {
                 cx.late_writes().note_transaction(self.source, granted);
             }
@@ -239,7 +241,8 @@ impl Transaction {
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
-        if result == Err(MAY_BE_LATE) {
+        // A probe has begun the answer, and KafkaJS crashes on one that breaks off.
+        if result == Err(MAY_BE_LATE) && !self.source.is_probed {
             return respond(Response::HangUp);
         }
         let fenced_version =
@@ -248,6 +251,7 @@ impl Transaction {
             ErrorCode::ProducerFenced if self.version < fenced_version => {
                 ErrorCode::InvalidProducerEpoch
             }
+            MAY_BE_LATE => ErrorCode::CoordinatorLoadInProgress,
             code => code,
         });
         let code = code_of(&result);

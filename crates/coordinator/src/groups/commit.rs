@@ -59,11 +59,12 @@ impl Groups {
 
     /// Some applications commit every offset that they have ever read. What has been handed over, and is
     /// committed at least as far, needs no writing, and must not get the member's own offsets refused.
+    /// But a transaction must be refused, or its results would be committed beside the next owner's.
     fn drop_overtaken(&self, commit: &mut Commit, cluster: &Cluster) {
         let Some(group) = self.groups.get(commit.group) else { return };
         let Some(holds) = group.held_while_revoking(commit.member) else { return };
         let stored = |id| Some(self.position(commit.group, id, cluster).committed?.offset);
-        if commit.offsets.iter().any(|(id, _)| holds(*id)) {
+        if !commit.is_transactional() && commit.offsets.iter().any(|(id, _)| holds(*id)) {
             commit.offsets.retain(|(id, it)| holds(*id) || stored(*id) < Some(it.offset));
         }
     }

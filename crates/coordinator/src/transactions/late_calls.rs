@@ -10,19 +10,23 @@
 //! opened later. So it was sent after that EndTxn. Any other connection is closed: a producer that
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
-//! Nothing here is written to the log. A new coordinator trusts only the connections that are opened
-//! after it has loaded, since its predecessors' last EndTxn came before that. A client that a
-//! closure would harm is trusted on an older one, if a probe has shown that it still waits.
+//! A new coordinator does not know which connection that was. On one that is older than its load, it
+//! takes an EndTxn only if that connection has opened the transaction, or if the producer is
+//! [known to have repeated none](State::has_repeated_no_end). Other calls can commit nothing, so a
+//! probe is enough for them.
 
-use hawser_model::{Instant, ProducerIdentity, TransactionSerial};
+use hawser_model::{Instant, ProducerIdentity};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Protocol;
 
-use super::state::{Call, State};
+use super::state::{Call, Phase, State};
 
 /// The refusal of a request that may be late. It is never sent: the broker closes the connection.
 pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
+
+/// The call is taken if a probe shows that its client still waits. This is never sent either.
+pub const NEEDS_PROBE: ErrorCode = ErrorCode::StaleControllerEpoch;
 
 /// The client's connection on which a request has come.
 #[derive(Clone, Copy, Debug)]
@@ -31,20 +35,8 @@ pub struct Source {
     pub opened_at: Instant,
     /// Whether its client aborts without waiting for the answer to its AddPartitionsToTxn.
     pub abort_awaits_add: bool,
-    pub probing: Probing,
-}
-
-/// Whether a request that may be late can be vouched for by a probe of its connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Probing {
-    /// Its client can repeat it on a new connection, which is the better proof.
-    #[default]
-    Needless,
-    Possible,
-    /// Its client still waits. The connection has last carried a request of this transaction.
-    Passed {
-        last: Option<TransactionSerial>,
-    },
+    /// Whether a probe has just shown that its client still waits.
+    pub is_probed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +44,8 @@ pub struct LateCalls {
     /// `None` if the transactional id has had no other coordinator.
     loaded_at: Option<Instant>,
     last_end: Option<End>,
+    /// The connection that has opened the latest transaction, and has brought all its calls since.
+    opener: Option<u64>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
@@ -86,7 +80,7 @@ impl LateCalls {
     /// Calls of any producer but the current one pass, to be refused by their epoch.
     pub fn admit(
         &mut self,
-        state: &State,
+        state: &mut State,
         call: &Call,
         source: Source,
         now: Instant,
@@ -95,26 +89,39 @@ impl LateCalls {
         let follows_load = Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
-        // A client may keep its connection after a request has timed out. An EndTxn of an earlier
-        // transaction would then follow that one's requests.
-        let is_vouched_for = matches!(source.probing, Probing::Passed { last }
-            if !matches!(call, Call::End { .. }) || last.is_none_or(|it| it == state.serial));
-        let is_timely = last_end.map_or(follows_load || is_vouched_for, follows);
+        let own = Some(source.connection);
+        let is_unknown = last_end.is_none() && !follows_load;
         match *call {
-            Call::Init { former: None, .. } if is_vouched_for => self.newest_start = now,
+            Call::Init { former: None, .. } if source.is_probed => self.newest_start = now,
             Call::Init { former: None, .. } => {
                 if !follows_load || source.opened_at < self.newest_start {
-                    return Err(MAY_BE_LATE);
+                    return Err(NEEDS_PROBE);
                 }
                 self.newest_start = source.opened_at;
             }
-            Call::Add { producer, .. } | Call::End { producer, protocol: Protocol::V1, .. }
-                if producer == current && !is_timely =>
+            Call::Add { producer, .. } | Call::End { producer, .. } if producer != current => {}
+            Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
+                if last_end.is_some_and(|end| !follows(end)) =>
             {
                 return Err(MAY_BE_LATE);
             }
-            Call::Add { producer, .. } if producer == current => self.has_begun = true,
-            Call::End { producer, outcome, protocol } if producer == current => {
+            Call::End { protocol: Protocol::V1, .. }
+                if is_unknown && self.opener != own && !state.has_repeated_no_end =>
+            {
+                return Err(MAY_BE_LATE);
+            }
+            Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
+                if is_unknown && !source.is_probed =>
+            {
+                return Err(NEEDS_PROBE);
+            }
+            Call::Add { .. } => {
+                let opens = matches!(state.phase, Phase::Idle { .. });
+                (self.has_begun, self.opener) = (true, own.filter(|_| opens || self.opener == own));
+            }
+            Call::End { producer, outcome, protocol } => {
+                self.opener = own.filter(|_| self.opener == own);
+                state.has_repeated_no_end &= self.opener.is_some();
                 self.has_begun &= outcome == Outcome::Abort;
                 if protocol == Protocol::V1 {
                     if outcome == Outcome::Abort && self.awaits_add(state, source, now) {

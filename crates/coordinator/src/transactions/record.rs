@@ -35,6 +35,7 @@ struct TransactionExtras {
     since: Option<Timestamp>,
     /// `None` below feature level 5.
     outcomes: Option<Outcomes>,
+    has_repeated_no_end: bool,
 }
 
 hawser_format::schema! {
@@ -51,6 +52,7 @@ hawser_format::schema! {
         9 retired: Vec<Retired> [optional],
         10 since: Option<Timestamp> [optional],
         15 outcomes: Option<Outcomes> [since 5, ignorable],
+        20 has_repeated_no_end: bool [since 5, ignorable],
     }
 }
 
@@ -72,6 +74,7 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         retired: state.retired.clone(),
         since: state.unfinished().map(|(since, _)| since),
         outcomes: Some(state.outcomes.clone()),
+        has_repeated_no_end: state.has_repeated_no_end,
     };
     let key = tombstone(id).written_at(now);
     let extras = Some(hawser_format::encode(&extras, cluster.feature_level()));
@@ -121,6 +124,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         retired,
         since,
         outcomes,
+        has_repeated_no_end,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
@@ -147,6 +151,7 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
     });
     Some(State {
         outcomes,
+        has_repeated_no_end,
         producer,
         former,
         timeout,

@@ -80,6 +80,9 @@ pub struct State {
     /// The producer ids that losses have taken out of use, and the last whose epochs ran out. Oldest first.
     pub retired: Vec<Retired>,
     pub phase: Phase,
+    /// Whether each EndTxn of this epoch is known to have come on the connection that brought all of its
+    /// transaction's calls. Then no first try of one can be left on another.
+    pub has_repeated_no_end: bool,
     /// The date on which the unfinished transaction began, as clients are told it.
     pub start_date: Timestamp,
     pub updated_at: Timestamp,
@@ -135,6 +138,7 @@ impl State {
             retired: Vec::new(),
             start_date: Timestamp::default(),
             phase: Phase::Idle { last: None },
+            has_repeated_no_end: true,
             updated_at: context.now.latest,
             owner: context.user.clone(),
         }
@@ -228,6 +232,7 @@ impl State {
             Phase::Idle { .. } => {
                 if !already_bumped {
                     self.bump_epoch(context, former);
+                    self.has_repeated_no_end = true;
                 }
                 self.timeout = timeout;
                 self.phase = Phase::Idle { last: None };

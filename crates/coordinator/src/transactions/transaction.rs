@@ -152,7 +152,7 @@ impl Transaction {
         call: &Call,
     ) -> Result<Verdict, ErrorCode> {
         if let Some(source) = source {
-            self.late_calls.admit(&self.state, call, source, context.now.instant)?;
+            self.late_calls.admit(&mut self.state, call, source, context.now.instant)?;
         }
         // The call that would have opened the aborted transaction has come, and was refused.
         if let Call::End { producer, outcome: Outcome::Abort, protocol: Protocol::V1 } = *call

@@ -70,10 +70,7 @@ impl Outbox {
         tokio::spawn(async move {
             report(
                 matches!(timeout(WRITE_AHEAD_TIMEOUT, written).await, Ok(Ok(())))
-                    && pipeline.presence.acknowledges().await
-                    && (proof != Proof::Latest
-                        || pipeline.presence.falls_silent().await
-                            && pipeline.is_latest(request.serial)),
+                    && pipeline.presence.acknowledges().await,
             )
         });
     }

@@ -40,9 +40,8 @@ const USUAL_ANSWER_BYTES: usize = 256;
 const IDLE_CHECKS: u32 = 4;
 /// Any response of under 16 MiB begins with this, so it can be sent before the response is known.
 const FIRST_BYTE: u8 = 0;
-/// Completes that byte to a frame which answers no request. KafkaJS would otherwise take the byte for the
-/// start of its next connection's first response, and crash.
-const REST_OF_NOTHING: &[u8] = &[0, 0, 4, 0xff, 0xff, 0xff, 0xff];
+/// With more connections than this, those of plain producers are not watched for silence.
+const MANY_CONNECTIONS: usize = 1000;
 
 /// What has been read of an HTTP request, if that is why no more of Kafka's are read.
 type HttpStart = Option<Bytes>;
@@ -177,6 +176,7 @@ impl Connection<'_> {
             _ = self.write(output, &meter, &tab) => None,
             http = self.read_to_end(frames, (screen, session), &meter, &tab) => http,
             () = self.idle() => None,
+            never = self.watch_for_silence() => match never {},
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
                 None
@@ -326,15 +326,6 @@ impl Connection<'_> {
                     continue;
                 }
             };
-            let is_write =
-                matches!(first.0.key, ApiKey::Produce | ApiKey::TxnOffsetCommit | ApiKey::EndTxn);
-            if is_ahead
-                && is_write
-                && matches!(first.1, Response::HangUp)
-                && self.pipeline.has_more()
-            {
-                output.write_all(REST_OF_NOTHING).await?;
-            }
             let is_large_listing = is_listing(first.0.key)
                 && matches!(&first.1, Response::Encoded(body) if body.len() > WRITE_BYTES);
             let (mut bytes, hangs_up) = self.gather(first, meter, tab);
@@ -421,6 +412,22 @@ impl Connection<'_> {
     pub fn complain(&self, reason: impl Display) {
         if self.clients.complaints.allows(self.client, reason.to_string()) {
             tracing::info!(client = %self.client, "closing a connection: {reason}");
+        }
+    }
+
+    /// Tells the broker whenever the client's machine is found silent. A request that a cut has held up
+    /// would otherwise look like one that is sent now.
+    async fn watch_for_silence(&self) -> Infallible {
+        let is_wanted = || {
+            self.pipeline.does_more_than_produce()
+                || self.clients.pipelines.read().len() <= MANY_CONNECTIONS
+        };
+        loop {
+            if !is_wanted() {
+                self.pipeline.until_it_does_more_than_produce().await;
+            }
+            let report = || self.clients.events.send(Event::Silent(self.id));
+            Box::pin(self.pipeline.presence.watch(is_wanted, report)).await;
         }
     }
 

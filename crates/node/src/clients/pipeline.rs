@@ -46,6 +46,7 @@ struct State {
     wants_room: bool,
     /// Whether a request has begun to arrive, and has no slot yet.
     is_reading: bool,
+    does_more_than_produce: bool,
     is_abandoned: bool,
     hangs_up_when_empty: bool,
     /// Who waits for the first byte of which response to be written ahead of the rest.
@@ -87,10 +88,13 @@ impl Pipeline {
         receiver
     }
 
-    /// Whether no request has begun to arrive behind this one.
-    pub fn is_latest(&self, serial: u64) -> bool {
-        let state = self.state.lock();
-        !state.is_reading && state.first + state.slots.len() as u64 == serial + 1
+    /// Whether it has carried any request that a plain producer does not send.
+    pub fn does_more_than_produce(&self) -> bool {
+        self.state.lock().does_more_than_produce
+    }
+
+    pub async fn until_it_does_more_than_produce(&self) {
+        self.when(|state| state.does_more_than_produce.then_some(())).await;
     }
 
     /// Says whose connection this is, before its first request.
@@ -126,9 +130,15 @@ impl Pipeline {
 
     /// Records a request that is being sent to the broker, and returns its serial number.
     pub fn ask(&self, header: &Header, pass: Option<Pass>) -> u64 {
+        use ApiKey::{ApiVersions, InitProducerId, Metadata, Produce};
         let header = Header { client_id: None, ..*header };
         let mut state = self.state.lock();
         state.is_reading = false;
+        if !matches!(header.key, Produce | Metadata | ApiVersions | InitProducerId)
+            && !std::mem::replace(&mut state.does_more_than_produce, true)
+        {
+            state.wake();
+        }
         state.slots.push_back(Slot {
             header,
             asked_at: Instant::now(),
@@ -238,12 +248,6 @@ impl Pipeline {
 
     pub fn is_empty(&self) -> bool {
         self.state.lock().slots.is_empty()
-    }
-
-    /// Whether any request is in flight, or has begun to arrive.
-    pub fn has_more(&self) -> bool {
-        let state = self.state.lock();
-        state.is_reading || !state.slots.is_empty()
     }
 
     pub fn awaits_broker(&self) -> bool {

@@ -146,27 +146,6 @@ async fn a_probe_tells_whether_the_client_waits_and_leaves_its_answer_whole() {
     assert!(!waits(&mut rig, second).await);
 }
 
-#[tokio::test]
-async fn a_request_is_not_the_latest_if_another_comes_with_the_acknowledgement() {
-    for more in [0, 1] {
-        let mut rig = Rig::new(|_| {}).await;
-        let mut client = rig.client_sending(&produce(Compression::None, &[1])).await;
-        let (request, _) = rig.request().await;
-
-        client.try_write(&pings(more)).unwrap();
-        Outbox::new(Arc::clone(&rig.clients)).probe(7, request, Proof::Latest);
-
-        let at =
-            rig.next(|it| if let Event::Probed { at, .. } = it { Some(at) } else { None }).await;
-        assert_eq!(at.is_some(), more == 0);
-
-        if at.is_none() {
-            rig.respond(request, Response::HangUp);
-            assert_eq!(client.read_u64().await.unwrap(), 0x4_ffff_ffff, "the frame is whole");
-        }
-    }
-}
-
 fn pings(count: i32) -> Vec<u8> {
     (0..count).flat_map(|id| frame(&ApiVersionsRequest::default(), 0, id)).collect()
 }

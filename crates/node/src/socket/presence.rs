@@ -6,26 +6,36 @@
 //! them. So a client whose machine has acknowledged a byte had not closed the connection when that
 //! byte was sent.
 
-use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::sys::socket::{MsgFlags, getsockopt, recv};
+use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::time::{Instant, sleep};
 
+use super::KEEPALIVE;
 use super::movable::{Socket, Watched};
 
 /// The start of Linux's `struct tcp_info`, and where it has its fields.
 type Info = [u8; 148];
 const STATE_AT: usize = 0;
 const UNACKNOWLEDGED_SEGMENTS_AT: usize = 24;
+const MS_SINCE_DATA_AT: usize = 52;
+const MS_SINCE_ACKNOWLEDGEMENT_AT: usize = 56;
 const UNSENT_BYTES_AT: usize = 144;
 const ESTABLISHED: u8 = 1;
 
-const SILENCE: Duration = Duration::from_millis(20);
+/// How often a watched connection's other end is asked for a sign of life, and how often we look.
+const WATCH_INTERVAL: Duration = Duration::from_secs(4);
+/// Gives the connection up no sooner than [`KEEPALIVE`] does.
+const WATCHING: TcpKeepalive = TcpKeepalive::new()
+    .with_time(WATCH_INTERVAL)
+    .with_interval(Duration::from_secs(2))
+    .with_retries(75);
+/// One lost packet makes no silence this long.
+const SILENCE: Duration = Duration::from_secs(7);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -58,16 +68,32 @@ impl Presence {
         false
     }
 
-    /// Whether the socket has no unread byte a moment from now. After a cut, what TCP has held back comes
-    /// only together with the acknowledgement.
-    pub async fn falls_silent(&self) -> bool {
-        sleep(SILENCE).await;
-        let peek = || {
-            let socket = self.0.upgrade()?;
-            let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
-            socket.lock().stream.as_ref().map(|it| recv(it.as_raw_fd(), &mut [0], flags))
-        };
-        peek() == Some(Err(Errno::EAGAIN))
+    /// Calls `report` during any cut that lasts for [`SILENCE`] and [`WATCH_INTERVAL`] together.
+    pub async fn watch(&self, is_wanted: impl Fn() -> bool, report: impl Fn()) {
+        self.keep_alive(&WATCHING);
+        while is_wanted() {
+            sleep(WATCH_INTERVAL).await;
+            if self.time_since_heard() >= Some(SILENCE) {
+                report();
+            }
+        }
+        self.keep_alive(&KEEPALIVE);
+    }
+
+    fn keep_alive(&self, settings: &TcpKeepalive) {
+        if let Some(socket) = self.0.upgrade()
+            && let Some(stream) = &socket.lock().stream
+        {
+            // It fails only on a connection that has ended.
+            _ = SockRef::from(stream).set_tcp_keepalive(settings);
+        }
+    }
+
+    fn time_since_heard(&self) -> Option<Duration> {
+        let info = self.info()?;
+        let ms = |at: usize| info[at..].first_chunk().copied().map(u32::from_ne_bytes);
+        let least = ms(MS_SINCE_DATA_AT).min(ms(MS_SINCE_ACKNOWLEDGEMENT_AT))?;
+        Some(Duration::from_millis(least.into()))
     }
 
     fn info(&self) -> Option<Info> {

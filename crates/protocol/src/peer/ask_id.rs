@@ -9,6 +9,16 @@ pub struct AskId {
     pub serial: u64,
 }
 
+/// What is known of when a client sent a change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AsOf {
+    /// The client had yet to give the change up when the metadata log had this index.
+    pub index: u64,
+    /// The broker's number for the client's connection, unless that is one of HTTP.
+    pub connection: Option<u64>,
+}
+
 hawser_format::schema! {
+    struct AsOf { 0 index: u64, 1 connection: Option<u64> }
     fixed AskId { boot: Nonce, serial: u64 }
 }

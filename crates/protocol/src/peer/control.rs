@@ -18,7 +18,7 @@ use hawser_model::{
 
 use super::admin::DoubtReport;
 use super::admin::UploadLag;
-pub use super::ask_id::AskId;
+pub use super::ask_id::{AsOf, AskId};
 pub use super::time::{ClockReading, TimeReply, Uptime};
 use super::{admin, transaction};
 
@@ -34,8 +34,8 @@ pub enum FromBroker {
         request: admin::Request,
         /// The broker's metadata. A controller of another cluster or branch ignores the request.
         witness: Option<Box<Witness>>,
-        /// For a client's change: the client still waited for it when the metadata log had this index.
-        as_of: Option<u64>,
+        /// For a client's change.
+        as_of: Option<AsOf>,
     },
     /// The latest metadata in the broker's memory or on its disks, in answer to [`FromController::RequestMetadata`].
     /// A controller passes it on to the one that is to recover.
@@ -441,7 +441,7 @@ hawser_format::schema! {
         2 Ask {
             0 id: AskId, 1 request: admin::Request,
             5 witness: Option<Box<Witness>> [optional],
-            70 as_of: Option<u64> [since 5, ignorable],
+            71 as_of: Option<AsOf> [since 5, ignorable],
         },
         3 Metadata(cluster: Arc<Cluster>),
         4 Recover(consent: Box<admin::Recovery>),

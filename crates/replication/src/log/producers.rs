@@ -140,7 +140,8 @@ impl Log {
     }
 
     /// Whether the log shows that these records were not sent in a transaction that has ended. All of
-    /// a committed transaction is in the log, so its sequences are used up.
+    /// a committed transaction is in the log, so its sequences are used up. Offsets have none, so their
+    /// producer epoch must be new here.
     pub fn rules_out_earlier_transaction(&self, stamp: Stamp) -> bool {
         let expired = &self.producer_state.expired;
         let mut states =
@@ -148,7 +149,7 @@ impl Log {
                 .take_while(|it| !matches!(it, Archived::State(it) if it.epoch < stamp.epoch));
         let is_retry = self.in_transaction(stamp.id)
             && self.producer(stamp.id).is_some_and(|it| it.judge(stamp) == Verdict::SequenceUsed);
-        stamp.sequence.is_some()
+        (stamp.sequence.is_some() || states.next().is_none())
             && (is_retry || !self.has_passed(stamp))
             && expired.judge_unknown(stamp.id) == Verdict::OutOfOrder
             && states.all(|it| matches!(it, Archived::State(it) if !it.may_have_aborted()))

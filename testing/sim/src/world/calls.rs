@@ -179,6 +179,12 @@ impl Sim {
         connection
     }
 
+    /// Returns once the broker has heard of it.
+    pub fn close(&mut self, connection: &Connection) {
+        self.call(connection.ends, &ApiVersionsRequest::default(), 2, Duration::ZERO);
+        self.run_for(millis(10));
+    }
+
     pub fn is_open(&self, connection: &Connection) -> bool {
         self.is_connected(connection.ends)
     }
@@ -188,6 +194,18 @@ impl Sim {
         on.pending.0.take();
         self.call(on.ends, request, version, WRITE_TIMEOUT * 3);
         on.pending.clone()
+    }
+
+    /// Sends a request that the network holds up, and keeps the connection.
+    pub fn hold_up<R: Call>(
+        &mut self,
+        on: &Connection,
+        request: &R,
+        version: i16,
+        delay: Duration,
+    ) {
+        self.stall_connection(on.ends, delay);
+        self.call(on.ends, request, version, delay + WRITE_TIMEOUT * 3);
     }
 
     /// Sends a request that the network holds up, and closes the connection, of which the broker hears

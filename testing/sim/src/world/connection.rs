@@ -28,6 +28,9 @@ use crate::checks::Question;
 /// How long the admission queue is told that each step took.
 const STEP_TIME: Duration = Duration::from_micros(100);
 
+/// The I/O layer notices a cut of this length.
+const NOTICED_SILENCE: Duration = Duration::from_secs(11);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(i32);
 
@@ -159,6 +162,11 @@ impl Sim {
         let until = self.now() + time;
         let socket = self.connections.sockets.get_mut(&ends).expect("an open socket");
         socket.last_arrival = socket.last_arrival.max(until);
+        let (id, life) = (socket.id, socket.life);
+        if time >= NOTICED_SILENCE {
+            let tell = move |sim: &mut Self| sim.tell_broker(ends.1, Event::Silent(id));
+            self.after(NOTICED_SILENCE, move |sim| sim.run_in_process(ends.1, life, tell));
+        }
         self.coverage().count("client: gave up a connection with a request on its way");
     }
 
@@ -344,18 +352,14 @@ impl Sim {
         let client = session.map(|it| it.client);
         let delay = match proof {
             Proof::NotClosed => Duration::ZERO,
-            Proof::Acknowledged | Proof::Latest => self.arrival_time() - self.now(),
+            Proof::Acknowledged => self.arrival_time() - self.now(),
         };
         self.in_process(node, delay, move |sim| {
             let socket = client.map(|client| sim.connections.sockets.get(&(client, node)));
             let waits = socket.is_some_and(|it| {
                 proof == Proof::NotClosed || it.is_some_and(|it| it.id == connection)
             });
-            let session = sim.connections.sessions.get(&connection);
-            let is_latest = session.is_some_and(|it| {
-                it.unread.requests.is_empty() && it.admitted == request.serial + 1
-            });
-            let at = (waits && (proof != Proof::Latest || is_latest)).then(|| sim.clocks(node));
+            let at = waits.then(|| sim.clocks(node));
             sim.tell_broker(node, Event::Probed { id, at });
         });
     }

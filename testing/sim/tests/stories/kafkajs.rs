@@ -54,6 +54,16 @@ fn send(sim: &mut Sim, on: &Connection, truck: &mut Truck, value: &str) -> Resul
     sim.receipt(&pending)
 }
 
+/// The send fails for good, with no closure that would make KafkaJS retry it. It is taken once the
+/// application has aborted and begun anew.
+fn send_in_second_transaction(sim: &mut Sim, on: &Connection, truck: &mut Truck) -> u64 {
+    assert_eq!(send(sim, on, &mut Truck { ..*truck }, "doubted"), Err(ErrorCode::InvalidTxnState));
+    assert!(sim.is_open(on), "another send may cross the closure");
+    truck.end(sim, Abort).unwrap();
+    truck.begin(sim);
+    send(sim, on, truck, "again").unwrap()
+}
+
 #[test]
 fn the_connection_that_brought_its_abort_stays_open() {
     let (mut sim, mut truck, coordinator) = truck_of_one_broker();
@@ -71,7 +81,7 @@ fn the_connection_that_brought_its_abort_stays_open() {
 }
 
 #[test]
-fn the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has_moved() {
+fn the_connection_that_brought_its_abort_forces_no_retry_after_the_coordinator_has_moved() {
     let (mut sim, mut truck, coordinator) = truck_of_one_broker();
     let kept = sim.open(coordinator);
     sim.request_on(&kept, &truck.add_request(&sim), 1).unwrap();
@@ -79,7 +89,7 @@ fn the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has
     lead_at(&mut sim, truck.log, if coordinator == A { B } else { A });
     truck.begin(&mut sim);
 
-    assert_eq!(send(&mut sim, &kept, &mut truck, "second"), Ok(1));
+    assert_eq!(send_in_second_transaction(&mut sim, &kept, &mut truck), 2);
 }
 
 #[test]
@@ -98,7 +108,7 @@ fn a_write_that_came_ahead_of_the_next_transactions_first_request_is_not_part_of
 }
 
 #[test]
-fn a_new_leader_takes_its_first_write_but_no_late_one() {
+fn a_new_leader_forces_no_retry_and_takes_no_late_write() {
     for first in [Commit, Abort] {
         let (mut sim, mut truck) = truck(Protocol::V1);
         let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
@@ -115,8 +125,10 @@ fn a_new_leader_takes_its_first_write_but_no_late_one() {
             let late = Truck { ..truck }.write_request(&sim, "aborted");
             sim.abandon(&abandoned, &late, PRODUCE_VERSION, millis(10));
             sim.run_for(seconds(1));
+            assert_eq!(send_in_second_transaction(&mut sim, &kept, &mut truck), 5);
+        } else {
+            assert_eq!(send(&mut sim, &kept, &mut truck, "third"), Ok(4));
         }
-        assert_eq!(send(&mut sim, &kept, &mut truck, "third"), Ok(4));
     }
 }
 
@@ -131,9 +143,22 @@ fn after_an_empty_abort() -> (Sim, Truck, Connection) {
 }
 
 #[test]
-fn its_first_write_after_an_abort_that_wrote_nothing_is_taken() {
+fn its_first_write_after_an_abort_that_wrote_nothing_is_not_made_to_retry() {
     let (mut sim, mut truck, kept) = after_an_empty_abort();
-    assert_eq!(send(&mut sim, &kept, &mut truck, "first"), Ok(1));
+    assert_eq!(send_in_second_transaction(&mut sim, &kept, &mut truck), 2);
+}
+
+#[test]
+fn a_leader_that_has_returned_takes_its_write_if_it_has_been_idle() {
+    let (mut sim, mut truck, _) = after_an_empty_abort();
+    let kept = sim.open(sim.leader(truck.scans).unwrap());
+    send(&mut sim, &kept, &mut truck, "first").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(100));
+    crate::late_requests::lead_elsewhere(&mut sim, truck.scans, |_| {});
+
+    truck.begin(&mut sim);
+    assert_eq!(send(&mut sim, &kept, &mut truck, "second"), Ok(3));
 }
 
 #[test]
@@ -161,8 +186,9 @@ fn a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers
 
     sim.abandon(&abandoned, &init, 1, millis(10));
     sim.run_for(seconds(1));
-    let granted = sim.request_on(&standby, &init, 1).unwrap();
+    let [refused, granted] = [(); 2].map(|()| sim.request_on(&standby, &init, 1).unwrap());
 
+    assert_eq!(refused.error_code, ErrorCode::ConcurrentTransactions.code(), "it retries this one");
     assert_eq!(granted.producer_epoch, running.identity.epoch.to_wire() + 1);
 }
 
@@ -211,9 +237,7 @@ fn a_batch_that_is_pipelined_behind_that_one_does_not_wait_with_it() {
     assert!(codes.map(|it| it.error_code).eq([0, ErrorCode::NotLeaderOrFollower.code()]));
 }
 
-// A known bug: journal/bugs/proxy-answers-the-probe.md
 #[test]
-#[should_panic = "the aborted write is in a later transaction"]
 fn a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure() {
     let (mut sim, mut truck) = truck(Protocol::V1);
     let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
@@ -231,14 +255,13 @@ fn a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure() {
     assert_eq!(late.ok(), None, "the aborted write is in a later transaction");
 }
 
-// A known bug: journal/bugs/concurrent-sends-of-kafkajs-fail-the-probe.md
 #[test]
-#[should_panic = "a timely send must be retried"]
-fn its_first_write_after_an_abort_is_taken_although_another_send_is_behind_it() {
+fn its_first_write_after_an_abort_is_not_made_to_retry_although_another_send_is_behind_it() {
     let (mut sim, mut truck, kept) = after_an_empty_abort();
     let pending = sim.begin_on(&kept, &truck.write_request(&sim, "first"), PRODUCE_VERSION);
     // The other send begins by looking its topic up.
     sim.begin_on(&kept, &MetadataRequest::default(), 6);
 
-    assert_eq!(sim.receipt(&pending), Ok(1), "a timely send must be retried");
+    assert_eq!(sim.receipt(&pending), Err(ErrorCode::InvalidTxnState));
+    assert!(sim.is_open(&kept), "the other send must be retried");
 }

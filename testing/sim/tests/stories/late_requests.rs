@@ -181,7 +181,10 @@ fn a_late_first_try_to_initialise_does_not_fence_its_own_producer() {
     let second = Truck::new(&mut sim, "truck", Protocol::V1, first.scans);
 
     let late = Truck::init_request("truck");
-    assert_eq!(sim.request_on(&abandoned, &late, 5).err(), Some(NetworkException));
+    let refused = sim.request_on(&abandoned, &late, 5).unwrap();
+    assert_eq!(result(refused.error_code), Err(ErrorCode::ConcurrentTransactions));
+    sim.abandon(&abandoned, &late, 5, millis(10));
+    sim.run_for(seconds(1));
     second.begin(&mut sim);
 }
 
@@ -382,6 +385,7 @@ fn a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator
 
 #[test]
 fn a_late_end_of_an_old_version_is_kept_out_by_a_broker_that_has_since_become_the_coordinator() {
+    end_late_at_the_next_coordinator(|sim, on, end| _ = sim.request_on(on, end, KAFKAJS));
     end_late_at_the_next_coordinator(|sim, on, end| {
         sim.abandon(on, end, KAFKAJS, millis(10));
         sim.run_for(seconds(1));
@@ -527,6 +531,26 @@ fn a_client_that_never_repeats_an_end_commits_at_a_coordinator_that_has_returned
     // Like a stock client, the story opens a connection again if it has been closed meanwhile.
     let ended = sim.request_on(&kept, &truck.end_request(Commit), KAFKAJS);
     assert_eq!(ended.map(|it| it.error_code), Ok(0), "the only try to commit is refused");
+}
+
+#[test]
+fn a_client_that_has_repeated_no_end_commits_its_later_transactions_at_new_coordinators() {
+    let (mut sim, truck) = truck(Protocol::V1);
+    let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+    let [first, second] = [sim.leader(truck.log).unwrap(), heir].map(|it| sim.open(it));
+    let (add, end) = (truck.add_request(&sim), truck.end_request(Commit));
+    let begin = |sim: &mut Sim, on| _ = sim.request_on(on, &add, KAFKAJS).unwrap();
+    let commit = |sim: &mut Sim, on| {
+        assert_eq!(sim.request_on(on, &end, KAFKAJS).map(|it| it.error_code), Ok(0));
+    };
+    begin(&mut sim, &first);
+    commit(&mut sim, &first);
+    begin(&mut sim, &first);
+
+    lead_elsewhere(&mut sim, truck.log, |sim| commit(sim, &second));
+
+    begin(&mut sim, &first);
+    commit(&mut sim, &first);
 }
 
 #[test]

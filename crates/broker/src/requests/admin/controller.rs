@@ -66,15 +66,9 @@ pub struct Exchange {
     began: Option<Instant>,
     /// Whether the audit log has its changes, and so is to have their refusals.
     pub is_audited: bool,
-    as_of: u64,
 }
 
 impl Exchange {
-    /// See [`Context::change`].
-    pub fn as_of(as_of: u64) -> Self {
-        Self { as_of, ..Self::default() }
-    }
-
     pub fn has_sent_changes(&self) -> bool {
         self.routes.is_some()
     }
@@ -249,12 +243,7 @@ impl<'a, 'b> Admin<'a, 'b> {
     pub fn send(&mut self, slot: usize, request: Request, timeout_ms: i32) {
         self.author.asks(&self.view.cluster, &request);
         self.exchange.is_audited |= hawser_access::audit::is_change(&request);
-        self.cx.change(
-            Some(slot),
-            self.exchange.as_of,
-            request,
-            kafka::timeout(timeout_ms).max(MIN_TIMEOUT),
-        );
+        self.cx.change(Some(slot), request, kafka::timeout(timeout_ms).max(MIN_TIMEOUT));
     }
 }
 

@@ -155,12 +155,8 @@ mod tests {
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-            let source = Source {
-                connection: 1,
-                opened_at,
-                abort_awaits_add: false,
-                probing: Default::default(),
-            };
+            let source =
+                Source { connection: 1, opened_at, abort_awaits_add: false, is_probed: false };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
             let connection = (source, Default::default(), Default::default());

@@ -5,7 +5,8 @@ use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
 use hawser_protocol::kafka::messages::{
-    CreateTopicsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
+    ConsumerGroupHeartbeatRequest, CreateTopicsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
+    TopicName,
 };
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
@@ -66,9 +67,7 @@ fn a_paused_broker_makes_no_overtaken_change_although_its_client_has_kept_the_co
     assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
 }
 
-// A known bug: journal/bugs/timed-out-change-arrives-on-an-open-connection.md
 #[test]
-#[should_panic(expected = "the new topic is deleted")]
 fn a_deletion_that_the_network_held_up_on_an_open_connection_spares_a_new_topic() {
     let (mut sim, scans, _) = three_replicas();
     let name = sim.target(scans).topic;
@@ -83,6 +82,94 @@ fn a_deletion_that_the_network_held_up_on_an_open_connection_spares_a_new_topic(
     _ = sim.request_on(&kept, &deletion, 4);
 
     assert!(sim.cluster().topic_named(&name).is_some(), "the new topic is deleted");
+    assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
+}
+
+#[test]
+fn nothing_that_a_long_cut_has_held_up_on_an_open_connection_undoes_a_later_change() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let (target, mut truck) = (sim.target(scans), sim.sender(scans));
+    let kept = [A, sim.leader(scans).unwrap(), coordinator, coordinator].map(|it| sim.open(it));
+    let topic = DeleteTopicsRequest::default().with_topic_names(vec![target.topic.clone()]);
+    let group = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+    sim.hold_up(&kept[0], &topic, 4, seconds(15));
+    sim.hold_up(&kept[1], &requests::delete_records(&target, Offset::new(1)), 2, seconds(15));
+    sim.hold_up(&kept[2], &group, 2, seconds(15));
+    for _ in 0..2 {
+        sim.hold_up(&kept[3], &requests::offset_commit(&GROUP, &target, 20), 9, seconds(15));
+    }
+
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+    sim.write(&truck.pack("later"));
+    commit_offset(&mut sim, coordinator, scans, 50).unwrap();
+    sim.run_for(seconds(20));
+
+    assert!(sim.cluster().topic(scans.topic).is_some(), "the topic is deleted");
+    assert_eq!((sim.start_offset(scans), fetch_offset(&mut sim, coordinator, scans)), (0, Ok(50)));
+    assert_eq!(sim.request_on(&kept[2], &group, 2).unwrap().results[0].error_code, 0);
+}
+
+#[test]
+fn a_paused_broker_makes_a_change_that_only_its_own_connection_has_overtaken() {
+    let mut sim = Sim::with_brokers(4);
+    let (kept, name) = (sim.open(D), TopicName("scans".into()));
+    create_on(&mut sim, &kept, &name);
+    sim.pause(D);
+    sim.run_for(seconds(3));
+    sim.resume(D);
+    sim.run_for(seconds(1));
+
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name]);
+    assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
+}
+
+fn create_on(sim: &mut Sim, on: &Connection, name: &TopicName) {
+    let topic = CreatableTopic::default().with_name(name.clone()).with_num_partitions(1);
+    let creation =
+        CreateTopicsRequest::default().with_topics(vec![topic.with_replication_factor(3)]);
+    assert_eq!(sim.request_on(on, &creation, 5).unwrap().topics[0].error_code, 0);
+}
+
+#[test]
+fn a_late_commit_undoes_no_seek_that_went_back_only_from_that_commit() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [sought, late] = commits_of_a_member(&mut sim, coordinator, scans);
+    let abandoned = sim.open(coordinator);
+    sim.abandon(&abandoned, &late, 9, seconds(1));
+
+    sim.request(coordinator, &sought, 9).unwrap();
+    sim.run_for(seconds(2));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73));
+}
+
+#[test]
+fn a_harmless_late_commit_does_not_vouch_for_the_one_behind_it() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [back, latest] = commits_of_a_member(&mut sim, coordinator, scans);
+    let abandoned = sim.open(coordinator);
+    sim.hold_up(&abandoned, &latest, 9, seconds(1));
+    sim.abandon(&abandoned, &back, 9, seconds(1));
+
+    sim.request(coordinator, &latest, 9).unwrap();
+    sim.run_for(seconds(2));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(101));
+}
+
+#[test]
+fn a_late_commit_for_a_deleted_topic_skips_nothing_in_a_new_one_of_its_name() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let ([abandoned, admin], target) = ([coordinator; 2].map(|it| sim.open(it)), sim.target(scans));
+    sim.abandon(&abandoned, &requests::offset_commit(&GROUP, &target, 1000), 9, seconds(5));
+
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![target.topic.clone()]);
+    sim.request_on(&admin, &deletion, 4).unwrap();
+    create_on(&mut sim, &admin, &target.topic);
+    sim.run_for(seconds(6));
+
+    let new = PartitionId { topic: sim.cluster().topic_named(&target.topic).unwrap().id, ..scans };
+    assert_eq!(fetch_offset(&mut sim, coordinator, new), Ok(-1));
 }
 
 #[test]
@@ -149,12 +236,14 @@ fn two_instances_that_overlap_both_move_their_offset_forward() {
 #[test]
 fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
     let refused = Err(ErrorCode::CoordinatorLoadInProgress);
-    for (software, first) in
-        [(LIBRDKAFKA, Ok(())), ("sarama", Ok(())), ("kafka-python 3.0.12", Ok(())), ("", refused)]
-    {
+    let clients = [LIBRDKAFKA, "sarama", "kafka-python 3.0.12", ""];
+    for (software, first) in clients.into_iter().flat_map(|it| [(it, Ok(())), (it, refused)]) {
         let (mut sim, scans, _, coordinator) = billing();
-        let admin = sim.open_as(coordinator, software);
-        commit_offset(&mut sim, coordinator, scans, 100).unwrap();
+        let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, software));
+        commit_on(&mut sim, &reader, scans, 100).unwrap();
+        if first.is_ok() {
+            sim.close(&reader);
+        }
 
         assert_eq!([7; 2].map(|it| commit_on(&mut sim, &admin, scans, it)), [first, Ok(())]);
         assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(7));
@@ -198,16 +287,7 @@ fn kafkajs_needs_only_one_try_to_send_its_offsets_at_a_coordinator_that_has_retu
     assert_eq!(client.send_offset(73), Ok(()));
 }
 
-// A known bug: journal/bugs/proxy-answers-the-probe.md
 #[test]
-#[should_panic = "half of the second transaction is committed"]
-fn a_late_end_is_kept_out_by_a_new_coordinator_although_a_proxy_hides_the_closure() {
-    super::end_late_at_the_next_coordinator(|sim, on, end| _ = sim.request_on(on, end, KAFKAJS));
-}
-
-// A known bug: journal/bugs/proxy-answers-the-probe.md
-#[test]
-#[should_panic = "the offset went back"]
 fn saramas_late_commit_is_kept_out_although_a_proxy_hides_the_closure() {
     let (mut sim, scans, _, coordinator) = billing();
     let proxied = sim.open_as(coordinator, "sarama");
@@ -218,4 +298,53 @@ fn saramas_late_commit_is_kept_out_although_a_proxy_hides_the_closure() {
     _ = commit_on(&mut sim, &proxied, scans, 20);
 
     assert_eq!(fetch_offset(&mut sim, coordinator, scans).unwrap(), 50, "the offset went back");
+}
+
+#[test]
+fn a_second_late_commit_behind_a_proxy_does_not_pass_for_the_repeat_of_the_first() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let proxied = sim.open(coordinator);
+    commit_offset(&mut sim, coordinator, scans, 50).unwrap();
+
+    for late in [20, 30] {
+        sim.begin_on(&proxied, &requests::offset_commit(&GROUP, &sim.target(scans), late), 9);
+    }
+    sim.run_for(seconds(1));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(50));
+}
+
+#[test]
+fn the_only_try_of_a_client_that_is_no_member_is_taken_by_a_coordinator_that_has_returned() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let kept = sim.open(coordinator);
+    commit_on(&mut sim, &kept, scans, 10).unwrap();
+    lead_elsewhere(&mut sim, offsets, |_| {});
+
+    assert_eq!(commit_on(&mut sim, &kept, scans, 20), Ok(()));
+}
+
+#[test]
+fn a_members_late_heartbeat_gives_up_none_of_its_partitions() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let topics = Some(vec![sim.target(scans).topic]);
+    let join = |member: &'static str| {
+        ConsumerGroupHeartbeatRequest::default()
+            .with_group_id(GROUP.into())
+            .with_member_id(member.into())
+            .with_subscribed_topic_names(topics.clone())
+            .with_rebalance_timeout_ms(60_000)
+            .with_topic_partitions(Some(Vec::new()))
+    };
+    let topics_given = |sim: &mut Sim, member| {
+        let assignment = sim.request(coordinator, &join(member), 1).unwrap().assignment;
+        assignment.map_or(0, |it| it.topic_partitions.len())
+    };
+    let abandoned = sim.open(coordinator);
+    sim.abandon(&abandoned, &join("first").with_member_epoch(-1), 1, seconds(1));
+    assert_eq!(topics_given(&mut sim, "first"), 1);
+
+    sim.run_for(seconds(3));
+
+    assert_eq!(topics_given(&mut sim, "second"), 0, "the partition has two owners");
 }
