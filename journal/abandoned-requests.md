@@ -1,4 +1,4 @@
-# Asking the connection whether its client still waits
+# Requests that their client may have abandoned
 
 Date: 2027-01-09. Status: current. It builds on [telling a late request from the next transaction's](late-requests.md), and replaces its closures at a coordinator's load.
 
@@ -9,48 +9,69 @@ Transactions and commits had three, which knew only a connection's age. They clo
 
 ## The rule
 
-A request is *in doubt* if it would undo something that was done since its connection was last known to be open. It takes effect only after proof that its client still waits.
-The two requests are then concurrent, and either order is right. There are two proofs.
+A request is *in doubt* if it would undo something that another connection has done since its own was last known to be open.
 
-| proof | who gives it | what defeats it |
-|---|---|---|
-| a repeat on a new connection | the client | nothing, but some clients fail or lose records by it |
-| a *probe* | the client's kernel, unnoticed | a proxy that has not yet passed a closure on; a client that keeps a connection after a timeout |
+1. If there is a sign that its client has moved on, it is refused, and its repeat is taken.
+2. Otherwise it is taken once a *probe* has shown that the connection is open. The two requests are then concurrent, and either order is right.
+
+The history alone decides which. A [profile](client-profiles.md) only words the refusal, as an error or a closure, so that the client shows it or retries safely.
 
 A probe sends the answer's first byte, which is known in advance: 0 in Kafka's size field, and `H` over HTTP. A kernel answers bytes for a closed socket with a reset, and never acknowledges them.
 So the broker waits until `TCP_INFO` shows nothing unacknowledged. Looking only for the client's FIN is not enough: after a cut, it may come a minute later than the controller's answer.
 
-| request | in doubt if | proof |
-|---|---|---|
-| a change at the controller, also by Metadata or HTTP | its topic, partition, user, ACL, quota or settings have been changed since (`controller/overtaking.rs`) | probe |
-| DeleteRecords, DeleteGroups, OffsetDelete | always | probe |
-| OffsetCommit | it goes back over another connection's change, or forward over a rewind, a deletion or an election (`coordinators/late_commits.rs`) | probe |
-| a request of transactions v1 | [as before](late-requests.md#the-design) | a repeat; for KafkaJS a probe |
+Each kind of state is judged where it is kept, since only there can judging and changing be one step.
 
-Only the controller can judge a change, since it may be held up after the broker has let it go. So it carries an index of the metadata log, and no clock or timeout is involved.
+| request | judge | probed if | refused if |
+|---|---|---|---|
+| a change at the controller, also by Metadata or HTTP | `overtaking.rs` | its topic, partition, user, ACL, quota or settings have been changed since | it was also held up; or it deletes a topic that has been deleted and created again |
+| DeleteRecords, DeleteGroups, OffsetDelete | `requests.rs` | always | it was held up; or a successor has deleted the same offsets |
+| OffsetCommit | `late_commits.rs` | it goes back over another's change, or forward over a newer connection's, a rewind, a deletion or an election | it was also held up; or it undoes a successor's change, or perhaps another coordinator's |
+| a broker-assigned member's heartbeat | `late_commits.rs` | | its last came on a newer connection |
+| a call of transactions v1 | `late_calls.rs` | its connection is older than the coordinator | another connection has ended a transaction, or started the producer |
+| a write of transactions v1 | `late_writes.rs` | | it may be from before an abort, or before other offsets |
+
+A *successor* is a newer connection that is still open, or any newer one if the request's own has moved offsets forward, as a reader's does.
+A request is *held up* if it is read within 4 s after a pause of 2 s, or after the first request that follows a cut. A change also is if it has been in the cluster for longer than its timeout.
+
+**Noticing a cut.** sarama and KafkaJS keep a connection when a request times out, so they pass a probe. The broker therefore has its kernel send a keepalive on a connection that has been idle for 4 s,
+and looks every 4 s whether it has heard nothing for 7 s. That finds any cut of 11 s, and these clients wait for 30 s. No connection is closed sooner for it.
+A broker with over 1,000 connections does not watch those that have only produced.
 
 ## Where two histories look the same
 
-Behind a proxy that holds a request back and keeps the connection open, a late commit and an operator's rewind on an old connection have the same bytes and pass the same probe.
-So if a newer connection has made the other change, the client first gets `COORDINATOR_LOAD_IN_PROGRESS`, and its repeat is probed. sarama and the admin clients of librdkafka and kafka-python do not repeat, and are only probed.
-A client's name therefore chooses which proof it gives, and never whether it gives one.
+Behind a proxy that holds a request back and keeps the connection open, a late request and a timely one can have the same bytes, on connections with the same past. No rule takes only one.
 
-KafkaJS keeps its connection when a request times out. So its probed write or EndTxn is refused if any request has come behind it, and its EndTxn also if the connection was last used for an earlier transaction.
+- **KafkaJS's first write on a connection that is older than an abort.** It is refused. A closure or a retriable error would make KafkaJS spread the `send` over the partitions anew, and lose records silently.
+  So it gets `INVALID_TXN_STATE`, which it shows, and its connection is closed at the abort that follows. That takes an abort that wrote nothing there, an abort just before its coordinator moves,
+  a new leader where it has aborted before, or a new coordinator of a group that it has sent offsets for.
+- **A rewind by an operator, on a connection that has never read, after the reader has gone.** It is probed. Refusing it would fail the admin clients of librdkafka and kafka-python in plain use, since they repeat nothing.
+  The price is that a reader's very first commit can pass behind such a proxy, once its successor has closed.
+- **An overtaken admin change on a sound link.** It is probed for the same reason: every long-lived admin client makes those.
 
-**A wrong guess.** We took it that admin clients close their connection at a timeout. sarama's does not, and a tester had a paused broker delete a re-created topic again within minutes.
-So an overtaken change is not probed, but times out, if it was read just after a pause of 2 s, or has been in the cluster for longer than its timeout. A deletion of records or offsets then has its connection closed.
+## Measured
 
-## Options that were dropped
+KafkaJS with concurrent sends, 40 random transactions a run, and a leader or coordinator moved before most of them.
 
+| | transactions with lost or doubled records | cause, by the client's log |
+|---|---|---|
+| Kafka 4.4, one run | 4 | a retry after `CONCURRENT_TRANSACTIONS` or a coordinator's error spreads a `send` anew |
+| Hawser with probed writes | some in 1 of 2 runs | the same retry, after a closure |
+| now, two runs | 0 | |
+
+## Wrong guesses, and options that were dropped
+
+- **Letting a client's name choose the probe.** It spared KafkaJS, sarama and librdkafka every error, but [a proxy answers a probe](bugs/proxy-answers-the-probe.md).
+- **Probing that nothing has come behind a write.** [Concurrent sends failed that](bugs/concurrent-sends-of-kafkajs-fail-the-probe.md).
+- **Taking it that admin clients close their connection at a timeout.** [sarama's does not](bugs/timed-out-change-arrives-on-an-open-connection.md).
+- **Refusing whatever is overtaken on an idle connection.** It needs neither probes nor keepalives, and covers proxies. But only Java's admin client repeats every kind of request.
+- **Keepalives that end a connection after a short cut.** KafkaJS would meet the reset with its harmful retry.
 - **A deadline on each change.** The broker does not know when its client gives up, and that may be long before the request's own timeout.
 - **Probing every request.** A delayed acknowledgement takes 40 ms.
-- **Probes in place of all closures.** That would have removed most of `late_writes.rs`. But a repeat is the stronger proof, and costs the other clients nothing.
 - **Closing connections beforehand.** It is safe only for an idle client, and a busy KafkaJS producer lost records by it. Only the closure at an abort stays, since that producer is waiting for the abort.
 
 ## What is left
 
-- A proxy or load balancer answers a probe itself, so the protection reaches only as far as the first TCP hop has passed a closure on.
-- If the network holds a request up for longer than the timeout of a client that keeps its connection, it looks just like one that is sent now.
+- What is only probed can pass [if its connection stays open, and no cut is noticed](bugs/late-change-looks-like-a-timely-one.md).
 - There is only one byte. A change that is overtaken again after its probe is repeated only if that took under 2 s, and otherwise times out. An answer of 16 MiB or more to a probed request closes the connection.
-- A controller of feature level 4 ignores the index. Its brokers only drop changes whose FIN has arrived.
-- A late JoinGroup of a static member fences its successor, as in Kafka. `POST /disks` and `POST /mirrors` are not probed.
+- At feature level 4 the controller is told no index, so brokers only drop changes whose FIN has arrived. Nor is it stored that a producer has repeated no EndTxn.
+- A late JoinGroup of a static member fences its successor, as in Kafka.

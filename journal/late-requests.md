@@ -1,6 +1,6 @@
 # Telling a late request from the next transaction's
 
-Date: 2027-01-08. Status: current, but KafkaJS is now [probed](abandoned-requests.md) where this says that its connection is closed after an election.
+Date: 2027-01-08. Status: current, but [a later entry](abandoned-requests.md) changes what happens after an election, and how KafkaJS is refused.
 
 ## The problem
 

@@ -10,6 +10,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
 - [A promotion lacked the records that a restore had brought back to the source](copy-lacks-restored-records.md)
+- [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
+- [An admin request that the network had held up on an open connection undid later changes](timed-out-change-arrives-on-an-open-connection.md)
 - [The way back lost a group's offsets to a dead member](dead-members-cost-a-group-its-offsets.md)
 - [An unforced promotion passed groups that it could not see](promotion-passes-unseen-groups.md)
 - [An unforced promotion lost the offsets of a committed transaction](promotion-misses-pending-offsets.md)
@@ -131,6 +133,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)
+- [An abandoned grant undid a later revocation](abandoned-grant-undoes-a-revocation.md)
 - [The audit log missed some denials and changes, and did not count all that it dropped](audit-log-has-holes.md)
 - [A node that was killed lost the audit log's last lines](kill-loses-audit-lines.md)
 - [A node without logins served strangers until it had the metadata, although the cluster had ACLs](open-node-without-metadata-serves-strangers.md)
@@ -170,6 +173,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A cut-off broker gave fatal errors after the promotion](cut-off-broker-refuses-a-promoted-topic.md)
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
+- [A late heartbeat gave a partition two owners](late-heartbeat-gives-a-partition-two-owners.md)
+- [Late commits on a closed connection took effect, if the first did not go back](late-commits-that-go-forward.md)
+- [A former owner's transaction was committed beside the next owner's](former-owner-commits-its-transaction.md)
+- [Behind a proxy that hid a closure, some clients' late requests passed the probe](proxy-answers-the-probe.md)
 - [Deleted records returned after a recovery of the controllers](deleted-records-return-after-a-recovery.md)
 - [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
 - [KafkaJS's aborted write passed the probe, and joined the next transaction](probe-passes-an-aborted-write.md)
@@ -323,6 +330,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
 - [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
+- [KafkaJS could not commit at a new coordinator that an earlier transaction had written to](kafkajs-cannot-commit-at-a-new-coordinator.md)
 - [A hung disk could not be replaced without a restart](hung-disk-cannot-be-replaced.md)
 - [Disks that hung together on three brokers excused each other](hung-disks-excuse-each-other.md)
 - [A repair went to a broker that no other reached, and stayed there](repair-goes-to-an-unreachable-broker.md)
@@ -619,13 +627,15 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
+- [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [Behind a proxy that hides a closure, some clients' late requests pass the probe](proxy-answers-the-probe.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
+- [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
+- [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)

@@ -8,6 +8,6 @@ Found by two testers of the clients.
 
 **Fix.** A commit is in doubt only if it would undo something, and is then [probed](../abandoned-requests.md).
 
-**Cost.** Up to 40 ms for such a commit. Behind a proxy that hides a closure, a late commit of sarama or librdkafka is no longer kept out.
+**Cost.** Up to 40 ms for such a commit.
 
 **Tests.** `two_instances_that_overlap_both_move_their_offset_forward`, `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated` and `a_members_only_try_to_commit_is_taken_by_a_coordinator_that_has_returned`.

@@ -6,9 +6,7 @@ Found by two testers of the clients.
 
 **Cause.** The broker closed a connection that might have been abandoned. KafkaJS then spreads a `send` over the partitions anew, and does not repeat an InitProducerId.
 
-**Fix.** Its connection is [probed](../abandoned-requests.md) instead, and a coordinator that has loaded closes none.
+**Fix.** A coordinator that has loaded closes no connection. The writes were first probed instead, and [now get an error](../abandoned-requests.md#where-two-histories-look-the-same) that KafkaJS shows.
 
-**Cost.** Up to 40 ms for the first such request. Behind a proxy that hides a closure, KafkaJS's late request is no longer kept out in these cases, unless a later one gives it away.
-
-**Tests.** `its_first_write_after_an_abort_that_wrote_nothing_is_taken`, `a_new_leader_takes_its_first_write_but_no_late_one`, `a_new_coordinator_closes_no_connection_that_a_write_could_cross`,
-`the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has_moved`, `a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers`, and with the real client `kafkajs_goes_on_when_its_leaders_have_left_and_returned`.
+**Tests.** `its_first_write_after_an_abort_that_wrote_nothing_is_not_made_to_retry`, `a_new_leader_forces_no_retry_and_takes_no_late_write`, `a_new_coordinator_closes_no_connection_that_a_write_could_cross`,
+`the_connection_that_brought_its_abort_forces_no_retry_after_the_coordinator_has_moved`, `a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers`, and with the real client `kafkajs_goes_on_when_its_leaders_have_left_and_returned`.

@@ -6,6 +6,6 @@ Found by the tester of [the new guard against late commits](closures-drop-timely
 
 **Cause.** It was asked to repeat the request, which it does not.
 
-**Fix.** It is only probed.
+**Fix.** It is only probed, like any client, [unless it may have moved on](../abandoned-requests.md#the-rule).
 
 **Test.** `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated`.

@@ -10,6 +10,6 @@ Our first guess was that a Metadata request hid them. Curing only that left 5 of
 **Fix.** The probe of a write, of a transaction's offsets or of an EndTxn fails if any request has begun to arrive behind it, or does so within 20 ms.
 The probe's byte is then completed to an empty frame before the connection is closed. KafkaJS keeps a partial frame for its next connection, and crashed in 3 of 7 runs without that.
 
-**Cost.** Without `maxInFlightRequests: 1`, which its transactions call for, KafkaJS can have a timely write's connection closed.
+That [harmed concurrent sends](concurrent-sends-of-kafkajs-fail-the-probe.md), so such a write is now refused without a probe.
 
-**Test.** `a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it` and `a_request_is_not_the_latest_if_another_comes_with_the_acknowledgement`.
+**Test.** `a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it`.

@@ -159,6 +159,11 @@ impl Transactor {
         }
     }
 
+    /// Such a client's write gets a final error, and no closure, if it may be late.
+    fn looks_like_kafkajs(&self, has_its_version: bool) -> bool {
+        has_its_version && self.actor.software.is_empty()
+    }
+
     fn coordinator(&self) -> Role {
         Role::TransactionCoordinator(self.name.clone())
     }
@@ -286,6 +291,9 @@ impl Transactor {
                 Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
                     return Err(Stop::Crashed);
                 }
+                Err(ErrorCode::InvalidTxnState) if self.looks_like_kafkajs(version == 7) => {
+                    return Err(Stop::Crashed);
+                }
                 Err(
                     code @ (ErrorCode::OutOfOrderSequenceNumber | ErrorCode::UnknownProducerId),
                 ) => {
@@ -370,7 +378,12 @@ impl Transactor {
         let sent_at = self.actor.now();
         let stored =
             self.actor.insist(&role, &request, version, |it| it.topics[0].partitions[0].error_code);
-        stored.await.map_err(stopped_by)?;
+        match stored.await {
+            Err(ErrorCode::InvalidTxnState) if self.looks_like_kafkajs(version == 1) => {
+                return Ok(false);
+            }
+            stored => stored.map_err(stopped_by)?,
+        };
         let name = self.name.clone();
         self.actor
             .with(move |port| port.sim.checks.transactions.offset_staged(name, id, sent_at))

@@ -348,3 +348,17 @@ fn a_members_late_heartbeat_gives_up_none_of_its_partitions() {
 
     assert_eq!(topics_given(&mut sim, "second"), 0, "the partition has two owners");
 }
+
+// A known bug: journal/bugs/late-change-looks-like-a-timely-one.md
+#[test]
+#[should_panic = "the new topic is deleted"]
+fn a_deletion_that_a_proxy_held_up_spares_a_topic_that_has_been_created_since() {
+    let mut sim = Sim::with_brokers(3);
+    let ([proxied, other], name) = ([A, B].map(|it| sim.open(it)), TopicName("scans".into()));
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
+    create_on(&mut sim, &other, &name);
+
+    _ = sim.request_on(&proxied, &deletion, 4);
+
+    assert!(sim.cluster().topic_named(&name).is_some(), "the new topic is deleted");
+}
