@@ -265,3 +265,23 @@ fn its_first_write_after_an_abort_is_not_made_to_retry_although_another_send_is_
     assert_eq!(sim.receipt(&pending), Err(ErrorCode::InvalidTxnState));
     assert!(sim.is_open(&kept), "the other send must be retried");
 }
+
+#[test]
+fn a_client_that_has_repeated_no_end_commits_its_later_transactions_at_new_coordinators() {
+    let (mut sim, truck) = truck(Protocol::V1);
+    let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+    let [first, second] = [sim.leader(truck.log).unwrap(), heir].map(|it| sim.open(it));
+    let (add, end) = (truck.add_request(&sim), truck.end_request(Commit));
+    let begin = |sim: &mut Sim, on| _ = sim.request_on(on, &add, 1).unwrap();
+    let commit = |sim: &mut Sim, on| {
+        assert_eq!(sim.request_on(on, &end, 1).map(|it| it.error_code), Ok(0));
+    };
+    begin(&mut sim, &first);
+    commit(&mut sim, &first);
+    begin(&mut sim, &first);
+
+    crate::late_requests::lead_elsewhere(&mut sim, truck.log, |sim| commit(sim, &second));
+
+    begin(&mut sim, &first);
+    commit(&mut sim, &first);
+}

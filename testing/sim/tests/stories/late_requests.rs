@@ -534,26 +534,6 @@ fn a_client_that_never_repeats_an_end_commits_at_a_coordinator_that_has_returned
 }
 
 #[test]
-fn a_client_that_has_repeated_no_end_commits_its_later_transactions_at_new_coordinators() {
-    let (mut sim, truck) = truck(Protocol::V1);
-    let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
-    let [first, second] = [sim.leader(truck.log).unwrap(), heir].map(|it| sim.open(it));
-    let (add, end) = (truck.add_request(&sim), truck.end_request(Commit));
-    let begin = |sim: &mut Sim, on| _ = sim.request_on(on, &add, KAFKAJS).unwrap();
-    let commit = |sim: &mut Sim, on| {
-        assert_eq!(sim.request_on(on, &end, KAFKAJS).map(|it| it.error_code), Ok(0));
-    };
-    begin(&mut sim, &first);
-    commit(&mut sim, &first);
-    begin(&mut sim, &first);
-
-    lead_elsewhere(&mut sim, truck.log, |sim| commit(sim, &second));
-
-    begin(&mut sim, &first);
-    commit(&mut sim, &first);
-}
-
-#[test]
 fn late_copies_of_an_abort_and_of_its_renewal_leave_the_next_transaction_alone() {
     for steps_before in 0..4 {
         let (mut sim, mut truck) = under_way();
