@@ -328,6 +328,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
+- [A share that hung took ever more of a broker's memory](hung-share-fills-memory.md)
+- [A slow partition whose leader kept changing never uploaded](new-leaders-put-off-uploads.md)
 - [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [KafkaJS could not commit at a new coordinator that an earlier transaction had written to](kafkajs-cannot-commit-at-a-new-coordinator.md)

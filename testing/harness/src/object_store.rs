@@ -7,6 +7,7 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
@@ -44,6 +45,8 @@ pub struct ObjectStore {
     fault: Arc<Mutex<Option<StoreFault>>>,
     /// The proxy's, and then the server's.
     ports: Ports,
+    /// Where the server keeps what is under [`Self::url`]. Each object is a folder there.
+    pub folder: PathBuf,
 }
 
 impl ObjectStore {
@@ -56,12 +59,13 @@ impl ObjectStore {
         std::fs::create_dir_all(dir.join("data").join(BUCKET))?;
         let address = format!("127.0.0.1:{}", ports.base() + 1);
         let mut shell = Command::new("sh");
-        shell.args(["-c", SERVE, "sh"]).arg(minio).arg(&address).arg(dir);
+        shell.args(["-c", SERVE, "sh"]).arg(minio).arg(&address).arg(&dir);
         shell.envs([("MINIO_ROOT_USER", Self::KEY_ID), ("MINIO_ROOT_PASSWORD", Self::SECRET)]);
         shell.envs([("MINIO_BROWSER", "off"), ("MINIO_UPDATE", "off")]);
         let server =
             shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let store = Self { server, fault: Arc::default(), ports };
+        let folder = dir.join("data").join(BUCKET).join("hawser");
+        let store = Self { server, fault: Arc::default(), ports, folder };
         wait_until("MinIO to start", || {
             crate::http::get(&address, "/minio/health/cluster").is_ok()
         })?;

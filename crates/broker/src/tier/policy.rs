@@ -21,6 +21,8 @@ use crate::view::View;
 pub const MOST_OBJECT_BYTES: u64 = 32 << 20;
 const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+/// A new leader asks its disk for the age of the records that it has inherited only this late, after the failover's rush.
+const DATE_AFTER: Duration = Duration::from_secs(30);
 /// Objects expire whole, so there should be this many for each `retention.bytes`.
 const OBJECTS_PER_RETENTION: u64 = 16;
 
@@ -31,6 +33,10 @@ pub struct Backlog {
     earlier_bytes: Option<u64>,
     /// Since when there have been any, in this leader epoch.
     since: Option<Instant>,
+    /// The records before this offset were there when the epoch began, and their age is not known yet.
+    undated_end: Offset,
+    /// How old the oldest was at `since`.
+    earlier_age: Duration,
     due_since: Option<Instant>,
     /// How old a small object must be.
     least_age: Duration,
@@ -41,6 +47,8 @@ pub enum Verdict {
         range: Range<Offset>,
         most_bytes: u64,
     },
+    /// The first batch of this range must be read, for [`Backlog::date`].
+    Date(Range<Offset>),
     /// Until that time has passed, or that many more bytes are committed.
     Wait {
         time: Option<Duration>,
@@ -62,8 +70,11 @@ impl Backlog {
 
     /// Begins to count afresh in a new leader epoch, and whenever nothing is left to upload.
     pub fn recount(&mut self, led: Led, hosted: &mut Hosted) {
+        if self.earlier_bytes.is_none() {
+            self.undated_end = hosted.replica.log.end();
+        }
         if self.earlier_bytes.is_none() || pending(led, hosted).is_empty() {
-            (self.since, self.due_since) = (None, None);
+            (self.since, self.earlier_age, self.due_since) = Default::default();
             self.count_from(pending(led, hosted).start, self.bytes(led, hosted), hosted);
         }
     }
@@ -75,6 +86,12 @@ impl Backlog {
         if let Some(tier) = hosted.replica.log.tier_mut() {
             (tier.new_bytes, tier.new_from) = (0, from);
         }
+    }
+
+    /// Takes the present age of the oldest record.
+    pub fn date(&mut self, age: Duration, now: Instant) {
+        self.undated_end = Offset::ZERO;
+        self.earlier_age = age.saturating_sub(now - self.since.unwrap_or(now));
     }
 
     pub fn judge(&mut self, view: &View, led: Led, hosted: &Hosted) -> Verdict {
@@ -97,7 +114,7 @@ impl Backlog {
         let end = undecided.fold(log.bounds().last_stable.min(log.stored_end()), Offset::min);
         let range = pending.start..end;
         let bytes = share(self.bytes(led, hosted), count(&range), count(&pending));
-        let age = now - *self.since.get_or_insert(now);
+        let age = self.earlier_age.saturating_add(now - *self.since.get_or_insert(now));
 
         let small_bytes = view.config.settings.small_object_bytes;
         let full_bytes = local.segment_bytes.clamp(small_bytes, MOST_OBJECT_BYTES);
@@ -124,7 +141,12 @@ impl Backlog {
             let most_bytes = most_bytes.max(bytes / 2).clamp(full_bytes, MOST_OBJECT_BYTES);
             return Verdict::Upload { range, most_bytes };
         }
-        let longest = if range == pending { LONGEST_WAIT } else { SHORTEST_WAIT };
+        let longest = match !range.is_empty() && range.start < self.undated_end {
+            true if age >= DATE_AFTER => return Verdict::Date(range),
+            _ if range != pending => SHORTEST_WAIT,
+            true => DATE_AFTER - age,
+            false => LONGEST_WAIT,
+        };
         let time = due_age.checked_sub(age).filter(|it| !it.is_zero()).unwrap_or(longest);
         Verdict::Wait { time: Some(time.min(longest)), bytes: Some(next_bytes - bytes) }
     }
@@ -142,7 +164,7 @@ impl Backlog {
             false => self.least_age * 4 / 5,
         };
         if began.is_some() {
-            (self.since, self.due_since) = (began, None);
+            (self.since, self.earlier_age, self.due_since) = (began, Duration::ZERO, None);
         }
         let log = &hosted.replica.log;
         let rest = share(bytes, count(&(range.end..log.committed())), count(&range));

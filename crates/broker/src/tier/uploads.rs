@@ -130,6 +130,11 @@ impl Chore for Upload {
             {
                 write(work, led, task, base, None)
             }
+            Verdict::Date(range) => {
+                let query = Query::Batches { max_bytes: 1, priority: Priority::Client };
+                work.parts.disks.read(work.env, Some(hosted), range, query, task.into());
+                Next::Wait
+            }
             Verdict::Wait { time, bytes } => {
                 if let Some(tier) = log.tier_mut() {
                     tier.awaited_bytes = bytes.map(|it| tier.new_bytes.saturating_add(it));
@@ -146,6 +151,12 @@ impl Chore for Upload {
                 draft.bytes += chunk.size() as u64;
                 draft.chunks.push(chunk);
                 return self.draft.insert(draft).go_on(work, led, task);
+            }
+            (None, Outcome::Read(chunk)) => {
+                let (view, oldest) = (work.env.view, chunk.batches.first());
+                let age = oldest.map(|it| view.clock.cluster_now().age_of(it.header.appended_at));
+                self.backlog.date(age.unwrap_or_default(), view.now());
+                return Next::Again;
             }
             (draft, Outcome::Tier(result)) => (draft, *result),
             _ => return Next::Retry,

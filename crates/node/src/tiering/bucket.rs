@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use hawser_tiering::{Request, Response, StoreError};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -20,7 +20,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt, RetryConfig};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::folder;
 use crate::config::{Cloud, StoreLocation};
@@ -29,18 +29,22 @@ use crate::process::contain_panic;
 /// A request may take this long, and as long again as its bytes take at the next.
 const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES_PER_SECOND: u64 = 128 << 10;
+/// A put or a deletion in a folder cannot be cancelled, so while a share hangs, each keeps its thread and its bytes.
+const MOST_CHANGES_IN_FOLDER: usize = 12;
 
 pub struct Bucket {
     location: StoreLocation,
     /// Opened by the first request that can, since a folder or a key file may come late.
     store: OnceCell<Arc<dyn ObjectStore>>,
+    changes_in_folder: Arc<Semaphore>,
     /// A key that the store is known to have, and that nothing puts again.
     pub anchor: OnceLock<String>,
 }
 
 impl Bucket {
     pub fn new(location: StoreLocation) -> Self {
-        Self { location, store: OnceCell::new(), anchor: OnceLock::new() }
+        let changes_in_folder = Semaphore::new(MOST_CHANGES_IN_FOLDER).into();
+        Self { location, store: OnceCell::new(), changes_in_folder, anchor: OnceLock::new() }
     }
 
     pub async fn call(&self, request: Request) -> Result<Response, StoreError> {
@@ -112,17 +116,33 @@ impl Bucket {
         self.store.get_or_try_init(open).await
     }
 
+    /// In a folder, it keeps its place until it ends, even if its caller has given up.
+    async fn change(
+        &self,
+        work: impl Future<Output = object_store::Result<Response>> + Send + 'static,
+    ) -> object_store::Result<Response> {
+        let StoreLocation::Folder(_) = self.location else { return work.await };
+        let place = self.changes_in_folder.clone().acquire_owned().await;
+        tokio::spawn(work.inspect(|_| drop(place))).await?
+    }
+
     async fn carry(&self, request: Request) -> object_store::Result<Response> {
         if let StoreLocation::Folder(root) = self.location.clone()
             && !matches!(request, Request::Put { .. } | Request::Get { .. })
         {
-            let outcome = tokio::task::spawn_blocking(move || in_folder(&root, request)).await?;
-            return outcome.map_err(|it| Error::Generic { store: "folder", source: it.into() });
+            let deletes = matches!(request, Request::Delete { .. });
+            let work = async move {
+                let outcome =
+                    tokio::task::spawn_blocking(move || in_folder(&root, request)).await?;
+                outcome.map_err(|it| Error::Generic { store: "folder", source: it.into() })
+            };
+            return if deletes { self.change(work).await } else { work.await };
         }
-        let store = self.opened().await?;
+        let store = self.opened().await?.clone();
         match request {
             Request::Put { key, parts } => {
-                store.put(&key.into(), parts.into_iter().collect()).await.map(|_| Response::Done)
+                let put = async move { store.put(&key.into(), parts.into_iter().collect()).await };
+                self.change(put.map_ok(|_| Response::Done)).await
             }
             Request::Get { key, range } => {
                 let path = Path::from(key);
@@ -372,6 +392,29 @@ mod tests {
         let list = Request::List { folder: "a/".into(), after: String::new(), most: 2 };
         let page = mock((404, ""), &["a/3", "a/2", "a/1"]).await.call(list).await;
         assert_eq!(page.map(keys).unwrap(), ["a/1", "a/2"]);
+    }
+
+    #[test]
+    fn a_share_that_hangs_keeps_only_so_many_uploads_in_memory() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(1).enable_time().build().unwrap();
+        let (scratch, body) = (tempfile::tempdir().unwrap(), Arc::<[u8]>::from([0]));
+        let bucket = Bucket::new(StoreLocation::Folder(scratch.path().into()));
+        let put = || {
+            let parts = vec![bytes::Bytes::from_owner(body.clone())];
+            bucket.call(Request::Put { key: "a/x".into(), parts })
+        };
+        runtime.block_on(async {
+            put().await.unwrap();
+            let (thaw, hang) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || hang.recv());
+            for _ in 0..50 {
+                assert!(tokio::time::timeout(Duration::from_millis(1), put()).await.is_err());
+            }
+            assert!(Arc::strong_count(&body) < 20);
+            drop(thaw);
+            put().await.unwrap();
+        });
     }
 
     #[tokio::test]

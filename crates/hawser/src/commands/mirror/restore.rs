@@ -152,6 +152,11 @@ fn report(target: &Target, topic: &str, partitions: &[Range<Offset>], mirror: &M
     for loss in losses {
         eprintln!("Given up: {}: {}.", progress::describe(loss), escape_line(&loss.why));
     }
+    if partitions.len() > 1 {
+        eprintln!(
+            "Each partition was uploaded at its own pace, so the last transactions may show in only some."
+        );
+    }
     let result =
         json!({ "topic": topic, "folder": folder, "partitions": partitions, "losses": losses });
     target.print(&result, |_| {

@@ -1,6 +1,7 @@
 //! An operator's acts and faults of nodes and of the store, in an order drawn from a seed, against a model of what
 //! must be readable. `HAWSER_TIERING_SEEDS=FIRST..END` runs other seeds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::ensure;
@@ -174,10 +175,25 @@ impl World {
         self.wait_for_uploads()?;
         let folder = folder_of(&self.cluster, &self.topic.name, true)?;
         self.say(format!("topic delete {}", self.topic.name))?;
-        if let Store::Folder(it) = &self.store {
-            wait_until("the purge", || objects(&it.path().join("store").join(&folder)).is_empty())?;
-        }
+        wait_until("the purge", || objects(&self.root().join(&folder)).is_empty())?;
         self.create()
+    }
+
+    fn root(&self) -> PathBuf {
+        match &self.store {
+            Store::Folder(it) => it.path().join("store"),
+            Store::Minio(it) => it.folder.clone(),
+        }
+    }
+
+    /// Only the topic and the orphans may keep a folder.
+    fn wait_for_purges(&self) -> Result<()> {
+        let root = self.root();
+        wait_until("the purges", || {
+            let keys = objects(&root);
+            let folders = keys.iter().filter_map(|it| it.strip_prefix(&root).ok()?.iter().nth(1));
+            BTreeSet::from_iter(folders).len() <= 1 + self.orphans.len()
+        })
     }
 
     fn kill(&mut self) -> Result<()> {
@@ -213,6 +229,7 @@ impl World {
 
     fn go_back(&mut self) -> Result<()> {
         self.tell_store()?;
+        self.wait_for_purges()?;
         self.cluster.down()?;
         self.cluster.nodes().iter().try_for_each(|it| self.cluster.wipe(it.id))?;
         copy(self.backup.path(), self.cluster.dir())?;

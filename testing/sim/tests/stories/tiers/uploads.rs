@@ -95,6 +95,19 @@ fn a_slow_partition_makes_ever_fewer_objects() {
 }
 
 #[test]
+fn changes_of_leader_do_not_put_off_a_slow_partitions_upload() {
+    let slow = [("segment.ms", "400000"), ("local.retention.ms", "-2")];
+    let (mut sim, scans, mut truck) = tiered(&slow);
+    sim.write(&truck.pack("scan"));
+    for round in 0..4 {
+        sim.run_for(seconds(110));
+        assert!(round > 0 || uploaded_end(&sim, scans) == 0);
+        fail_over(&mut sim, scans);
+    }
+    assert_eq!(uploaded_end(&sim, scans), 1);
+}
+
+#[test]
 fn an_upload_waits_for_a_corrupt_batch_to_be_repaired() {
     let (mut sim, scans, mut truck) = tiered(&[]);
     sim.object_store.set_down(true);
