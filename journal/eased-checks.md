@@ -34,8 +34,8 @@ The verdicts are model-labelled, by a model that wrote none of the changes. They
 | CI's failure of `kafkajs_goes_on_after_it_has_given_up_on_a_record` | [The harness's pause](bugs/paused-broker-answers.md) now waits until it has taken effect. The test is unchanged, and as strict | Nothing |
 | CI's failure of `a_mirror_ends_up_like_its_source_after_random_faults_at_both_sites` | [Traced in the copy's journal](bugs/copy-misses-a-purged-marker.md), and fixed in the product. The test is unchanged | Three full runs on one commit are still owed |
 | No campaign of 50,000 reckless seeds, and no hour of torture, has passed | Nothing was eased, but nothing is shown. A high load average is no trace | Run both whole on one commit, and count each untraced failure as open |
-| The checker's three scenarios of two restores | They pass [before the fix](results/check-of-ages-and-markers/verdicts.txt) too. In `two-restores-running` no broker restarts, which [the bug](bugs/second-restore-expires-records-early.md) needs. In the others, the leap of 25 or 35 s may be too short, or a decision between the backups may cause a salvage. That was not tried | Stage `nor_does_it_if_the_older_one_lacked_no_decision`: idle backups that lie further apart than the retention. Count the scenario only once it fails on the old build |
-| `disks-fill-up` with tiering | The checker rightly called it invalid. Full disks with tiering are untried there | Stop the store during each flood, and keep the demand for refused writes |
+| The checker's three scenarios of two restores | They pass [before the fix](results/check-of-ages-and-markers/verdicts.txt) too. In `two-restores-running` no broker restarts, which [the bug](bugs/second-restore-expires-records-early.md) needs. The others write between the backups, and those records' later stamps probably keep all that follows | Done: [`two-restores-idle`](results/scenarios-that-can-fail/two-restores-idle.json) [fails before the fix](results/scenarios-that-can-fail/verdicts.txt), with 8,193 records expired early, and passes after it. Only that one counts for this bug |
+| `disks-fill-up` with tiering | The checker rightly called it invalid | Done: [a variant](results/scenarios-that-can-fail/disks-fill-up-without-a-store.json) closes the store during each flood, keeps the demand for refused writes, and passes |
 
 ## Changed since `f8a60b92`
 

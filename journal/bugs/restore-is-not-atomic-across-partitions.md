@@ -6,14 +6,18 @@ Open. A wrong answer.
 
 **How it shows.** Partitions upload at their own pace. If the cluster dies, one may have a transaction with its commit, and another a part of it, or nothing.
 
-**Cause.** Nothing in the store says which partitions a transaction wrote to. A partition that has uploaded none of it looks the same as one that had no part in it, so
-no restore of today's objects can be both complete (P109) and atomic.
+**Cause.** Nothing in the store says which partitions a transaction wrote to.
 
-**What was done.** The restore names each committed transaction whose end a partition had not uploaded. No cure was built.
+**Why today's objects allow no cure.** Take two clusters that die after partition 0 has uploaded a commit. In one, the transaction also wrote to partition 1, which has uploaded none of it. In the other, it did not.
+Their stores are equal. P21 forbids showing the transaction from the first, and P109 demands it from the second.
 
-**Designs.** Each head could carry the cluster time up to which its partition is wholly uploaded, and idle partitions would have to renew that. A restore would then abort every transaction
-that was committed after the least of those times, which can be an hour of uploaded records, and so needs the operator's choice. Or markers could list their partitions, which costs every commit.
-Neither covers other topics.
+**What was done.** The restore says that this can happen, and names each committed transaction whose end a partition had not uploaded. No cure was built.
+
+| design | verdict, by reasoning |
+|---|---|
+| Hide everywhere the transactions that some partition has uploaded in part | It would pass the test below and leave the bug. Uploads end at the last stable offset, so a partition mostly has all of a transaction or none |
+| Abort all that was committed after the slowest partition's last upload | Idle partitions would have to upload too, and up to an hour of whole transactions would go |
+| Markers list their partitions, and the restore hides each commit that one of those lacks | The only exact one. It changes the batch header in every log, costs every commit, and needs a pass over the tail before the plan. It still covers one topic |
 
 **A related lead, not reproduced.** A stale leader that has all uploaded records, but not the marker of an aborted transaction that begins in the store, lists it as in doubt. If it is committed, its uploaded part stays hidden.
 
