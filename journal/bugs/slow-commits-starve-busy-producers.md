@@ -1,6 +1,6 @@
 # Slow commits make the admission queue starve the busiest producers
 
-Open for commits of over about 400 ms. Fixed for quicker ones, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
+Open for commits that take over about 400 ms although fsyncs are quick. Fixed otherwise, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
 
 [Tidewater on 50 four-core machines](../fleet-on-machines.md) left its brokers short of cores, and commits took 100 to 200 ms on average. On several brokers the busiest producers
 fell behind for as long as the load lasted, by up to 457 s, while the median wait stayed near 230 ms.
@@ -18,4 +18,7 @@ held back only the large batches, which cost the least for each byte.
 Real brokers with fsyncs of 400 ms gained nothing: 1.4 of 3 MB/s, against 1.3. Their samples at one window ranged from 0.9 to 3.4 s, which drowns a step of a fifth, and a trial took 4 to 12 s. It was taken out.
 A target that follows the time of a lone write would be quick. But leaders that share a bottleneck would each take the others' queue for that time, and all open wide.
 
-**Tests.** `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
+**Slow disks.** These need no trial, since a broker can time its own fsyncs. While its last eight all took over 50 ms, the window's target is eight times the quickest one's excess, if that is longer.
+The same brokers then took 2.8 of 3 MB/s, and were 4 s behind where they had been 31, in three runs of three. A saturated link slows no fsync, and so opens no window. A device that overload slows so much gets a longer queue.
+
+**Tests.** `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.

@@ -244,6 +244,11 @@ impl<W> Admission<W> {
         }
     }
 
+    /// Takes the time of the quickest fsync since the last call.
+    pub fn note_fsync(&mut self, took: Duration) {
+        self.window.note_fsync(took);
+    }
+
     /// Admits a request at once, if it fits and none waits in its lane. A light connection's write
     /// need not wait for its turn either, and may overfill the window. `account` is the connection's.
     pub fn try_admit(

@@ -9,6 +9,7 @@
 mod aligned;
 mod bad_sectors;
 mod faulty;
+mod fsync_time;
 mod memory;
 mod overlay;
 mod real;
@@ -22,6 +23,7 @@ use std::time::Duration;
 pub use aligned::{AlignedBuffer, BLOCK, BLOCK_BYTES};
 pub use bad_sectors::BadSectorFileSystem;
 pub use faulty::{Fault, FaultyFileSystem};
+pub use fsync_time::take_quickest_fsync;
 pub use memory::{Damage, Image, MemoryFileSystem};
 pub use overlay::OverlayFileSystem;
 pub use real::RealFileSystem;

@@ -122,6 +122,20 @@ fn nor_do_commits_that_take_many_times_the_queue_time() {
 }
 
 #[test]
+fn fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick() {
+    let mut rig = Rig::flooded(8e6, 1600 * MS);
+    (0..8).for_each(|_| rig.queue.note_fsync(400 * MS));
+    rig.run_for(Duration::from_secs(15));
+    let used = rig.run_for(Duration::from_secs(30));
+    assert!(used > 0.9, "the cluster gets {used:.2} of what it can take");
+
+    rig.latency = 5 * MS;
+    rig.queue.note_fsync(MS);
+    rig.run_for(Duration::from_secs(30));
+    assert!(rig.busy_until - rig.now < 5 * QUEUE_TIME);
+}
+
+#[test]
 fn the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards() {
     let mut rig = Rig::flooded(30e6, 5 * MS);
     for latency in [300 * MS, 550 * MS] {

@@ -20,11 +20,19 @@ use super::floor::{Answer, Floor};
 const EXTRA_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// Fewer late arrivals than this point to slow clients, and not to a saturated link.
 const MANY_LATE_ARRIVALS: f64 = 8.0;
+/// A write waits for about this many fsyncs in turn: two for its own commit, two for the one before,
+/// and those of a new journal file.
+const FSYNCS_PER_WRITE: u32 = 8;
+/// Load alone can make even the quickest fsync take this long.
+const BUSY_FSYNC: Duration = Duration::from_millis(50);
 
 pub struct Window {
     bytes: f64,
     most_bytes: f64,
+    least_target: Duration,
+    /// No window makes a write quicker than its fsyncs, so this is longer while all of those are slow.
     target: Duration,
+    last_fsyncs: [Duration; FSYNCS_PER_WRITE as usize],
     floor: Floor,
     answered_bytes: u64,
 }
@@ -39,7 +47,22 @@ pub struct Mark {
 impl Window {
     pub fn new(most_bytes: u64, target: Duration) -> Self {
         let (most_bytes, floor) = (most_bytes as f64, Floor::default());
-        Self { bytes: most_bytes, most_bytes, target, floor, answered_bytes: 0 }
+        Self {
+            bytes: most_bytes,
+            most_bytes,
+            least_target: target,
+            target,
+            last_fsyncs: Default::default(),
+            floor,
+            answered_bytes: 0,
+        }
+    }
+
+    pub fn note_fsync(&mut self, took: Duration) {
+        self.last_fsyncs.rotate_right(1);
+        self.last_fsyncs[0] = took;
+        let quickest = self.last_fsyncs.into_iter().fold(took, Duration::min);
+        self.target = self.least_target.max(FSYNCS_PER_WRITE * quickest.saturating_sub(BUSY_FSYNC));
     }
 
     pub fn bytes(&self) -> u64 {

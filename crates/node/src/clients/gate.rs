@@ -11,6 +11,7 @@ use std::time::Duration;
 use hawser_broker::admission::{Account, Admission, Demand, Place, Ticket};
 use hawser_model::Instant;
 use hawser_protocol::kafka::{Request, RequestBody};
+use hawser_storage::fs::take_quickest_fsync;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -63,6 +64,7 @@ impl Gate {
     pub fn end_step(self: &Arc<Self>, took: Duration) -> Option<Instant> {
         self.change(|queue, now| {
             self.metrics.client_write_window_bytes.set(queue.window_bytes() as i64);
+            take_quickest_fsync().into_iter().for_each(|it| queue.note_fsync(it));
             queue.end_step(took, now)
         })
     }

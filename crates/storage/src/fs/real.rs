@@ -338,7 +338,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(sync_failure)?;
+        super::fsync_time::timed(|| self.file.sync_data()).map_err(sync_failure)?;
         self.directory.upgrade().map_or(Ok(()), |directory| directory.check_path().map(drop))
     }
 
