@@ -325,6 +325,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
@@ -642,7 +643,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
-- [A client that gives up before its request's own timeout may never hear how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

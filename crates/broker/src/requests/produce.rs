@@ -10,6 +10,7 @@ mod ownership;
 mod refusals;
 mod retriable_errors;
 mod retries;
+mod searches;
 mod state;
 
 use std::ops::ControlFlow::{Break, Continue};
@@ -33,6 +34,7 @@ use hawser_storage::Priority;
 use self::decision::decide;
 use self::refusals::{Origin, Refusals};
 use self::retries::Found;
+use self::searches::Turn;
 use self::state::{Attempt, Decision, Event, Records};
 use super::context::{Context, Progress};
 use super::profile::Profile;
@@ -49,6 +51,9 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a batch that waits for a page of the archive is judged again.
 const PAGE_PAUSE: Duration = Duration::from_millis(10);
+
+/// How often a retry looks whether another request's search for it has ended.
+const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 
 /// How often a refusal that waits for the new leader is judged again.
 const SUCCESSOR_PAUSE: Duration = Duration::from_millis(3);
@@ -96,8 +101,8 @@ enum Stage {
     Rejecting(ErrorCode, Option<PartitionId>),
     /// Waits for its producer's state to be read from the archive.
     Paging(Submitted),
-    /// May be a retry, and waits for the disk to read batch headers.
-    Searching(Submitted, Box<RetrySearch>),
+    /// May be a retry, and waits for the disk to read batch headers, or for its turn to have that done.
+    Searching(Submitted, Box<RetrySearch>, Option<Turn>),
     /// Is in the log, and waits for the high watermark to pass it.
     Committing {
         replica_id: ReplicaId,
@@ -208,8 +213,14 @@ impl Producers {
                 self.write(cx, place, origin, batch, None, request.timeout)
             }
             (Stage::Paging(_), Outcome::Due) => Err(ErrorCode::NotLeaderOrFollower),
-            (Stage::Searching(batch, mut search), Outcome::ReadHeaders(read)) => {
-                search.take(read.headers.iter(), read.end);
+            (
+                Stage::Searching(batch, mut search, turn),
+                outcome @ (Outcome::ReadHeaders(_) | Outcome::Due),
+            ) => {
+                drop(turn);
+                if let Outcome::ReadHeaders(read) = outcome {
+                    search.take(read.headers.iter(), read.end);
+                }
                 if cx.view.now() <= request.deadline {
                     self.write(cx, place, origin, batch, Some(search), request.timeout)
                 } else {
@@ -347,8 +358,12 @@ impl Producers {
                 if may_be_new {
                     self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
                 }
-                cx.read(place, replica_id, range, Query::Headers(Priority::Client));
-                return Ok(Stage::Searching(batch, search));
+                let turn = self.refusals.unfinished_searches.take_turn(named, search.stamp());
+                match turn {
+                    Some(_) => cx.read(place, replica_id, range, Query::Headers(Priority::Client)),
+                    None => cx.sleep(place, SEARCH_PAUSE),
+                }
+                return Ok(Stage::Searching(batch, search, turn));
             }
             Continue(Decision::Refuse(code)) => return Err(code),
             Continue(Decision::Reject { code, frees_sequence }) => {

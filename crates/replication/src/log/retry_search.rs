@@ -4,7 +4,7 @@
 //!
 //! A producer's epochs and sequences rise with its offsets. So the original, if the log has it, is
 //! that producer's newest batch whose stamp is not after the retry's. The search goes back from the
-//! producer's latest batch, in windows that double, and ends at that batch or at the log's start.
+//! producer's latest batch, in windows that grow, and ends at that batch or at the log's start.
 //! It reads one bounded piece at a time, and keeps one header.
 //!
 //! So a search passes its producer's latest header, if the log has any.
@@ -23,6 +23,8 @@ use crate::producer_state::Verdict;
 /// start, perhaps one segment at a time, and most originals are near its end. So it must begin small.
 const SMALLEST_FIRST_WINDOW: u64 = 16;
 const LARGEST_FIRST_WINDOW: u64 = 1024;
+/// Each window is twice the last, or large enough for about so many batches, since each costs a seek.
+const LEAST_BATCHES_PER_WINDOW: u64 = 64;
 
 #[derive(Debug)]
 pub struct RetrySearch {
@@ -35,18 +37,30 @@ pub struct RetrySearch {
     newest: Option<BatchHeader>,
     /// The producer's last header so far, whatever its stamp.
     latest: Option<BatchHeader>,
+    batches_in_window: u64,
+    /// The producer's latest batch when the search began.
+    began_after: Option<Offset>,
 }
 
 impl Log {
     /// `base` is the original's offset, if that is known and only its header is wanted.
     pub fn begin_retry_search(&self, stamp: Stamp, base: Option<Offset>) -> RetrySearch {
-        let latest = base.or_else(|| self.producer(stamp.id)?.latest_batch());
+        let began_after = self.last_state(stamp.id).and_then(|it| it.latest_batch());
+        let latest = base.or(began_after);
         let (floor, end) = (base.unwrap_or_default(), latest.map_or(self.end(), |it| it + 1));
         let [earliest, last] =
             [LARGEST_FIRST_WINDOW, SMALLEST_FIRST_WINDOW].map(|it| before(end, it));
         let window = self.tail.start().clamp(earliest, last).max(floor)..end;
-        let mut search =
-            RetrySearch { stamp, floor, next: window.start, window, newest: None, latest: None };
+        let mut search = RetrySearch {
+            stamp,
+            floor,
+            next: window.start,
+            window,
+            newest: None,
+            latest: None,
+            batches_in_window: 0,
+            began_after,
+        };
         if let Some(batches) = self.in_memory(search.window.clone()) {
             search.take(batches.map(|batch| &batch.header), end);
         }
@@ -67,7 +81,12 @@ impl RetrySearch {
     /// Whether this has come further than another search for the same batch.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
         let progress = |it: &Self| (Reverse(it.window.end), it.next);
-        self.stamp == other.stamp && progress(self) > progress(other)
+        (self.stamp, self.floor) == (other.stamp, other.floor) && progress(self) > progress(other)
+    }
+
+    /// Whether the result of a search that is over still holds. The batch may have been appended since.
+    pub fn still_holds(&self, log: &Log) -> bool {
+        log.last_state(self.stamp.id).is_some_and(|it| it.latest_batch() == self.began_after)
     }
 
     /// The offsets whose headers are wanted next. `None` once the search is over.
@@ -76,7 +95,9 @@ impl RetrySearch {
         self.next = self.next.max(floor);
         if self.next >= self.window.end && self.newest.is_none() && self.window.start > floor {
             let Range { start, end } = self.window;
-            self.window = before(start, (end - start).saturating_mul(2)).max(floor)..start;
+            let batches = std::mem::take(&mut self.batches_in_window).max(1);
+            let growth = (LEAST_BATCHES_PER_WINDOW / batches).max(2);
+            self.window = before(start, (end - start).saturating_mul(growth)).max(floor)..start;
             self.next = self.window.start;
         }
         Some(self.next..self.window.end).filter(|rest| !rest.is_empty())
@@ -90,6 +111,7 @@ impl RetrySearch {
                 || sequences.is_some_and(|(other, own)| !other.is_after(own))
         };
         for header in headers {
+            self.batches_in_window += 1;
             if let Some(other) = header.contents.producer.filter(|it| it.id == self.stamp.id) {
                 self.latest = self.latest.filter(|it| it.base > header.base).or(Some(*header));
                 self.newest = is_no_later(other).then_some(*header).or(self.newest);

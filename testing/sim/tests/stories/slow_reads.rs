@@ -1,6 +1,7 @@
 //! No read or search costs a disk its leaderships, or orders more work than it names.
 
-use hawser_model::Offset;
+use hawser_model::{Offset, Timestamp};
+use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::messages::FetchRequest;
 use hawser_sim::clients::requests::{self, NO_EPOCH, Want};
 use hawser_storage::{Options, WorkQueue};
@@ -264,12 +265,49 @@ fn the_search_for_a_retry_does_not_wait_behind_repairs_on_slow_disks() {
     assert!(unanswered <= 5, "the producer was held up for {} s", 2 * unanswered);
 }
 
-/// See `journal/bugs/impatient-client-never-hears-of-a-long-search.md`.
 #[test]
-#[should_panic = "the search began again"]
 fn a_search_that_has_ended_is_not_repeated_for_a_client_that_missed_its_answer() {
     let (mut sim, sent) = with_many_segments();
     assert_eq!(sim.write(&sent[0]), 0);
 
     assert_eq!(retry_slowly(&mut sim, &sent[0]), [Ok(0)], "the search began again");
+}
+
+#[test]
+fn many_tries_of_one_retry_are_answered_as_soon_as_one_is() {
+    let time_for = |tries: usize| {
+        let (mut sim, sent) = with_many_segments();
+        let (disk, target) =
+            (sim.disk_holding(sent[0].partition, A), sim.target(sent[0].partition));
+        let request = requests::produce(&[(&target, &sent[0].batch)], seconds(120));
+        sim.drive(disk).pace = Pace::Slow(millis(2));
+        let (began, pending) =
+            (sim.now(), Vec::from_iter((0..tries).map(|_| sim.begin(A, &request, 9))));
+        assert!(sim.run_at_most(seconds(100), |_| pending.iter().all(|it| it.is_answered())));
+        assert!(pending.iter().all(|it| sim.receipt(it) == Ok(0)));
+        sim.now() - began
+    };
+
+    let (one, twenty) = (time_for(1), time_for(20));
+    assert!(twenty < 2 * one, "one try took {one:?}, and twenty {twenty:?}");
+}
+
+#[test]
+fn a_search_past_a_few_large_batches_takes_few_reads() {
+    let mut setup = short_memory(3);
+    setup.storage = Options::default();
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
+    let first = truck.pack("first");
+    sim.write(&first);
+    for batch in 0..20 {
+        let add = |it: Builder, record| {
+            it.record(Timestamp::new(0), None, Some(format!("{batch}.{record}").as_bytes()))
+        };
+        sim.write(&Parcel::of(scans, (0..500).fold(Builder::new(), add).finish()));
+    }
+    (0..6).for_each(|_| _ = sim.write(&truck.pack("later")));
+    sim.run_for(seconds(30));
+
+    let reads = (0..20).position(|_| retry_slowly(&mut sim, &first) == [Ok(0)]);
+    assert!(reads.is_some_and(|it| it <= 5), "{reads:?} reads");
 }

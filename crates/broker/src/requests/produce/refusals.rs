@@ -8,7 +8,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 use super::newcomers::Newcomers;
 use super::ownership::Aliases;
 use super::retriable_errors::{RetriableErrors, Writer};
-use super::retries::UnfinishedSearches;
+use super::searches::Searches;
 use super::state::{Attempt, Decision, Event, State};
 use crate::config::ListenerId;
 use crate::event::ConnectionId;
@@ -37,7 +37,7 @@ pub struct Refusals {
     states: Generations<State>,
     errors: RetriableErrors,
     pub newcomers: Newcomers,
-    pub unfinished_searches: UnfinishedSearches,
+    pub unfinished_searches: Searches,
 }
 
 impl Origin {

@@ -9,18 +9,13 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{
-    LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind,
-};
+use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind};
 use hawser_protocol::batch::{Batch, Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
-use crate::generations::Generations;
+use super::searches::Searches;
 use crate::view::Named;
-
-/// The most batches that a producer has in flight to one partition.
-const MOST_IN_FLIGHT: usize = 5;
 
 pub enum Found {
     /// The batch is a retry of the one that is in the log at `base`.
@@ -32,30 +27,6 @@ pub enum Found {
     UnreadHeaders { range: Range<Offset>, search: Box<RetrySearch>, may_be_new: bool },
 }
 
-/// The searches that outlasted their requests. The next retry goes on with its search, so that
-/// even a long one ends. But not in another leader epoch, since the log may have been truncated.
-#[derive(Default)]
-pub struct UnfinishedSearches(Generations<Vec<(LeaderEpoch, RetrySearch)>>);
-
-impl UnfinishedSearches {
-    /// Keeps the searches for the last few batches that a producer has retried. A retry that finds
-    /// its search taken begins another, so of two the one that is ahead stays.
-    pub fn keep(&mut self, named: Named, search: Box<RetrySearch>) {
-        let Stamp { id, epoch, .. } = search.stamp();
-        let rival = self.take(named, search.stamp()).filter(|it| it.is_ahead_of(&search));
-        let mut kept = self.0.get((named.id, id, epoch)).map(std::mem::take).unwrap_or_default();
-        kept.drain(..kept.len().saturating_sub(MOST_IN_FLIGHT - 1));
-        kept.push((named.partition.epoch, *rival.unwrap_or(search)));
-        self.0.insert((named.id, id, epoch), kept);
-    }
-
-    pub fn take(&mut self, named: Named, stamp: Stamp) -> Option<Box<RetrySearch>> {
-        let kept = self.0.get((named.id, stamp.id, stamp.epoch))?;
-        let (epoch, search) = kept.remove(kept.iter().position(|(_, it)| it.stamp() == stamp)?);
-        (epoch == named.partition.epoch).then(|| search.into())
-    }
-}
-
 /// Goes on from what memory has shown, until the batch is found or known not to be in the log. `search`
 /// is what an earlier call returned, and has been given the headers that it needed.
 pub fn look_up(
@@ -63,11 +34,15 @@ pub fn look_up(
     named: Named,
     (batch, stamp): (&Submitted, Stamp),
     finding: Finding,
-    (mut search, unfinished): (Option<Box<RetrySearch>>, &mut UnfinishedSearches),
+    (mut search, unfinished): (Option<Box<RetrySearch>>, &mut Searches),
 ) -> Result<ControlFlow<Found, Verdict>, ErrorCode> {
     let has_waited = search.is_some();
     // The finding may have come to rest on another of the producer's logins meanwhile.
     search.take_if(|it| it.stamp() != stamp);
+    // Another request may have read on while this one waited for its turn.
+    let mut search = search.map(|own| {
+        unfinished.take(log, named, (batch, stamp)).filter(|it| it.is_ahead_of(&own)).unwrap_or(own)
+    });
     let (verdict, base) = match finding {
         Finding::Unread(page) => return Ok(Break(Found::UnreadPage(page, stamp.id))),
         Finding::Judged(verdict) => (verdict, None),
@@ -87,7 +62,7 @@ pub fn look_up(
             (Verdict::Forgotten, None)
         }
         Finding::StateLost => {
-            let earlier = search.or_else(|| unfinished.take(named, stamp));
+            let earlier = search.or_else(|| unfinished.take(log, named, (batch, stamp)));
             let mut own = earlier.unwrap_or_else(|| log.begin_retry_search(stamp, None).into());
             if let Some(range) = own.advance(log) {
                 return Ok(Break(Found::UnreadHeaders { range, search: own, may_be_new: true }));
@@ -98,10 +73,17 @@ pub fn look_up(
         }
     };
     if verdict == Verdict::SequenceUsed {
-        let search = search.or_else(|| {
-            unfinished.take(named, stamp).filter(|it| base.is_none_or(|base| it.is_for(base)))
+        let mut search = search.or_else(|| {
+            unfinished
+                .take(log, named, (batch, stamp))
+                .filter(|it| base.is_none_or(|base| it.is_for(base)))
         });
-        let found = find_original(log, named, (batch, stamp), base, search)?;
+        let was_long = search.is_some();
+        let found = find_original(log, named, (batch, stamp), base, &mut search)?;
+        search
+            .filter(|_| was_long)
+            .into_iter()
+            .for_each(|it| unfinished.keep_result(named, batch, it));
         return Ok(found.map_or(Continue(verdict), Break));
     }
     // The transaction may have ended during the search, so the batch must be admitted anew.
@@ -113,13 +95,14 @@ pub fn look_up(
     Ok(Continue(verdict))
 }
 
-/// `base` is where the producer state has a batch with the same fingerprint.
+/// `base` is where the producer state has a batch with the same fingerprint. A search that is over
+/// stays in `search`.
 fn find_original(
     log: &Log,
     Named { topic, partition, .. }: Named,
     (batch, stamp): (&Submitted, Stamp),
     base: Option<Offset>,
-    search: Option<Box<RetrySearch>>,
+    search: &mut Option<Box<RetrySearch>>,
 ) -> Result<Option<Found>, ErrorCode> {
     let is_stamped = topic.settings.timestamps == TimestampKind::LogAppendTime;
     // A client that stamps a retry anew has one batch in flight. So once another has followed, other
@@ -142,14 +125,15 @@ fn find_original(
     if let Some(base) = base.filter(|&it| !must_match_time(it)) {
         let time = log.append_time(stamp.id, base);
         if let Some(time) = time.or((!is_stamped).then_some(batch.contents.max_timestamp)) {
+            *search = None;
             return at(base, append_time(base, time));
         }
     }
-    let mut search = search.unwrap_or_else(|| log.begin_retry_search(stamp, base).into());
-    if let Some(range) = search.advance(log) {
-        return Ok(Some(Found::UnreadHeaders { range, search, may_be_new: false }));
+    let mut own = search.take().unwrap_or_else(|| log.begin_retry_search(stamp, base).into());
+    if let Some(range) = own.advance(log) {
+        return Ok(Some(Found::UnreadHeaders { range, search: own, may_be_new: false }));
     }
-    match (search.original(batch), base) {
+    match (search.insert(own).original(batch), base) {
         (Some(found), _) => {
             let time = found.contents.max_timestamp;
             let is_comparable = !batch.fingerprints.was_restamped(found.fingerprint);
