@@ -12,7 +12,7 @@ If that marker may not be the last, as after an earlier loss, a gap or a rebuilt
 
 A serial number in each batch would be exact, but would change the layout of every transactional write.
 
-**Cost.** About ten bytes for each run in every record of a transactional id, from feature level 5 on. A producer that always commits has one run for each partition that it has written to.
+**Cost.** About ten bytes for each run in every record of a transactional id, from feature level 5 on. A producer that always commits has at most one run for each partition that it has written to.
 
 **What is left.** Each of these gives "unknown", never a wrong outcome:
 

@@ -8,19 +8,19 @@
 //! An outcome is given only if every transaction that the open batches can belong to had it, including
 //! those that have been forgotten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{PartitionId, TransactionSerial};
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::peer::transaction::OpenTransaction;
 
-/// Every record of the transactional id has them all, at about ten bytes each.
+/// Every record of the transactional id has them all, at ten to twenty bytes each.
 const MOST_RUNS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcomes {
-    /// For each run of a partition's transactions that ended alike, the last of them. Oldest first.
-    runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
+    /// Oldest first.
+    runs: Vec<Run>,
     /// The latest commit that may be missing from the runs, or zero.
     forgotten_commit: TransactionSerial,
     forgotten_abort: TransactionSerial,
@@ -30,13 +30,68 @@ pub struct Outcomes {
     pub is_cut_short: bool,
 }
 
+/// The last of a run of transactions that ended alike, in each of some neighbouring partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Run {
+    /// The first of 64 partitions.
+    block: PartitionId,
+    /// A bit for each of them.
+    members: u64,
+    last: (TransactionSerial, Outcome),
+}
+
+/// A partition's block, and its bit there.
+fn place_of(id: PartitionId) -> (PartitionId, u64) {
+    (PartitionId { index: id.index / u64::BITS * u64::BITS, ..id }, 1 << (id.index % u64::BITS))
+}
+
+struct StoredOutcomes {
+    /// Each with its first member.
+    runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
+    /// The further members of the runs that have any, by their places in `runs`.
+    further: BTreeMap<usize, u64>,
+    forgotten_commit: TransactionSerial,
+    forgotten_abort: TransactionSerial,
+    last: Option<(TransactionSerial, Outcome)>,
+    is_cut_short: bool,
+}
+
 hawser_format::schema! {
-    struct Outcomes {
+    converted Outcomes(StoredOutcomes)
+    struct StoredOutcomes {
         0 runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
         1 forgotten_commit: TransactionSerial [optional],
         2 forgotten_abort: TransactionSerial [optional],
         3 last: Option<(TransactionSerial, Outcome)> [optional],
         4 is_cut_short: bool [optional],
+        5 further: BTreeMap<usize, u64> [optional],
+    }
+}
+
+impl From<&Outcomes> for StoredOutcomes {
+    fn from(outcomes: &Outcomes) -> Self {
+        let Outcomes { ref runs, forgotten_commit, forgotten_abort, last, is_cut_short } =
+            *outcomes;
+        let first = |it: &Run| PartitionId {
+            index: it.block.index + it.members.trailing_zeros(),
+            ..it.block
+        };
+        let further = runs.iter().map(|it| it.members & (it.members - 1)).enumerate();
+        let further = further.filter(|it| it.1 != 0).collect();
+        let runs = runs.iter().map(|it| (first(it), it.last)).collect();
+        Self { runs, further, forgotten_commit, forgotten_abort, last, is_cut_short }
+    }
+}
+
+impl From<StoredOutcomes> for Outcomes {
+    fn from(stored: StoredOutcomes) -> Self {
+        let StoredOutcomes { runs, further, forgotten_commit, forgotten_abort, last, is_cut_short } =
+            stored;
+        let runs = runs.into_iter().enumerate().map(|(place, (first, last))| {
+            let (block, bit) = place_of(first);
+            Run { block, members: bit | further.get(&place).unwrap_or(&0), last }
+        });
+        Self { runs: runs.collect(), forgotten_commit, forgotten_abort, last, is_cut_short }
     }
 }
 
@@ -64,14 +119,22 @@ impl Outcomes {
         outcome: Outcome,
         partitions: &BTreeSet<PartitionId>,
     ) {
-        let mut unmet = partitions.clone();
-        self.runs.reverse();
-        self.runs
-            .retain(|(partition, (_, earlier))| !unmet.remove(partition) || *earlier != outcome);
-        self.runs.reverse();
-        self.runs.extend(partitions.iter().take(MOST_RUNS + 1).map(|&it| (it, (serial, outcome))));
+        let mut added = BTreeMap::<_, u64>::new();
+        for (block, bit) in partitions.iter().copied().map(place_of) {
+            *added.entry(block).or_default() |= bit;
+        }
+        let mut unmet = added.clone();
+        for run in self.runs.iter_mut().rev() {
+            let Some(unmet) = unmet.get_mut(&run.block) else { continue };
+            let met = run.members & *unmet;
+            *unmet ^= met;
+            run.members ^= if run.last.1 == outcome { met } else { 0 };
+        }
+        self.runs.retain(|it| it.members != 0);
+        let run = |(block, members)| Run { block, members, last: (serial, outcome) };
+        self.runs.extend(added.into_iter().take(MOST_RUNS + 1).map(run));
         let kept = self.runs.split_off(self.runs.len().saturating_sub(MOST_RUNS));
-        for (_, (serial, outcome)) in std::mem::replace(&mut self.runs, kept) {
+        for Run { last: (serial, outcome), .. } in std::mem::replace(&mut self.runs, kept) {
             self.forget(serial, outcome);
         }
         self.last = Some((serial, outcome));
@@ -86,8 +149,9 @@ impl Outcomes {
 
     pub fn of(&self, open: OpenTransaction) -> Option<Outcome> {
         let is_later = |serial: TransactionSerial| serial.follows(open.last_marker);
-        let runs = self.runs.iter().filter(|it| it.0 == open.partition && is_later(it.1.0));
-        let mut runs = runs.map(|&(_, last)| last).peekable();
+        let (block, bit) = place_of(open.partition);
+        let runs = self.runs.iter().filter(|it| it.block == block && it.members & bit != 0);
+        let mut runs = runs.map(|it| it.last).filter(|it| is_later(it.0)).peekable();
         let own = runs.peek().copied().filter(|_| open.is_next);
         if let Some((serial, outcome)) = own
             && serial == open.last_marker.next()
@@ -114,12 +178,22 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_wide_transaction_takes_little_memory_and_is_stored_whole() {
+        let partitions = (3..1000).map(|index| PartitionId { topic: TopicId::new(1), index });
+        let mut outcomes = Outcomes::default();
+        outcomes.note(TransactionSerial::new(1), Commit, &partitions.collect());
+
+        assert_eq!(outcomes.run_count(), 16);
+        assert_eq!(Outcomes::from(StoredOutcomes::from(&outcomes)), outcomes);
+    }
+
     proptest! {
-        /// A transaction adds a range of partitions. With the larger stride, runs are forgotten.
+        /// A transaction adds a range of partitions. With the largest stride, runs are forgotten.
         #[test]
         fn an_outcome_is_never_wrong_and_unknown_only_once_runs_are_forgotten(
             transactions in vec((0..4u32, 1..4u32, any::<bool>()), 1..30),
-            stride in prop_oneof![Just(1u32), Just(100)],
+            stride in prop_oneof![Just(1u32), Just(50), Just(5000)],
         ) {
             let partition = |index| PartitionId { topic: TopicId::new(1), index };
             let (mut outcomes, mut truth) = (Outcomes::default(), Vec::new());
@@ -135,7 +209,7 @@ mod tests {
                 for &(serial, outcome, _) in truth.iter().filter(|it| it.2.contains(&partition)) {
                     for is_next in [true, false] {
                         let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next };
-                        let (told, may_be_unknown) = (outcomes.of(open), stride > 1 || !is_next);
+                        let (told, may_be_unknown) = (outcomes.of(open), stride > 50 || !is_next);
                         prop_assert!(told == Some(outcome) || told.is_none() && may_be_unknown);
                     }
                     last_marker = serial;
