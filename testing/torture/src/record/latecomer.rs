@@ -25,14 +25,14 @@ use crate::history::{Event, Outcome, Partition, Tag};
 use crate::wire::records::Stamp;
 use crate::wire::{Connection, text, topic_name};
 
-pub const COUNT: usize = 3;
+pub const COUNT: usize = 4;
+/// The last writer gives up on nothing and aborts only if it must, so it alone has to commit in time.
+const CARELESS: usize = 3;
 /// Of every request but OffsetFetch. The next versions belong to transactions v2.
 const VERSION: i16 = 3;
 const OFFSET_FETCH_VERSION: i16 = 7;
 /// Longer than any fault, so that nothing may fence the writer.
 const TRANSACTION_TIMEOUT_MS: i32 = 600_000;
-/// After so many aborts in a row the writer does its best to commit, since it must show progress.
-const MOST_CARELESS_ABORTS: u64 = 2;
 const GROUP_KEY: i8 = 0;
 const TRANSACTION_KEY: i8 = 1;
 
@@ -64,23 +64,30 @@ struct Coordinator {
 }
 
 pub(super) async fn run(site: Site, number: usize) {
-    let id = format!("latecomer-{number}");
+    let id = if number < CARELESS {
+        format!("latecomer-{number}")
+    } else {
+        "steady-latecomer".to_owned()
+    };
     if let Err(error) = work(&site, &id).await {
         site.pen.write(Event::Complaint { client: id, error: format!("{error:#}") });
     }
 }
 
+/// Whether this writer aborts by its own dice, any number of times in a row.
+pub(super) fn is_careless(id: &str) -> bool {
+    id.starts_with("latecomer-")
+}
+
 async fn work(site: &Site, id: &str) -> Result<()> {
     let mut writer = Latecomer::start(site, id).await?;
-    let mut aborts = 0;
+    let is_careless = is_careless(id);
     for number in (1..).take_while(|_| !site.is_stopping()) {
         let transaction = Tag::new(id, number);
-        let is_careless = aborts < MOST_CARELESS_ABORTS;
         let commits = writer.write(&transaction, is_careless).await?
             && writer.send_offset(number, is_careless).await?
             && !(is_careless && rand::random_ratio(1, 4));
         writer.end(commits).await?;
-        aborts = if commits { 0 } else { aborts + 1 };
         let outcome = if commits { Outcome::Committed } else { Outcome::Aborted };
         site.pen.write(Event::TransactionEnded { transaction, outcome });
         let number = writer.committed_offset().await?;

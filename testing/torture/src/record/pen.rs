@@ -91,7 +91,10 @@ impl Progress {
                 self.last_reads.insert((team.clone(), partition.clone()), at);
                 raise(self.furthest_read.entry((team, partition)).or_default(), offset);
             }
-            Event::TransactionEnded { transaction, outcome: Outcome::Committed } => {
+            Event::TransactionEnded { transaction, outcome }
+                if outcome == Outcome::Committed
+                    || super::latecomer::is_careless(&transaction.owner) =>
+            {
                 self.last_commits.insert(transaction.owner, at);
             }
             Event::OffsetAcked { group, .. } => {
