@@ -8,6 +8,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
+- [A recovery could forget a move that had been acknowledged](recovery-forgets-an-acknowledged-move.md)
+- [`elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
 - [A promotion lacked the records that a restore had brought back to the source](copy-lacks-restored-records.md)
 - [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
@@ -171,6 +173,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A cut-off broker gave fatal errors after the promotion](cut-off-broker-refuses-a-promoted-topic.md)
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
 - [A late heartbeat gave a partition two owners](late-heartbeat-gives-a-partition-two-owners.md)
@@ -341,6 +344,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [If every tiered topic lost all its objects, no new topic uploaded](lost-topic-stops-new-topics-uploads.md)
 - [Once a cluster had been taken for a copy, each lost upload hid earlier objects](fork-mark-is-permanent.md)
 - [A cluster whose disks were replaced, or one of them copied for the upgrade, deleted no objects](changed-disks-stop-the-deletion-of-objects.md)
+- [Kept outcomes made an idle transactional id nine times as large](outcomes-make-idle-ids-large.md)
+- [`hawser controller recover` did not say what it undid, and the status exited with 1 until then](recovery-does-not-say-what-it-undid.md)
+- [A broker that missed the controllers' last entry described no configs while they were down](broker-that-is-behind-describes-no-configs.md)
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
@@ -636,6 +642,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
+- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
 - [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
 - [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
@@ -658,3 +665,5 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
 - [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)
+- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
+- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)

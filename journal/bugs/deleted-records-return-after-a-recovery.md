@@ -9,9 +9,9 @@ Fixed at feature level 5. It was a stated limit, which a tester reproduced.
 **Fix.** An answer waits until half of the brokers have stored all that was committed with it, whatever its kind. DeleteRecords ends with such a request.
 A broker saves what did not concern it at its next periodic heartbeat. The commands that must work without most brokers wait too, while enough disks are online.
 
-**Cost.** DeleteRecords takes up to two heartbeats longer, and times out while fewer than half of the brokers run, although it takes effect.
+**Cost.** DeleteRecords takes up to two heartbeats longer, and times out while fewer than half of the brokers run.
 While log start offsets advance anywhere, two disks of every broker take one more fsync in each heartbeat interval.
 
-**What is left.** A start is [shown a moment before it is stored](log-start-is-shown-before-it-is-stored.md).
+A start was still [shown a moment before it is stored](log-start-is-shown-before-it-is-stored.md).
 
 **Test.** `a_deletion_of_records_is_not_acknowledged_until_half_of_the_brokers_have_stored_it`.

@@ -1,11 +1,16 @@
-# A log start offset is shown, and acted on, a moment before the brokers have stored it
+# A log start offset was shown, and acted on, a moment before the brokers had stored it
 
-Open. What [the fix of DeleteRecords](deleted-records-return-after-a-recovery.md) has left. Found by reading.
+Fixed at feature level 5. What [the fix of DeleteRecords](deleted-records-return-after-a-recovery.md) had left. Found by reading.
 
-**How it shows.** Retention, or a DeleteRecords that is not acknowledged yet, advances a start, and a client sees it. Before a disk has stored it, the power fails and the controllers lose their disks. The earliest offset goes back.
+**How it showed.** Retention, or a DeleteRecords that was not acknowledged yet, advanced a start, and a client saw it. Before a disk had stored it, the power failed and the controllers lost their disks. The earliest offset went back.
 
 **Cause.** A broker stores only what it has applied, and acts on all of that at once.
 
-**A cure, untried.** Two entries for each start. The first is an intent, which brokers only store. Once half of them have, the controller commits the start itself. A recovery carries out the intents that it finds, and a change of the topic's settings drops them.
+**Fix.** A start takes two entries. The first is an intent, which brokers only store. Once half of them have, the controller commits the start itself.
+A recovery, and a controller that takes over after a restart, carry out the intents that they find. A change of the topic's settings or of the leader epoch withdraws them.
 
-**Test.** `a_log_start_is_not_shown_before_it_is_stored` is expected to fail.
+**Cost.** Records go up to two heartbeats later, and each advance is three small records where it was one. With fewer than half of the brokers running, retention waits until a replica's disk is full.
+
+**What no rule can cure.** A partition on a full disk waits only 2 s. If half of the brokers cannot store a byte, or are down, the choice is between that and a disk that stays full. Such a start is never acknowledged before it is stored.
+
+**Tests.** `a_log_start_is_not_shown_before_it_is_stored`, `a_log_start_waits_for_half_of_the_brokers_through_a_failover_unless_its_disk_is_full`, `a_log_start_that_was_announced_before_a_change_of_retention_deletes_nothing`.

@@ -10,6 +10,4 @@
 
 **Cost.** One read for each new leader.
 
-**Left to do.** The simulated operator's `repeat_a_lost_deletion` still sends that DeleteRecords, so no random seed would show the stall again. No case is known to need it, but no seeds have been run without it.
-
 **Tests.** `records_that_a_backup_has_brought_back_are_uploaded_again_though_their_objects_were_swept`, `a_store_that_is_ahead_of_every_node_deletes_no_new_record`, `a_missing_object_counts_as_swept_only_as_far_as_a_later_manifest_starts`.

@@ -12,5 +12,4 @@ Fixed. It was a stated limit until a tester showed that it loses records.
 
 **Test.** `a_setting_that_full_disks_cannot_store_is_not_acknowledged_until_they_have`.
 
-**A move is the exception.** With the first fix, an order to move a replica off full disks timed out, and three older stories failed. A move is therefore acknowledged as before: once its new replicas count, which on full disks
-is by the brokers' memory. So a recovery can forget such a move, or one that adds no replica. No test shows that.
+A move was [an exception at first](recovery-forgets-an-acknowledged-move.md).

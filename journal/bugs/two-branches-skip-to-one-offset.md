@@ -10,8 +10,9 @@ With any settings, the two branches also had different leaders in one leader epo
 
 **Fix.** Only an operator skips offsets. A skip is a structural change, which every running broker stores, so restored controllers get it back: see [the rules](../metadata-cannot-fork.md). The random part of a skip, which had made a collision only unlikely, is gone.
 
-**A skip that was ordered with most brokers down** can still be forgotten, and a tester showed two records acknowledged at offset 11,000,000,000 for that. Such a skip now goes 15 to 645 billion offsets further, in steps of ten billion that the Raft term picks.
-So an ordinary skip from the same end stops at least 15 billion short of it. Two forgotten skips meet once in 64 times, and a log that takes 15 billion more records may reach the forgotten offsets.
+**A skip that was ordered with most brokers down** can still be forgotten, and a tester showed two records acknowledged at offset 11,000,000,000 for that. Such a skip now goes 15 to 645 billion offsets further, to one of a million places that the Raft term picks.
+So an ordinary skip from the same end stops at least 15 billion short of it. Two forgotten skips met once in 64 times while the places were ten billion apart. They now share an offset about once in a million times for every 600,000 records that follow them.
 No rule can exclude that, since the remaining nodes are what they would be without the first skip. A skip by the date would, if clocks are right, but takes tens of thousands of empty batches.
 
-**Tests.** `restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied`, `and_far_short_of_one_that_no_remaining_disk_has_stored`.
+**Tests.** `restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied`, `and_far_short_of_one_that_no_remaining_disk_has_stored`, `skips_that_may_be_forgotten_end_apart_whichever_terms_two_restarts_draw`.
+`a_skip_passes_one_that_no_remaining_disk_has_stored` is expected to fail.

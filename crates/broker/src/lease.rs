@@ -115,7 +115,9 @@ impl Lease {
         let own = view.clock.reading(view.config.boot);
         let alike = self.reports.iter().filter(|&(&broker, report)| {
             view.cluster.broker(broker).is_some()
-                && view.cluster.descends_from(report.claim.position)
+                && view
+                    .cluster
+                    .descends_from(report.last_structural.unwrap_or(report.claim.position))
         });
         let heard = alike.filter_map(|(_, report)| report.heard).filter(|it| it.boot == own.boot);
         let mut times = Vec::from_iter(heard.chain([own]).map(|it| it.taken_at));
@@ -213,7 +215,9 @@ impl Lease {
         let (mut brokers, mut alike) = (1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
             let theirs = self.reports.get(&other.id);
-            let report = AccessReport { claim: ours, clock, heard: theirs.map(|it| it.clock) };
+            let (heard, last_structural) =
+                (theirs.map(|it| it.clock), cluster.witness().map(|it| it.last_structural));
+            let report = AccessReport { claim: ours, clock, heard, last_structural };
             out.send(other.id, Message::AccessReport(report.into()));
             let is_recent = |it: ClockReading| it.boot == clock.boot && age(it.moment()) < LEASE;
             brokers += 1;
@@ -246,7 +250,12 @@ mod tests {
 
     fn fresh_report(view: &View, revocations: u64) -> AccessReport {
         let claim = AccessClaim { revocations, ..AccessClaim::default() };
-        AccessReport { claim, clock: ClockReading::default(), heard: Some(reading(view)) }
+        AccessReport {
+            claim,
+            clock: ClockReading::default(),
+            heard: Some(reading(view)),
+            last_structural: None,
+        }
     }
 
     fn later_version_at(index: u64) -> Message {

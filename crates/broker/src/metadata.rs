@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use hawser_model::metadata::{self, Change, Cluster, Partition, Record};
+use hawser_model::metadata::{self, Change, Cluster, Intent, Partition, Record};
 use hawser_model::{NodeId, PartitionId, ReplicaId};
 use hawser_replication::prefetch;
 
@@ -50,6 +50,9 @@ impl Affected {
     }
 
     fn note(&mut self, own: NodeId, cluster: &Cluster, record: &Record) {
+        if let Record::Intent(Intent::Start(..), _) = record {
+            return;
+        }
         self.intakes |= crate::intakes::are_changed_by(cluster, record);
         self.metadata_answers |= !matches!(record, Record::LogStart(..) | Record::Tiered(..));
         self.writes |= match record {

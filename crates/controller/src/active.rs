@@ -375,6 +375,8 @@ impl Active {
         {
             self.state_machine.count_newcomers(committed.newcomers());
         }
+        let stored = || self.counting.stored_by_half(committed);
+        self.state_machine.carry_out_log_starts(quorum.last().index + 1, stored);
         self.state_machine.note_time(quorum.image());
         let is_applied = |index| self.publisher.have_all_applied(committed, index);
         let is_for_leaders = self.state_machine.pending().is_replacing_leaders();
@@ -432,7 +434,6 @@ impl Active {
         let counts =
             |_: &AskId, (index, _, answer): &mut (u64, Instant, Answer)| match answer.storing {
                 Storing::Nothing => true,
-                Storing::Structure => self.counting.counts(*index),
                 Storing::WhatCanBe => *index <= *stored || !can_store(&image.cluster),
                 Storing::Everything => *index <= *stored,
             };

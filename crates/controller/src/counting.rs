@@ -5,8 +5,8 @@
 //! A change is acknowledged, and a replica that it placed may join an ISR, only once it counts. See
 //! [`crate::broker_quorum`] for why.
 //!
-//! Full disks can store nothing, and it may take a move to free them. So for a move,
-//! the memory of a broker whose disks are all full must do.
+//! Disks may be too full to store anything, and it may take a move to free them. So for a replica to join,
+//! the memory of a broker whose disks are all full must do. It never does for an acknowledgement.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -88,11 +88,6 @@ impl Counting {
         self.uncounted_term.is_none()
     }
 
-    /// Whether the structural change at this index counts.
-    pub fn counts(&self, index: u64) -> bool {
-        index <= self.counted.index
-    }
-
     /// The last index that half of the brokers have on their disks.
     pub fn stored_by_half(&self, cluster: &Cluster) -> u64 {
         let mut indexes = Vec::from_iter(self.stored.values().copied().chain([u64::MAX]));
@@ -134,8 +129,6 @@ pub fn have_half(cluster: &Cluster, has: impl Fn(NodeId) -> bool) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Storing {
     Nothing,
-    /// The last structural change must count. That lets a move be ordered off full disks.
-    Structure,
     /// As `Everything`, for as long as enough brokers can store it.
     WhatCanBe,
     /// All that was committed with the answer, whatever its kind, by half of the brokers.
@@ -148,11 +141,6 @@ impl Storing {
         match request {
             // With this a broker asks whether the starts that it has applied are stored.
             Request::AdvanceLogStarts(starts) if starts.is_empty() => Self::Everything,
-            Request::Operate { operations, dry_run: false }
-                if operations.iter().all(|it| matches!(it, Operation::Reassign { .. })) =>
-            {
-                Self::Structure
-            }
             _ if must_count(request) => Self::Everything,
             Request::Operate { operations, dry_run: false }
                 if !operations.iter().all(is_failover) =>
@@ -167,7 +155,6 @@ impl Storing {
     pub fn index_in(self, cluster: &Cluster) -> u64 {
         match self {
             Self::Nothing => 0,
-            Self::Structure => last_structural(cluster),
             _ if cluster.brokers_store_everything() => cluster.position.index,
             _ => last_structural(cluster),
         }

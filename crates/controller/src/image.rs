@@ -6,6 +6,7 @@
 //! Only committed entries are applied to the image, and brokers are sent only what is in it.
 
 mod salvage;
+mod undone;
 
 use std::collections::VecDeque;
 use std::fmt;

@@ -22,6 +22,7 @@ mod image;
 mod item;
 mod leases;
 mod log_start_batch;
+mod loss;
 mod membership;
 mod notes;
 mod overtaking;

@@ -18,6 +18,7 @@ use hawser_model::{DiskId, NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::{Place, Reply};
 use hawser_protocol::peer::control::AskId;
 
+use crate::loss::Loss;
 use crate::served::{Forgotten, REMEMBERED_REPLIES};
 use crate::timekeeper::SteadyTime;
 
@@ -42,6 +43,10 @@ pub struct Notes {
     forgotten: Forgotten,
     /// Where the log went on after the quorum last restarted, or recovered lost decisions.
     restarted_at: Position,
+    /// What the last plan of an unclean election said that each partition would lose.
+    shown: BTreeMap<PartitionId, Loss>,
+    /// What the last recovery is known to have undone.
+    pub undone: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +60,7 @@ pub enum Note {
     Time(SteadyTime),
     Answered(AskId, Bytes),
     Restarted(Position),
+    Shown(PartitionId, Option<Loss>),
 }
 
 impl Notes {
@@ -76,6 +82,8 @@ impl Notes {
             Note::Growing(topic, false) => drop(self.growing.remove(&topic)),
             Note::Rebalancing(rebalancing) => self.rebalancing = rebalancing,
             Note::Restarted(position) => self.restarted_at = position,
+            Note::Shown(id, Some(ref loss)) => drop(self.shown.insert(id, loss.clone())),
+            Note::Shown(id, None) => drop(self.shown.remove(&id)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -104,6 +112,8 @@ impl Notes {
             Note::Position(..) | Note::Restarted(_) | Note::Time(_) => None,
             // It serves only to repeat an answer.
             Note::Answered(..) => None,
+            // A plan changes nothing, and an election needs none.
+            Note::Shown(..) => None,
         }
     }
 
@@ -126,6 +136,7 @@ impl Notes {
                 Intent::Pin(partition) => Note::Pinned { partition, in_one_rack: value as usize },
                 Intent::Grow(topic) => Note::Growing(topic, true),
                 Intent::Rebalance => Note::Rebalancing(true),
+                Intent::Start(..) => continue,
             });
         }
     }
@@ -143,8 +154,16 @@ impl Notes {
         match *record {
             Record::RemoveTopic(topic) => {
                 let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
-                self.pinned.extract_if(all, |_, _| true).for_each(drop);
+                self.pinned.extract_if(all.clone(), |_, _| true).for_each(drop);
+                self.shown.extract_if(all, |_, _| true).for_each(drop);
                 self.growing.remove(&topic);
+            }
+            // The outage for which the plan was made has ended.
+            Record::Partition(id, ref partition)
+                if partition.leader.is_some()
+                    && self.shown(id).is_some_and(|it| it.tail.is_some()) =>
+            {
+                self.shown.remove(&id);
             }
             Record::RemoveBroker(id) => {
                 self.draining.retain(|&(broker, _)| broker != id);
@@ -174,6 +193,10 @@ impl Notes {
     /// `None` unless the partition is pinned.
     pub fn allowed_in_one_rack(&self, partition: PartitionId) -> Option<usize> {
         self.pinned.get(&partition).copied()
+    }
+
+    pub fn shown(&self, partition: PartitionId) -> Option<&Loss> {
+        self.shown.get(&partition)
     }
 
     pub fn restarted_at(&self) -> Position {
@@ -218,6 +241,8 @@ hawser_format::schema! {
         5 steady_time: SteadyTime, 6 answers: VecDeque<(AskId, Bytes)>,
         12 forgotten: Forgotten [optional],
         40 restarted_at: Position [optional],
+        55 shown: BTreeMap<PartitionId, Loss> [since 5],
+        56 undone: Vec<String> [since 5, ignorable],
     }
     enum Note {
         0 Position(place: Place, value: u64),
@@ -229,6 +254,7 @@ hawser_format::schema! {
         6 Time(time: SteadyTime),
         7 Answered(id: AskId, value: Bytes),
         40 Restarted(position: Position),
+        55 Shown(id: PartitionId, loss: Option<Loss>) [since 5],
     }
 }
 

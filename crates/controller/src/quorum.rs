@@ -68,6 +68,8 @@ pub struct Quorum {
     image: MetadataImage,
     guard: Guard,
     loss_search: Option<LossSearch>,
+    /// The history that we have given up at an operator's word, until a controller leads again.
+    dropped: Option<std::sync::Arc<hawser_model::metadata::Cluster>>,
     /// Why there has long been no leader.
     wait: Option<MetadataWait>,
     /// The roster of our log, when that ended here.
@@ -127,6 +129,7 @@ impl Quorum {
             ballot: Ballot::default(),
             guard,
             loss_search: None,
+            dropped: None,
             wait: None,
             roster: Default::default(),
             refusal: None,
@@ -356,6 +359,7 @@ impl Quorum {
 
     fn note_leader(&mut self) {
         (self.loss_search, self.wait, self.has_seen_a_start) = (None, None, false);
+        self.dropped = None;
         self.guard.note_leader();
     }
 

@@ -71,6 +71,7 @@ pub use self::brokers::Admission;
 use self::brokers::Sessions;
 use self::disks::Disks;
 use self::held_names::HeldNames;
+use self::log_start::LogStarts;
 use self::operations::Operator;
 pub use self::pending::PendingImage;
 use self::progress::ReplicaProgress;
@@ -97,6 +98,7 @@ pub struct StateMachine {
     sessions: Sessions,
     disks: Disks,
     held_names: HeldNames,
+    log_starts: LogStarts,
     progress: ReplicaProgress,
     repair: Repair,
     balancer: Balancer,
@@ -147,6 +149,11 @@ impl StateMachine {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
             held_names: HeldNames::inheriting(&image.cluster),
+            log_starts: LogStarts::inheriting(
+                &mut pending,
+                image.cluster.position.index,
+                image.follows_restart,
+            ),
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
             balancer: Balancer::default(),
@@ -311,7 +318,7 @@ impl StateMachine {
                 Reply::Plans(configs::alter_all(pending, &changes, validate_only))
             }
             Request::AdvanceLogStarts(proposals) => {
-                proposals.into_iter().for_each(|it| log_start::advance_log_start(pending, it));
+                proposals.into_iter().for_each(|it| self.log_starts.propose(pending, it));
                 Reply::Done
             }
             Request::Tier(changes) => {
@@ -364,6 +371,11 @@ impl StateMachine {
         if !newcomers.is_empty() && newcomers == self.pending.cluster().newcomers() {
             self.pending.record(Record::NewcomersCounted);
         }
+    }
+
+    /// See [`LogStarts::carry_out`].
+    pub fn carry_out_log_starts(&mut self, next_index: u64, stored: impl FnOnce() -> u64) {
+        self.log_starts.carry_out(&mut self.pending, next_index, stored);
     }
 
     pub fn finish_controller_change(&mut self) {

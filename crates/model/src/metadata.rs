@@ -7,6 +7,7 @@
 
 mod access;
 mod acl;
+mod announced;
 mod broker;
 mod cluster;
 mod configs;

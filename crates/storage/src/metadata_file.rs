@@ -1,5 +1,6 @@
 //! The file that holds a broker's copy of the cluster's metadata, which storage does not interpret.
 //! Each save is one frame and one fsync: the first has the whole, and the others add to it.
+//! The file keeps some space beyond its last save, so that a full disk still stores the change that frees it.
 //!
 //! # Invariant
 //!
@@ -15,9 +16,12 @@ use hawser_model::metadata::{Position, Witness};
 use crate::command::{Completion, MetadataChange, MetadataOutcome, SavedMetadata};
 use crate::folder::Folder;
 use crate::frame::{self, Scanner};
-use crate::fs::Access;
+use crate::fs::{Access, File, is_full};
 use crate::name::Name;
 use crate::record::Entry;
+
+/// Enough for some dozens of small changes.
+const SPARE_BYTES: u64 = 16 << 10;
 
 #[derive(Default)]
 pub struct MetadataFile {
@@ -86,10 +90,10 @@ impl Job {
             }
             MetadataChange::Append(saved) => {
                 let size = folder.size(Name::Metadata)?;
-                if self.end.take() == Some(size) {
-                    let frame = encode(folder, size, saved);
-                    folder.write(Name::Metadata, size, &frame)?;
-                    self.end = Some(size + frame.len() as u64);
+                if let Some(end) = self.end.take().filter(|&end| end <= size) {
+                    let frame = encode(folder, end, saved);
+                    folder.write_with(Name::Metadata, end, |file| write(file, end, &frame))?;
+                    self.end = Some(end + frame.len() as u64);
                 }
             }
             MetadataChange::Remove => folder.remove(Name::Metadata)?,
@@ -98,11 +102,21 @@ impl Job {
     }
 }
 
-/// Returns the size of the new file.
+/// Writes a frame, and takes spare space behind it if there is any.
+fn write(file: &dyn File, position: u64, frame: &[u8]) -> io::Result<()> {
+    file.write_at(position, frame)?;
+    let end = position + frame.len() as u64;
+    if file.size()? >= end + SPARE_BYTES {
+        return Ok(());
+    }
+    file.allocate(end + 2 * SPARE_BYTES).or_else(|it| if is_full(&it) { Ok(()) } else { Err(it) })
+}
+
+/// Returns where the save ends.
 pub fn replace(folder: &Folder, saved: &SavedMetadata) -> io::Result<u64> {
     let (frame, new) = (encode(folder, 0, saved), Name::NewMetadata.to_string());
     let file = folder.fs.create(&new, Access::Buffered)?;
-    file.write_at(0, &frame)?;
+    write(&*file, 0, &frame)?;
     file.sync()?;
     folder.fs.rename(&new, &Name::Metadata.to_string())?;
     folder.fs.sync_folder().map(|()| frame.len() as u64)

@@ -118,6 +118,21 @@ impl Versions {
         if self.have_diverged() { Vec::new() } else { lost.collect() }
     }
 
+    /// What is undone of the other histories that are at hand, among them the one that we have `dropped`.
+    pub fn describe_undone(&self, dropped: Option<&Arc<Cluster>>) -> Vec<String> {
+        let all = self.copies.iter().chain([&self.own.cluster]).chain(dropped).map(Arc::as_ref);
+        let has = |one: &Cluster, change: Position, other: &Cluster| {
+            one.metadata_log_id() == other.metadata_log_id() && one.descends_from(change)
+        };
+        let given_up = all.clone().filter(|&it| {
+            it.witness().is_some_and(|seen| !has(&self.chosen, seen.last_structural, it))
+                && !all
+                    .clone()
+                    .any(|later| later.position > it.position && has(later, it.position, it))
+        });
+        super::undone::describe(&self.chosen, given_up)
+    }
+
     /// Whether the witness has seen a structural change that the chosen version lacks.
     pub fn lacks(&self, witness: Witness) -> bool {
         !self.chosen.descends_from(witness.last_structural) && !self.own.has_structure_of(witness)
@@ -185,6 +200,7 @@ impl Versions {
         let brokers = running.map(Box::new).map(Record::Broker);
         let mut cluster = Cluster::clone(chosen);
         brokers.chain(chosen.partitions().map(doubt)).for_each(|record| cluster.apply(&record));
+        cluster.carry_out_announced_starts();
         cluster.skip_ids(copies.iter().chain([&own.cluster]).map(Arc::as_ref), leap);
         cluster.reach(resumed);
         let given_up = own.salvage.iter().flat_map(|it| it.given_up.clone()).chain(self.undone());

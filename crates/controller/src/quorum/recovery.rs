@@ -101,6 +101,7 @@ impl Quorum {
             tracing::warn!(
                 "an operator has chosen another history; dropping this controller's log"
             );
+            self.dropped = Some(Arc::clone(&self.image.cluster));
             self.start_over();
         }
         self.guard.consent = (now, consent);
@@ -249,8 +250,9 @@ impl Quorum {
             return None;
         }
 
+        let undone = versions.describe_undone(self.dropped.as_ref().filter(|_| from.is_some()));
         tracing::warn!(
-            from = ?chosen.position, seen = ?proven.position, ?absent, ?silent,
+            from = ?chosen.position, seen = ?proven.position, ?absent, ?silent, ?undone,
             "the controllers have lost decisions; carrying on from the latest metadata that is left"
         );
         let copied = Vec::from_iter(search.copies.iter().filter_map(|it| it.witness()));
@@ -263,8 +265,9 @@ impl Quorum {
         // One that is joining has caught up if it has the furthest log.
         let members = Some(Membership::of(voters.all().chain([id])));
         let replaces = findings.iter().map(|(&id, it)| (id, it.last)).collect();
-        let snapshot =
-            Item { members, ..versions.salvaged(term, index, replaces, witnesses).snapshot() };
+        let mut salvaged = versions.salvaged(term, index, replaces, witnesses);
+        salvaged.notes.undone = undone;
+        let snapshot = Item { members, ..salvaged.snapshot() };
         let hard_state = HardState { term, vote: Some(id), commit: snapshot.position.index };
         Some(Stored { snapshot, hard_state, entries: Vec::new() })
     }

@@ -5,19 +5,127 @@
 //! Records are deleted only on a proposal from the partition's current leader epoch, and for a reason
 //! that holds under the topic's current configuration. A leader that was paused or cut off while
 //! `retention.ms` was raised therefore deletes nothing by the old value.
+//!
+//! A start is first *announced*, by an intent that brokers only store. It takes effect once half of them
+//! have, and a recovery carries out the announcements that it finds. So no client is shown a start that
+//! a recovery could take back. Only a full disk does not wait for longer than [`FULL_DISK_WAITS`].
 
-use hawser_model::metadata::Record;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hawser_model::metadata::{Cluster, DiskState, Intent, LogStart, Record};
+use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::admin::{DeletionReason, StartProposal};
 
 use super::pending::PendingImage;
 
-pub fn advance_log_start(pending: &mut PendingImage, proposal: StartProposal) {
+/// Several times what brokers take to store an announcement. Those that have not may lack the space
+/// that the deletion would free.
+const FULL_DISK_WAITS: Duration = Duration::from_secs(2);
+/// For one partition. A further proposal is dropped, and its leader makes it again.
+const MOST_ANNOUNCED: usize = 4;
+
+/// The announced starts that have yet to take effect.
+#[derive(Default)]
+pub struct LogStarts {
+    unproposed: Vec<(PartitionId, LogStart)>,
+    entries: VecDeque<Announcements>,
+    /// The entry that last announced each. One that was withdrawn and made again waits for that.
+    last_entry: BTreeMap<(PartitionId, LogStart), u64>,
+    next_look_at_disks: Instant,
+}
+
+struct Announcements {
+    index: u64,
+    at: Instant,
+    starts: Vec<(PartitionId, LogStart)>,
+}
+
+impl LogStarts {
+    /// Takes over what earlier controllers have announced, up to the entry at `index`. If the quorum has
+    /// restarted since, it may have lost the entries by which those took effect.
+    pub fn inheriting(pending: &mut PendingImage, index: u64, follows_restart: bool) -> Self {
+        let announced = pending.cluster().intents().starts_from(PartitionId::default()).collect();
+        let mut starts = Self { unproposed: announced, ..Self::default() };
+        starts.carry_out(pending, index, || if follows_restart { index } else { 0 });
+        starts
+    }
+
+    pub fn propose(&mut self, pending: &mut PendingImage, proposal: StartProposal) {
+        let (StartProposal { partition: id, start, .. }, cluster) = (proposal, pending.cluster());
+        let announced = Vec::from_iter(cluster.intents().starts_of(id));
+        if !is_justified(cluster, proposal) {
+            return;
+        }
+        if !cluster.brokers_store_everything() {
+            pending.record(Record::LogStart(id, start));
+        } else if announced.last() < Some(&start) && announced.len() < MOST_ANNOUNCED {
+            pending.record(Record::Intent(Intent::Start(id, start), Some(0)));
+            self.unproposed.push((id, start));
+        }
+    }
+
+    /// Call it before the entry at `index` is proposed. Half of the brokers have `stored` up to some index.
+    pub fn carry_out(
+        &mut self,
+        pending: &mut PendingImage,
+        index: u64,
+        stored: impl FnOnce() -> u64,
+    ) {
+        let (now, starts) = (pending.now(), std::mem::take(&mut self.unproposed));
+        if !starts.is_empty() {
+            self.last_entry.extend(starts.iter().map(|&it| (it, index)));
+            self.entries.push_back(Announcements { index, at: now, starts });
+        }
+        if self.entries.is_empty() {
+            return;
+        }
+        let stored = stored();
+        while let Some(entry) = self.entries.pop_front_if(|it| it.index <= stored) {
+            for start in entry.starts {
+                if self.last_entry.get(&start) == Some(&entry.index) {
+                    self.last_entry.remove(&start);
+                    put_in_force(pending, start);
+                }
+            }
+        }
+        if now >= self.next_look_at_disks {
+            self.next_look_at_disks = now + FULL_DISK_WAITS / 4;
+            for entry in self.entries.iter_mut().take_while(|it| now - it.at >= FULL_DISK_WAITS) {
+                entry.starts.retain(|&start| {
+                    if is_on_a_full_disk(pending.cluster(), start.0) {
+                        put_in_force(pending, start);
+                    }
+                    is_announced(pending.cluster(), start)
+                });
+            }
+            self.entries.retain(|it| !it.starts.is_empty());
+            self.last_entry.retain(|&start, _| is_announced(pending.cluster(), start));
+        }
+    }
+}
+
+fn is_announced(cluster: &Cluster, (id, start): (PartitionId, LogStart)) -> bool {
+    cluster.intents().starts_of(id).any(|it| it == start)
+}
+
+fn put_in_force(pending: &mut PendingImage, (id, start): (PartitionId, LogStart)) {
+    if is_announced(pending.cluster(), (id, start)) {
+        pending.record(Record::LogStart(id, start));
+    }
+}
+
+fn is_on_a_full_disk(cluster: &Cluster, id: PartitionId) -> bool {
+    let mut replicas = cluster.partition(id).into_iter().flat_map(|it| &it.replicas);
+    replicas.any(|it| cluster.disk_state(it) == Some(DiskState::Full))
+}
+
+fn is_justified(cluster: &Cluster, proposal: StartProposal) -> bool {
     let StartProposal { partition: id, start, reason } = proposal;
-    let cluster = pending.cluster();
     let Some((topic, partition)) = cluster.topic(id.topic).zip(cluster.partition(id)) else {
-        return;
+        return false;
     };
-    let is_justified = match reason {
+    let holds = match reason {
         DeletionReason::Retention(limits) => limits == topic.retention(),
         DeletionReason::DeleteRecords => {
             topic.settings.cleanup.delete && topic.mirrored().is_none()
@@ -25,7 +133,5 @@ pub fn advance_log_start(pending: &mut PendingImage, proposal: StartProposal) {
         DeletionReason::Source => topic.mirrored().is_some(),
         DeletionReason::Forgotten => topic.is_tiered(),
     };
-    if is_justified && start.epoch == partition.epoch && start > partition.start {
-        pending.record(Record::LogStart(id, start));
-    }
+    holds && start.epoch == partition.epoch && start > partition.start
 }

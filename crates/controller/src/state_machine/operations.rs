@@ -31,7 +31,7 @@ use super::resume::resume;
 use super::spread::restore_spread;
 use super::time::Clocks;
 use super::topics::check_brokers;
-use super::unclean::{elect_survivor, elect_unclean};
+use super::unclean::{elect_survivor, elect_unclean, note_plan};
 use crate::heard::HeardControllers;
 use crate::notes::Note;
 use crate::rules::{self, Health};
@@ -61,6 +61,11 @@ impl Operator<'_> {
         let asked = operations.len();
         let operations = as_many_as_fit(pending, operations);
         let mut plans = if self.dry_run {
+            for operation in operations {
+                if let Operation::ElectUnclean(id) = *operation {
+                    note_plan(pending, self.progress, id);
+                }
+            }
             let mut planner =
                 Operator { disks: &mut self.disks.clone(), clocks: self.clocks, ..*self };
             planner.carry_out_all(&mut pending.clone(), operations)

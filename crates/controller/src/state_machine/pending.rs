@@ -337,6 +337,7 @@ impl PendingImage {
     }
 
     pub fn record(&mut self, record: Record) {
+        self.cluster.withdrawals_for(&record).into_iter().for_each(|it| self.record(it));
         if let Record::Partition(id, new) = &record {
             let old = self.cluster.partition(*id);
             assert_sound(old, new);

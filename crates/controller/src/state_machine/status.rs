@@ -69,6 +69,7 @@ impl StatusSources<'_> {
             controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
             full_controllers: Vec::new(),
+            undone_by_recovery: pending.notes().undone.clone(),
             troubled_mirrors: (pending.cluster().mirrors())
                 .map(|it| {
                     (it.name.clone(), hawser_model::mirroring::complaints(it, pending.cluster()))

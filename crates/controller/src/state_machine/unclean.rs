@@ -6,7 +6,8 @@
 //! No replica survives an unclean election that could hold what the leader has given up. Each such
 //! replica is replaced by a fresh one, and its broker copies its further records aside before it
 //! deletes it. The offsets that no remaining replica has are written off,
-//! or none could ever become complete, and they are exactly those that the operator is told of.
+//! or none could ever become complete, and they are exactly those that the operator is told of. If a plan
+//! has been shown, no more is given up than it said.
 
 mod survivor;
 
@@ -30,6 +31,8 @@ use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use super::tiers::keep_uploaded;
 use crate::counting::can_count;
+use crate::loss::Loss;
+use crate::notes::Note;
 use crate::rules::{self, Environment, Health};
 
 /// More gaps than this are described by their count and their bounds.
@@ -54,11 +57,70 @@ pub fn elect_survivor(
             "no replica is running; start one, or give up all records with `hawser elect-unclean`";
         return reject(ErrorCode::EligibleLeadersNotAvailable, why);
     }
-    elect_unclean(pending, progress, id)
+    // Kafka's request has no plan, and is held to none.
+    elect_regardless(pending, progress, id)
+}
+
+/// Remembers what a plan that is made now says, or that there is nothing to give up.
+pub fn note_plan(pending: &mut PendingImage, progress: &ReplicaProgress, id: PartitionId) {
+    if let Some(loss) = foresee(pending, progress, id) {
+        note_shown(pending, id, Some(loss).filter(|it| *it != Loss::default()));
+    }
+}
+
+fn note_shown(pending: &mut PendingImage, id: PartitionId, loss: Option<Loss>) {
+    if pending.notes().shown(id) != loss.as_ref() && pending.cluster().brokers_store_everything() {
+        pending.note(Note::Shown(id, loss));
+    }
+}
+
+/// `None` while an election has to wait.
+fn foresee(pending: &PendingImage, progress: &ReplicaProgress, id: PartitionId) -> Option<Loss> {
+    let partition = pending.cluster().partition(id)?;
+    if partition.leader.is_some() {
+        let gaps = gaps_that_no_replica_can_fill(pending, progress, id);
+        let conflicting = progress.in_conflict(partition).filter(|_| gaps.is_empty());
+        return Some(Loss {
+            conflicting: conflicting.map(|it| it.node).collect(),
+            gaps,
+            tail: None,
+        });
+    }
+    let candidates = running_candidates(pending, id).ok()?;
+    let survivor = choose_survivor(&candidates, &partition.skips);
+    let (gaps, tail) =
+        survivor.map(|(it, _)| (it.gaps, it.committed.end..it.position.end)).unwrap_or_default();
+    Some(Loss { gaps, tail: Some(tail), ..Loss::default() })
 }
 
 /// Holds an unclean election, and returns what is lost, in words for the operator.
 pub fn elect_unclean(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    if let Some(shown) = pending.notes().shown(id)
+        && foresee(pending, progress, id).is_some_and(|loss| !loss.is_within(shown))
+    {
+        let why = format!(
+            "{} would now lose more than its last plan showed, so nothing was done. If a replica has \
+             stopped since, start it. Otherwise run the command without --accept-loss, to see the new loss",
+            pending.name(id)
+        );
+        return reject(ErrorCode::PolicyViolation, why);
+    }
+    elect_regardless(pending, progress, id)
+}
+
+fn elect_regardless(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+) -> Outcome<String> {
+    give_up(pending, progress, id).inspect(|_| note_shown(pending, id, None))
+}
+
+fn give_up(
     pending: &mut PendingImage,
     progress: &ReplicaProgress,
     id: PartitionId,
@@ -117,11 +179,17 @@ pub fn elect_unclean(
 }
 
 /// A skip that too few brokers can store may be forgotten, and another be ordered from the same end. So it
-/// ends between those that ordinary skips would reach, at a place that the term, drawn at each restart, picks.
+/// ends beyond an ordinary skip, at one of a million places that the term, drawn at each restart, picks.
 pub fn further_offsets(pending: &PendingImage) -> u64 {
-    const PLACES: u64 = 64;
-    let batches = 15 + 10 * (pending.cluster().position.term % PLACES);
-    if can_count(pending.cluster()) { 0 } else { batches * OffsetSkip::BATCH_OFFSETS }
+    if can_count(pending.cluster()) { 0 } else { further_in(pending.cluster().position.term) }
+}
+
+fn further_in(term: u64) -> u64 {
+    const PLACES: u64 = 1 << 20;
+    /// Odd, and the golden section of `PLACES`, so that neighbouring terms lie far apart.
+    const STRIDE: u64 = 648_055;
+    let place = term.wrapping_mul(STRIDE) % PLACES;
+    15 * OffsetSkip::BATCH_OFFSETS + place * (630 * OffsetSkip::BATCH_OFFSETS / PLACES)
 }
 
 /// Has the leader that was just elected skip offsets, and says which. `None` stands for an empty log.
@@ -399,6 +467,13 @@ mod tests {
             torn: Default::default(),
         };
         (candidate, Replica { id, node, disk: DiskId::new(1), state: ReplicaState::Behind })
+    }
+
+    #[test]
+    fn skips_that_may_be_forgotten_end_apart_whichever_terms_two_restarts_draw() {
+        let mut ends = Vec::from_iter((77..77 + (1 << 20)).map(further_in));
+        ends.sort_unstable();
+        assert!(ends.is_sorted_by(|a, b| a + 600_000 <= *b));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_protocol::peer::admin::{BrokerStatus, Status};
 
 use super::transaction;
-use crate::remote::Target;
+use crate::remote::{ControllersWait, Target};
 use crate::show::{self, table};
 
 /// Brokers take about two seconds to tell a new controller of their gaps.
@@ -47,7 +47,15 @@ enum Health {
 pub fn run(Arguments { target, disks, watch, wait, http }: &Arguments) -> Result<ExitCode> {
     let ask = || target.status_via(http.as_deref());
     if !watch {
-        let status = once_healthy(ask, wait.map_or(Duration::ZERO, Duration::from))?;
+        let status = match once_healthy(ask, wait.map_or(Duration::ZERO, Duration::from)) {
+            Err(error)
+                if error.downcast_ref().is_some_and(|ControllersWait(it)| it.has_a_command()) =>
+            {
+                eprintln!("Unavailable: {error}");
+                return Ok(ExitCode::from(Health::Unavailable as u8));
+            }
+            outcome => outcome?,
+        };
         target.print(&status, |status| describe(status, *disks));
         // A rolling restart must not depend on another site.
         let health = if wait.is_some() { health(&status) } else { health_with_mirrors(&status) };

@@ -19,7 +19,7 @@ use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::metadata_response::MetadataResponseTopic;
 use hawser_protocol::kafka::messages::{BrokerId, MetadataRequest, MetadataResponse};
 use hawser_protocol::kafka::{ErrorCode, StrBytes};
-use hawser_protocol::peer::admin::{Operation, Plan, Reply, Request, Status};
+use hawser_protocol::peer::admin::{MetadataWait, Operation, Plan, Reply, Request, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -47,6 +47,16 @@ pub struct Target {
     last_to_answer: AtomicUsize,
     #[arg(skip)]
     first_to_answer: OnceLock<Box<Identity>>,
+}
+
+/// The error of a status that no controller gives, since all wait for something.
+#[derive(Debug)]
+pub struct ControllersWait(pub MetadataWait);
+
+impl std::fmt::Display for ControllersWait {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0.text)
+    }
 }
 
 impl Target {
@@ -230,7 +240,7 @@ impl Target {
 
     pub fn status_via(&self, http: Option<&str>) -> Result<Status> {
         match self.ask_via(http, &Request::Status)? {
-            Reply::Waiting(wait) => bail!("{}", wait.text),
+            Reply::Waiting(wait) => Err(anyhow::Error::msg(ControllersWait(*wait))),
             Reply::Status(status) => Ok(*status),
             other => bail!("the controller gave an unexpected answer: {other:?}"),
         }

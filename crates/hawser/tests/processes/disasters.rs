@@ -32,6 +32,14 @@ fn wait_for_advice(cluster: &Cluster, words: &str, advice: &str) -> Result<()> {
     })
 }
 
+/// Returns what the command says on its standard error.
+fn recover(cluster: &Cluster) -> Result<String> {
+    let output = command(cluster, "controller recover").output()?;
+    let said = String::from_utf8(output.stderr)?;
+    anyhow::ensure!(output.status.success(), "{said}");
+    Ok(said)
+}
+
 fn assert_served(cluster: Cluster) -> Result<()> {
     client::write(cluster.bootstrap(), "after")?;
     client::expect(cluster.bootstrap(), &["before", "after"])?;
@@ -50,7 +58,11 @@ fn the_status_names_the_command_that_recovers_emptied_controllers_without_a_brok
         "Start broker 3",
     )?;
 
-    say(&cluster, "controller recover")?;
+    wait_until("the status to exit with 3", || {
+        command(&cluster, "status").output().unwrap().status.code() == Some(3)
+    })?;
+
+    assert!(recover(&cluster)?.contains("undone: any change that only node 3 had stored"));
     wait_for_advice(&cluster, "status", "`hawser resume --without 3`")?;
     say(&cluster, "resume --without 3")?;
 
@@ -79,7 +91,7 @@ fn one_command_gives_up_a_second_cluster() -> Result<()> {
     start(&mut cluster, &[2, 3])?;
     wait_for_advice(&cluster, "status", "disks of brokers 2, 3 have another history")?;
 
-    say(&cluster, "controller recover")?;
+    assert!(recover(&cluster)?.contains("exists, and did not in the history that was given up"));
     cluster.kill(1)?;
     cluster.wipe(1)?;
     cluster.restart(1)?;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use super::LogStart;
 use crate::{DiskId, NodeId, PartitionId, TopicId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,6 +15,8 @@ pub enum Intent {
     /// A standalone node created the topic with fewer replicas than the default.
     Grow(TopicId),
     Rebalance,
+    /// The log is to start here, once half of the brokers have stored that.
+    Start(PartitionId, LogStart),
 }
 
 /// Those that are in force. The value is 0 unless the kind says otherwise.
@@ -23,6 +26,19 @@ pub struct Intents(BTreeMap<Intent, u32>);
 impl Intents {
     pub fn iter(&self) -> impl Iterator<Item = (Intent, u32)> {
         self.0.iter().map(|(&intent, &value)| (intent, value))
+    }
+
+    /// The announced log starts of the partitions from `first` on, in ascending order.
+    pub fn starts_from(&self, first: PartitionId) -> impl Iterator<Item = (PartitionId, LogStart)> {
+        let later = self.0.range(Intent::Start(first, LogStart::default())..);
+        later.map_while(|(intent, _)| match *intent {
+            Intent::Start(id, start) => Some((id, start)),
+            _ => None,
+        })
+    }
+
+    pub fn starts_of(&self, id: PartitionId) -> impl Iterator<Item = LogStart> {
+        self.starts_from(id).take_while(move |it| it.0 == id).map(|it| it.1)
     }
 
     pub(super) fn set(&mut self, intent: Intent, value: Option<u32>) {
@@ -50,6 +66,7 @@ hawser_format::schema! {
         1 Pin(partition: PartitionId),
         2 Grow(topic: TopicId),
         3 Rebalance,
+        4 Start(partition: PartitionId, start: LogStart),
     }
     newtype Intents(BTreeMap<Intent, u32>)
 }

@@ -172,6 +172,8 @@ pub struct AccessReport {
     pub clock: ClockReading,
     /// The `clock` of the receiver's last report. It proves that this one was sent after that.
     pub heard: Option<ClockReading>,
+    /// The last change in its metadata that can have been of a setting. `None` from feature level 4.
+    pub last_structural: Option<Position>,
 }
 
 /// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
@@ -489,7 +491,10 @@ hawser_format::schema! {
         45 has_object_store: bool [optional],
     }
     fixed AccessClaim { revocations: u64, position: Position }
-    struct AccessReport { 0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading> }
+    struct AccessReport {
+        0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading>,
+        3 last_structural: Option<Position> [since 5, ignorable],
+    }
     enum WitnessReport { 1 Seen(value: Option<Witness>), 2 Opening(value: Option<Witness>) }
     struct Heartbeat {
         0 broker_epoch: BrokerEpoch, 1 serial: u64, 2 applied: Position, 3 unanswered_for: Duration,

@@ -406,6 +406,7 @@ fn restored_controllers_suspect_an_added_broker_that_a_full_disk_could_not_recor
     files.set_capacity(Some(0));
     sim.run_until(|sim| sim.state(scans, B) != Some(InSync));
     sim.write(&Parcel::plain(scans, "without B"));
+    crate::recovered_changes::use_up_the_spare_space(&mut sim);
     stop(&mut sim, C);
 
     let (first, second) = offsets_on_both_branches((sim, scans), |sim, scans| {

@@ -146,8 +146,8 @@ fn restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_e
 }
 
 /// No node that is heard differs from what it would be without the first skip.
-#[test]
-fn and_far_short_of_one_that_no_remaining_disk_has_stored() {
+/// Returns where that one ended, and the offset of the first record after the second.
+fn two_skips_of_which_one_is_forgotten() -> (u64, u64) {
     let mut sim = Sim::with_brokers(3);
     let scans = sim.create_partition_with([A, C], &[("min.insync.replicas", "1")]);
     let backups = back_up_controllers(&mut sim);
@@ -165,7 +165,21 @@ fn and_far_short_of_one_that_no_remaining_disk_has_stored() {
     sim.checks.expect_loss_from(scans, Offset::ZERO);
     resume_as_restored(&mut sim);
 
-    assert!(sim.write(&Parcel::plain(scans, "second")) + 10_000_000_000 < first.get());
+    (first.get(), sim.write(&Parcel::plain(scans, "second")))
+}
+
+#[test]
+fn and_far_short_of_one_that_no_remaining_disk_has_stored() {
+    let (first, second) = two_skips_of_which_one_is_forgotten();
+    assert!(second + 10_000_000_000 < first);
+}
+
+/// See `journal/bugs/two-branches-skip-to-one-offset.md`.
+#[test]
+#[should_panic = "the log may yet reach the forgotten offsets"]
+fn a_skip_passes_one_that_no_remaining_disk_has_stored() {
+    let (first, second) = two_skips_of_which_one_is_forgotten();
+    assert!(second > first, "the log may yet reach the forgotten offsets");
 }
 
 #[test]

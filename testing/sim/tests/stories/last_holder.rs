@@ -52,8 +52,9 @@ fn a_lower_replication_factor_drops_no_replica_in_favour_of_brokers_that_have_ju
         [B, C].into_iter().for_each(|node| _ = cut_off(&mut sim, node));
 
         let (partition, brokers, may_change_replication_factor) = (scans, vec![B, C], true);
-        sim.operate(Operation::Reassign { partition, brokers, may_change_replication_factor })
-            .unwrap();
+        let reassign = Operation::Reassign { partition, brokers, may_change_replication_factor };
+        crate::recovered_changes::order(&mut sim, vec![reassign]);
+        sim.run_until(|sim| sim.partition(scans).moving.is_some());
         sim.run_for(seconds(5));
         [B, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
         disks.into_iter().for_each(|disk| sim.wipe(disk));

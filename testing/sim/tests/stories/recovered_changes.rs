@@ -1,10 +1,13 @@
 //! Each kind of change that has been acknowledged is found again by controllers that have lost it,
 //! and no broker describes what it has replaced.
 
+use std::collections::BTreeSet;
+
 use hawser_model::Offset;
 use hawser_model::metadata::{DiskState, Intent};
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::{DescribeClientQuotasRequest, DescribeConfigsRequest};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Request};
 use hawser_sim::clients::requests;
 
 use crate::histories::keep_for_good;
@@ -58,16 +61,116 @@ fn an_election_that_was_forced_on_one_broker_is_not_forgotten_in_silence() {
 }
 
 #[test]
-fn a_setting_that_full_disks_cannot_store_is_not_acknowledged_until_they_have() {
-    let (mut sim, scans, _) = three_replicas();
-    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+fn a_recovery_that_gives_up_a_history_lists_what_it_has_undone() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B, C]);
+    sim.kill(C, Crash);
+    let backups = back_up_controllers(&mut sim);
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &[&CONTROLLERS[..], &[C]].concat());
+    assert!(sim.recover_controllers(None));
+    sim.run_until(|sim| sim.is_ready(C));
+    sim.run_for(seconds(10));
+    sim.operate(Operation::RemoveBroker(B)).unwrap();
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.refusal().is_some_and(|it| it.histories.iter().any(|it| it.0 == A)));
+
+    assert!(sim.recover_controllers(Some(A)));
+
+    let undone = sim.status().unwrap().undone_by_recovery;
+    let topic = format!("topic {:?} has other settings", sim.target(scans).topic.as_str());
+    assert!(
+        undone.len() == 2 && undone[0] == "the brokers differ" && undone[1].starts_with(&topic),
+        "{undone:?}"
+    );
+}
+
+fn fill(sim: &mut Sim, brokers: [NodeId; 3]) -> Vec<Bay> {
+    let bays = Vec::from_iter(brokers.into_iter().flat_map(|node| sim.bays(node)));
     bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Full));
     sim.run_until(|sim| {
-        sim.cluster()
-            .brokers()
-            .flat_map(|it| it.disks.values())
-            .all(|it| it.state == DiskState::Full)
+        let mut disks =
+            brokers.iter().flat_map(|&it| sim.cluster().broker(it).unwrap().disks.values());
+        disks.all(|it| it.state == DiskState::Full)
     });
+    bays
+}
+
+pub fn order(sim: &mut Sim, operations: Vec<Operation>) -> u64 {
+    sim.ask(A, Request::Operate { operations, dry_run: false })
+}
+
+/// That which the file of the metadata keeps for a full disk.
+pub fn use_up_the_spare_space(sim: &mut Sim) {
+    let topic = sim.cluster().topics().last().unwrap().id;
+    for days in 1..600 {
+        let edits = vec![("retention.ms".to_owned(), Edit::Set(format!("{days}00000000")))];
+        let topics = vec![ConfigChange { topic, replace_all: false, edits }];
+        sim.ask(A, Request::AlterTopics { topics, validate_only: false });
+        sim.run_for(millis(10));
+    }
+}
+
+#[test]
+fn a_move_off_full_disks_is_acknowledged_and_a_recovery_finds_it() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    let bays = fill(&mut sim, [A, B, C]);
+    let untold = sim.lose(|it| it.to == D && matches!(it.message, Some(Message::ToBroker(_))));
+
+    let (brokers, may_change_replication_factor) = (vec![A, B, D], false);
+    sim.operate(Operation::Reassign { partition: scans, brokers, may_change_replication_factor })
+        .unwrap();
+
+    sim.kill(A, Blackout);
+    sim.clear(untold);
+    lose(&mut sim, &CONTROLLERS);
+    bays.iter().for_each(|&bay| sim.heal_disk(bay));
+    start_all(&mut sim);
+    assert!(carries_on(&mut sim));
+    sim.run_until_settled();
+    assert_eq!(brokers_of(&sim, scans), [A, B, D]);
+}
+
+#[test]
+fn a_move_that_no_disk_can_store_is_carried_out_but_not_acknowledged() {
+    let mut sim = Sim::with_brokers(4);
+    let scans = sim.create_partition([A, B, C]);
+    fill(&mut sim, [A, B, C]);
+    use_up_the_spare_space(&mut sim);
+
+    let (brokers, may_change_replication_factor) = (vec![A, B, D], false);
+    let reassign = Operation::Reassign { partition: scans, brokers, may_change_replication_factor };
+    let asked = order(&mut sim, vec![reassign]);
+
+    sim.run_until(|sim| brokers_of(sim, scans) == [A, B, D]);
+    assert!(sim.answer_to(asked).is_none_or(Option::is_none));
+}
+
+#[test]
+fn a_move_that_adds_no_replica_is_not_acknowledged_until_it_is_stored() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.run_for(seconds(2));
+    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+
+    let (brokers, may_change_replication_factor) = (vec![A, C, B], false);
+    let reassign = Operation::Reassign { partition: scans, brokers, may_change_replication_factor };
+    let asked = order(&mut sim, vec![reassign]);
+
+    sim.run_for(seconds(1));
+    assert_eq!(sim.answer_to(asked), None);
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
+    sim.run_until(|sim| sim.answer_to(asked).is_some_and(Option::is_some));
+}
+
+#[test]
+fn a_setting_that_full_disks_cannot_store_is_not_acknowledged_until_they_have() {
+    let (mut sim, scans, _) = three_replicas();
+    let bays = fill(&mut sim, [A, B, C]);
+    use_up_the_spare_space(&mut sim);
 
     let asked = sim.ask(A, keep_for_good(scans));
 
@@ -90,7 +193,7 @@ fn a_deletion_of_records_is_not_acknowledged_until_half_of_the_brokers_have_stor
     let pending = sim.begin(A, &request.with_timeout_ms(10_000), 2);
 
     sim.run_for(millis(300));
-    assert!(sim.partition(scans).start.offset == Offset::new(1) && !pending.is_answered());
+    assert!(sim.cluster().intents().starts_of(scans).count() == 1 && !pending.is_answered());
     sim.clear(untold);
     sim.run_until(|_| pending.is_answered());
     sim.kill(A, Blackout);
@@ -123,6 +226,21 @@ fn a_cut_off_broker_describes_no_settings_but_one_among_most_others_needs_no_con
 }
 
 #[test]
+fn a_broker_that_has_missed_only_a_log_start_describes_settings_without_controllers() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A]);
+    sim.write(&Parcel::plain(scans, "deleted"));
+    sim.lose(|it| it.to == C && matches!(it.message, Some(Message::ToBroker(_))));
+    sim.begin(A, &requests::delete_records(&sim.target(scans), Offset::new(1)), 2);
+    sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(1));
+
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+
+    sim.run_for(seconds(5));
+    assert_eq!(describe(&mut sim, C, scans), [0; 2]);
+}
+
+#[test]
 fn without_controllers_a_deletion_of_records_does_not_hold_up_its_connection() {
     let (mut sim, scans, _) = three_replicas();
     sim.write(&Parcel::plain(scans, "scan"));
@@ -134,9 +252,14 @@ fn without_controllers_a_deletion_of_records_does_not_hold_up_its_connection() {
     }
 }
 
-/// See `journal/bugs/unclean-election-is-not-tied-to-its-plan.md`.
+fn plan_election(sim: &mut Sim, id: PartitionId) -> String {
+    let plan = sim
+        .ask(C, Request::Operate { operations: vec![Operation::ElectUnclean(id)], dry_run: true });
+    sim.run_until(|sim| sim.answer_to(plan).is_some());
+    format!("{:?}", sim.answer_to(plan))
+}
+
 #[test]
-#[should_panic = "a loss was accepted that had not been shown"]
 fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
     let mut sim = Sim::with_brokers(5);
     let scans = sim.create_partition_with([A, B], &[("min.insync.replicas", "1")]);
@@ -144,39 +267,86 @@ fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
     sim.start(A);
     sim.run_for(seconds(5));
-    let operations = vec![Operation::ElectUnclean(scans)];
-    let plan =
-        sim.ask(C, hawser_protocol::peer::admin::Request::Operate { operations, dry_run: true });
-    sim.run_until(|sim| sim.answer_to(plan).is_some());
-    assert!(format!("{:?}", sim.answer_to(plan)).contains("goes to broker 1"));
+    assert!(plan_election(&mut sim, scans).contains("goes to broker 1"));
     sim.kill(A, Crash);
-    sim.run_for(seconds(3));
+    sim.kill(sim.active_controller().unwrap(), Crash);
+    sim.run_for(seconds(10));
 
     sim.checks.expect_loss_from(scans, Offset::ZERO);
     let outcome = sim.operate(Operation::ElectUnclean(scans));
 
-    assert!(outcome.is_err(), "a loss was accepted that had not been shown");
+    assert!(format!("{outcome:?}").contains("more than its last plan showed"), "{outcome:?}");
+    assert!(plan_election(&mut sim, scans).contains("ALL of its records"));
+    sim.operate(Operation::ElectUnclean(scans)).unwrap();
 }
 
-/// See `journal/bugs/log-start-is-shown-before-it-is-stored.md`.
+/// The disks hang from before the deletion, or from some moment during it.
 #[test]
-#[should_panic = "the earliest offset went back"]
 fn a_log_start_is_not_shown_before_it_is_stored() {
-    let (mut sim, scans, _) = three_replicas();
+    let mut shown_starts = BTreeSet::new();
+    for hang_after in (0..12).map(|it| millis(100 * it)) {
+        let (mut sim, scans, _) = three_replicas();
+        sim.write(&Parcel::plain(scans, "scan"));
+        sim.run_for(seconds(2));
+        sim.begin(A, &requests::delete_records(&sim.target(scans), Offset::new(1)), 2);
+        sim.run_at_most(hang_after, |sim| sim.partition(scans).start.offset > Offset::ZERO);
+        let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+        bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+        sim.run_for(millis(200));
+        let shown = sim.start_offset(scans);
+        shown_starts.insert(shown);
+
+        sim.kill(A, Blackout);
+        lose(&mut sim, &CONTROLLERS);
+        sim.checks.allow_lost_decisions(true);
+        bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
+        start_all(&mut sim);
+        assert!(carries_on(&mut sim));
+
+        assert!(sim.partition(scans).start.offset.get() >= shown, "the earliest offset went back");
+    }
+    assert_eq!(shown_starts, [0, 1].into());
+}
+
+/// One broker of three runs, and its partition's only record is to be deleted.
+fn announced_to_a_minority() -> (Sim, PartitionId) {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A]);
     sim.write(&Parcel::plain(scans, "scan"));
-    sim.run_for(seconds(2));
-    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
-    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
-    sim.begin(A, &requests::delete_records(&sim.target(scans), Offset::new(1)), 2);
-    sim.run_for(millis(200));
-    let shown = sim.start_offset(scans);
+    [B, C].into_iter().for_each(|node| sim.pause(node));
+    sim.begin(
+        A,
+        &requests::delete_records(&sim.target(scans), Offset::new(1)).with_timeout_ms(0),
+        2,
+    );
+    sim.run_until(|sim| sim.cluster().intents().starts_of(scans).count() == 1);
+    (sim, scans)
+}
 
-    sim.kill(A, Blackout);
-    lose(&mut sim, &CONTROLLERS);
-    sim.checks.allow_lost_decisions(true);
-    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Normal);
-    start_all(&mut sim);
-    assert!(carries_on(&mut sim));
+#[test]
+fn a_log_start_waits_for_half_of_the_brokers_through_a_failover_unless_its_disk_is_full() {
+    let (mut sim, scans) = announced_to_a_minority();
+    sim.kill(sim.active_controller().unwrap(), Crash);
+    sim.run_for(seconds(10));
+    assert_eq!(sim.partition(scans).start.offset, Offset::ZERO);
 
-    assert!(sim.partition(scans).start.offset.get() >= shown, "the earliest offset went back");
+    sim.bays(A).for_each(|bay| sim.break_disk(bay, Fault::Full));
+
+    sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(1));
+    assert_eq!(sim.cluster().intents().starts_of(scans).count(), 0);
+}
+
+#[test]
+fn a_log_start_that_was_announced_before_a_change_of_retention_deletes_nothing() {
+    let (mut sim, scans) = announced_to_a_minority();
+    // The leader is not to propose it again.
+    sim.lose(|it| format!("{it:?}").contains("AdvanceLogStarts"));
+    let asked = sim.ask(A, keep_for_good(scans));
+    sim.run_for(millis(100));
+
+    [B, C].into_iter().for_each(|node| sim.resume(node));
+
+    sim.run_for(seconds(5));
+    assert!(sim.answer_to(asked).is_some_and(Option::is_some));
+    assert_eq!(sim.consume(scans), ["scan"]);
 }

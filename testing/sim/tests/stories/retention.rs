@@ -106,11 +106,12 @@ fn an_earliest_offset_that_no_disk_has_recorded_survives_a_crash_of_every_node()
     let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 10);
     sim.run_for(seconds(2));
+    sim.begin(A, &delete_records(&sim.target(scans), Offset::new(5)), 2);
+    sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(5));
     for node in [A, B, C] {
         let disk = sim.disk_holding(scans, node);
         sim.drive(disk).pace = Pace::Hung;
     }
-    sim.begin(A, &delete_records(&sim.target(scans), Offset::new(5)), 2);
     sim.run_for(millis(100));
     assert_eq!(sim.start_offset(scans), 5);
 
@@ -166,8 +167,10 @@ fn a_former_leader_tells_no_log_start_that_its_successor_has_yet_to_learn() {
     sim.run_for(millis(100));
 
     // The controller commits the new start, and every broker but the leader hears of it.
-    sim.hold(move |it| it.to == successor && matches!(it.message, Some(Message::ToBroker(_))));
     sim.begin(successor, &delete_records(&sim.target(scans), Offset::new(5)), 2);
+    sim.run_until(|sim| sim.cluster().intents().starts_of(scans).count() == 1);
+    sim.run_for(millis(10));
+    sim.hold(move |it| it.to == successor && matches!(it.message, Some(Message::ToBroker(_))));
     sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(5));
     sim.clear(unheard);
     sim.resume(A);

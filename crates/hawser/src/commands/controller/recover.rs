@@ -7,6 +7,7 @@ use hawser_model::NodeId;
 use hawser_protocol::peer::admin::{MetadataWait, Recovery, Reply, Request};
 
 use crate::remote::Target;
+use crate::show;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// Several times what controllers that have just started take to find out what they wait for.
@@ -24,11 +25,11 @@ pub struct Arguments {
 
 pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<()> {
     let (began, http) = (Instant::now(), http.as_deref());
-    let mut consent = None::<Recovery>;
+    let (mut consent, mut undone) = (None::<Recovery>, Vec::new());
     loop {
         // The recovery may change which history the brokers say that they have.
         target.forget_cluster();
-        let pending = match wait_of(&target, http) {
+        let pending = match wait_of(&target, http, &mut undone) {
             Err(error) if consent.is_none() && !is_refused_connection(&error) => return Err(error),
             Err(error) => format!("{error:#}"),
             Ok(None) => break,
@@ -62,7 +63,22 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
         Some(_) => "A controller is active. See `hawser status` for the partitions.".to_owned(),
         None => "A controller is active, and has nothing to recover.".to_owned(),
     });
+    consent.inspect(|consent| eprint!("{}", describe_undone(consent, &undone)));
     Ok(())
+}
+
+fn describe_undone(consent: &Recovery, undone: &[String]) -> String {
+    let mut text = String::from_iter(undone.iter().map(|line| format!("undone: {line}\n")));
+    let unseen = match &consent.without[..] {
+        [] => consent
+            .undone
+            .map(|_| "that a disk has seen, and of which no copy was at hand".to_owned()),
+        nodes => Some(format!("that only node {} had stored", show::list(nodes))),
+    };
+    text.extend(unseen.map(|which| {
+        format!("undone: any change {which}. No node at hand can list those, so check topics, users, ACLs and retention\n")
+    }));
+    text
 }
 
 /// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers, and
@@ -92,11 +108,18 @@ pub fn start_without(
     Ok(())
 }
 
-/// `None` if a controller is active, and refuses nobody.
-fn wait_of(target: &Target, http: Option<&str>) -> Result<Option<MetadataWait>> {
+/// `None` if a controller is active, and refuses nobody. An active one also says what was `undone`.
+fn wait_of(
+    target: &Target,
+    http: Option<&str>,
+    undone: &mut Vec<String>,
+) -> Result<Option<MetadataWait>> {
     match target.ask_via(http, &Request::Status)? {
         Reply::Waiting(wait) => Ok(Some(*wait)),
-        Reply::Status(status) => Ok(status.metadata_wait.filter(|it| it.is_refusal)),
+        Reply::Status(status) => {
+            *undone = status.undone_by_recovery;
+            Ok(status.metadata_wait.filter(|it| it.is_refusal))
+        }
         other => bail!("the controller gave an unexpected answer: {other:?}"),
     }
 }

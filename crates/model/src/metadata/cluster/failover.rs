@@ -7,7 +7,7 @@
 //! compile until it is. All nodes must agree, so the verdict on a record changes only with the feature level.
 
 use super::Cluster;
-use crate::metadata::{Partition, Record};
+use crate::metadata::{Intent, Partition, Record};
 
 impl Cluster {
     pub(super) fn is_part_of_failover(&self, record: &Record) -> bool {
@@ -17,6 +17,7 @@ impl Cluster {
                 self.partition(*id).is_some_and(|old| self.has_only_failed_over(old, new))
             }
             Record::LogStart(..)
+            | Record::Intent(Intent::Start(..), _)
             | Record::Tiered(..)
             | Record::FolderPurged(_)
             | Record::NewcomersCounted => true,

@@ -25,6 +25,9 @@ pub struct Status {
     pub other_topic_defaults: Vec<NodeId>,
     /// The brokers that are refused, or why the metadata cannot be changed.
     pub metadata_wait: Option<MetadataWait>,
+    /// How the metadata differed from the histories that the last recovery gave up, as far as those were at hand.
+    #[serde(default)]
+    pub undone_by_recovery: Vec<String>,
     pub totals: Totals,
     pub brokers: Vec<BrokerStatus>,
     /// The partitions most at risk come first. A long list is cut short, but `totals` counts them
@@ -247,6 +250,7 @@ hawser_format::schema! {
         16 offline_causes: Vec<OfflineCause> [optional],
         17 set_aside: Vec<SetAsideRecords> [optional],
         30 metadata_wait: Option<MetadataWait>,
+        31 undone_by_recovery: Vec<String> [since 5, ignorable],
         50 transactions: TransactionStatus,
         60 full_controllers: Vec<NodeId> [optional],
         65 troubled_mirrors: Vec<(String, Vec<String>)> [since 5, ignorable],

@@ -1,0 +1,41 @@
+//! The log starts that are announced, and not in force yet. See [`Intent::Start`].
+//!
+//! # Invariant
+//!
+//! An announcement ends with the leader epoch and the settings that justified it. So whoever finds one
+//! may put it in force.
+
+use super::{Cluster, Intent, Record};
+use crate::PartitionId;
+
+impl Cluster {
+    /// The records that must go with `record`, to end the announcements that it outdates.
+    pub fn withdrawals_for(&self, record: &Record) -> Vec<Record> {
+        let withdraw = |(id, start)| Record::Intent(Intent::Start(id, start), None);
+        let of = |id| self.intents().starts_of(id).map(move |start| (id, start));
+        match *record {
+            Record::Topic { id: topic, .. }
+            | Record::RemoveTopic(topic)
+            | Record::Origin(topic, _) => {
+                let later = self.intents().starts_from(PartitionId { topic, index: 0 });
+                later.take_while(|it| it.0.topic == topic).map(withdraw).collect()
+            }
+            Record::Partition(id, ref new) => of(id)
+                .filter(|it| it.1.epoch != new.epoch || it.1 <= new.start)
+                .map(withdraw)
+                .collect(),
+            Record::LogStart(id, start) => {
+                of(id).filter(|it| it.1 <= start).map(withdraw).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// For a recovery, which cannot tell whether they had taken effect.
+    pub fn carry_out_announced_starts(&mut self) {
+        for (id, start) in Vec::from_iter(self.intents().starts_from(PartitionId::default())) {
+            self.apply(&Record::Intent(Intent::Start(id, start), None));
+            self.apply(&Record::LogStart(id, start));
+        }
+    }
+}
