@@ -71,6 +71,8 @@ pub enum Fault {
     RestoreImage,
     RestoreImageAmidFailures,
     ControllersSetBack,
+    LateMounts,
+    StrayRecovery,
 }
 
 impl Fault {
@@ -234,6 +236,8 @@ impl Storm {
                 self.losses.restore_image_amid_failures(sim, bay, lasts)
             }
             Fault::ControllersSetBack => self.losses.set_controllers_back(sim, lasts),
+            Fault::LateMounts => self.losses.mount_half_late(sim, lasts),
+            Fault::StrayRecovery => sim.choose_a_history_that_nobody_has(),
             Fault::DiskSwap => self.losses.swap(sim, node, lasts),
             Fault::DiskDeath => self.losses.destroy(sim, bay),
             Fault::DiskReplacement => self.losses.replace(sim, bay),

@@ -177,6 +177,8 @@ fn forecast(dice: &mut Dice, is_reckless: bool) -> Forecast {
     if is_reckless {
         use Fault::{CommonClockJump, ControllersSetBack, RestoreImage, Wipe};
         faults.extend([ControllersSetBack, Wipe, RestoreImage, CommonClockJump]);
+        faults
+            .extend([Fault::LateMounts, Fault::StrayRecovery].iter().filter(|_| dice.chance(0.3)));
     }
     if faults.is_empty() {
         faults.push(dice.one_of(Fault::OF_MACHINES));

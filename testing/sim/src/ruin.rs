@@ -262,12 +262,8 @@ impl Ruin {
         let Some(wait) = self.sim.metadata_wait() else { return };
         let needed = wait.recovery.filter(|_| wait.is_precaution).expect("no decision was lost");
         assert!(needed.without.iter().any(|it| wait.emptied.contains(it)), "{}", wait.text);
-        assert!(
-            needed.without.iter().all(|&it| self.sim.has_had_a_disk_replaced(it)),
-            "{}",
-            wait.text
-        );
-        assert!(self.sim.have_half_had_a_disk_replaced(), "{}", wait.text);
+        assert!(needed.without.iter().all(|&it| self.sim.has_lost_its_copies(it)), "{}", wait.text);
+        assert!(self.sim.have_half_lost_their_copies(), "{}", wait.text);
         self.sim.coverage().count("ruin: half of the brokers emptied");
         self.sim.ask(A, Request::Recover(needed.into()));
         self.run_noting_losses(seconds(8));

@@ -16,7 +16,7 @@ use hawser_model::metadata::{
     Change, Cluster, ControllerState, Partition, Position, Record, Replica, ReplicaState,
 };
 use hawser_model::{
-    LeaderEpoch, Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, ReplicaId, Set, Timestamp,
+    LeaderEpoch, Map, MetadataLogId, NodeId, Nonce, Offset, PartitionId, ReplicaId, Set,
 };
 use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_protocol::peer::control::{Heartbeat, Proposal};
@@ -45,14 +45,11 @@ pub struct Metadata {
     /// That may happen again with any change, since those controllers have yet to catch up.
     may_lose_decisions: bool,
     has_met_a_disaster: bool,
-    was_set_back: bool,
+    pub(super) was_set_back: bool,
     /// An operator has given up structural changes, so a topic that the next state lacks was not deleted.
     pub(super) may_undo_topics: bool,
     /// The longest leap of the cluster time that a broker has reported since then.
     longest_leap: Duration,
-    latest_time: Timestamp,
-    /// The furthest that controllers which had lost decisions have set the cluster time back.
-    longest_setback: Duration,
     /// The terms of this log in which controllers went on from an older state, unaware of that.
     stray_terms: Set<u64>,
     /// What they have made of that state, for as long as they still do.
@@ -187,20 +184,6 @@ impl Checks {
     /// Controllers that have lost the cluster time begin it again at the date. Records then expire that much later.
     pub(crate) fn leap_after_a_disaster(&self) -> Duration {
         self.metadata.longest_leap
-    }
-
-    pub(super) fn cluster_time_told(&mut self, time: Timestamp) {
-        let metadata = &mut self.metadata;
-        metadata.latest_time = metadata.latest_time.max(time);
-        if metadata.was_set_back {
-            metadata.longest_setback = metadata.longest_setback.max(metadata.latest_time - time);
-        }
-    }
-
-    /// Ages go back with restored metadata. A stamp that is then in the future ages from when it is
-    /// first seen, and afresh if the cluster time passes it, or an uploaded record gets a new leader.
-    pub(crate) fn delay_by_a_setback(&self, retention: Duration) -> Duration {
-        self.metadata.longest_setback.min(retention)
     }
 
     /// A disaster is over once a controller is active, but its loss shows only in what that first publishes.

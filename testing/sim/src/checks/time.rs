@@ -5,9 +5,11 @@
 //! Nothing may count as older than it truly is, whatever any number of wall clocks say.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_model::{NodeId, Offset, PartitionId, Timestamp};
+use hawser_protocol::peer::control::LEASE;
 
 use super::Checks;
 use crate::agenda::{Time, millis};
@@ -22,6 +24,10 @@ pub struct TrueTime {
     wrong_clocks: BTreeMap<NodeId, i64>,
     /// The furthest that a clock has been ahead while no majority of them was right.
     common_lead: Duration,
+    latest_told: Timestamp,
+    /// From when until when controllers that had lost decisions last told a cluster time from earlier in the run.
+    setback: Option<Range<Time>>,
+    is_set_back: bool,
 }
 
 impl TrueTime {
@@ -54,6 +60,28 @@ impl TrueTime {
 }
 
 impl Checks {
+    pub(super) fn cluster_time_told(&mut self, told: Timestamp) {
+        let time = &mut self.time;
+        time.latest_told = time.latest_told.max(told);
+        // A longer setback is no backup's, and ends too late to pass any stamp again.
+        let is_set_back = self.metadata.was_set_back
+            && (millis(1)..time.now).contains(&(time.latest_told - told));
+        if is_set_back {
+            let began =
+                time.setback.take().filter(|_| time.is_set_back).map_or(time.now, |it| it.start);
+            time.setback = Some(began..time.now);
+        }
+        time.is_set_back = is_set_back;
+    }
+
+    /// Ages go back with restored metadata. A stamp that is then in the future ages from when it is first
+    /// seen, and afresh when the cluster time passes it. Returns the latest moment at which that can have been.
+    pub(crate) fn aged_afresh_at(&self, id: PartitionId, offset: Offset) -> Option<Time> {
+        let (history, setback) = (self.history(id)?, self.time.setback.as_ref()?);
+        let appended_at = history.appended_at(history.from(offset).next()?);
+        (appended_at <= setback.start + LEASE).then_some(setback.end)
+    }
+
     pub(crate) fn clock_set(&mut self, node: NodeId, error_millis: i64) {
         if error_millis.abs() > RIGHT_CLOCK_ERROR_MILLIS {
             self.time.wrong_clocks.insert(node, error_millis);

@@ -192,9 +192,12 @@ impl Siege {
                 "no {what} in {LONGEST_STALL:?} of a siege: {lack}"
             );
             self.resume_if_awaited(sim);
-            self.mend_links_if_awaited(sim);
+            if sim.now() - began >= LONGEST_STALL / 6 {
+                self.mend_links_while_awaited(sim);
+            }
             sim.run_for(millis(500));
         }
+        sim.mend_only(self.broker, []);
     }
 
     fn resume_if_awaited(&self, sim: &mut Sim) {
@@ -214,11 +217,18 @@ impl Siege {
         }
     }
 
-    fn mend_links_if_awaited(&self, sim: &mut Sim) {
-        if sim.cluster().partitions().any(|(id, _)| sim.checks.is_irreplaceable(id, self.broker)) {
-            sim.coverage().count("siege: mended the links of the only holder with a batch");
-            sim.clear_all();
-        }
+    /// Only the leader's links to the holders and the active controller, and only until the batch is copied.
+    fn mend_links_while_awaited(&self, sim: &mut Sim) {
+        let is_said =
+            sim.status().is_some_and(|it| it.totals.under_min_isr + it.totals.offline > 0);
+        let is_awaited = |id| is_said && sim.checks.is_irreplaceable(id, self.broker);
+        let awaited = sim.cluster().partitions().filter(|it| is_awaited(it.0));
+        let needed = awaited
+            .flat_map(|(_, it)| it.holders().map(|it| it.node).chain(sim.active_controller()));
+        let needed = Vec::from_iter(needed);
+        let event = "siege: mended the links of the only holder with a batch";
+        sim.coverage().count_if(!needed.is_empty(), event);
+        sim.mend_only(self.broker, needed);
     }
 
     fn others(&self, sim: &Sim) -> Vec<NodeId> {

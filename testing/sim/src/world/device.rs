@@ -43,8 +43,6 @@ pub struct Drive {
     /// It opens without its copy of the metadata.
     pub lacks_metadata: bool,
     pub(super) is_beyond_repair: bool,
-    /// Another disk has been in its place before.
-    pub(super) was_replaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +96,6 @@ impl Drive {
             is_unreadable: false,
             lacks_metadata: false,
             is_beyond_repair: false,
-            was_replaced: false,
         }
     }
 

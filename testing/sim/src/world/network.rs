@@ -55,6 +55,8 @@ pub struct Network {
     links: Map<(NodeId, NodeId, Channel), Link>,
     obstacles: BTreeMap<ObstacleId, Obstacle>,
     obstacles_made: u64,
+    /// The links, from and to, that no obstacle stops for now.
+    mended: Vec<(NodeId, NodeId)>,
 }
 
 #[derive(Default)]
@@ -94,6 +96,11 @@ impl Sim {
         while let Some(&id) = self.network.obstacles.keys().next() {
             self.clear(id);
         }
+    }
+
+    /// Lets this node reach these others past every obstacle, until it is called again.
+    pub(crate) fn mend_only(&mut self, node: NodeId, others: impl IntoIterator<Item = NodeId>) {
+        self.network.mended = others.into_iter().flat_map(|it| [(node, it), (it, node)]).collect();
     }
 
     fn obstruct(&mut self, obstacle: Obstacle) -> ObstacleId {
@@ -151,7 +158,9 @@ impl Sim {
 
     pub fn deliver(&mut self, packet: Packet) {
         let mut obstacles = self.network.obstacles.values_mut();
-        if let Some(obstacle) = obstacles.find(|obstacle| (obstacle.stops)(&packet)) {
+        if !self.network.mended.contains(&(packet.from, packet.to))
+            && let Some(obstacle) = obstacles.find(|obstacle| (obstacle.stops)(&packet))
+        {
             if let Some(held) = &mut obstacle.held {
                 held.push(packet);
             }

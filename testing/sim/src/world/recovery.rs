@@ -1,5 +1,6 @@
 //! `hawser controller recover`, and what the status says of it.
 
+use hawser_model::metadata::{DiskState, Position, Witness};
 use hawser_model::{DiskId, MetadataLogId, NodeId};
 use hawser_protocol::peer::admin::{MetadataWait, Recovery, Request};
 
@@ -88,21 +89,46 @@ impl Sim {
         self.recover_controllers_without(from, |_| true)
     }
 
+    /// Sends a consent that answers no wait, which must change nothing.
+    pub(crate) fn choose_a_history_that_nobody_has(&mut self) {
+        let position = Position { term: 1 << 40, index: 1 << 40 };
+        let from = self.cluster().witness().map(|it| Witness {
+            position,
+            last_structural: position,
+            ..it
+        });
+        let ready = Vec::from_iter(self.setup.brokers().filter(|&it| self.is_ready(it)));
+        if let Some(broker) = self.dice.pick(ready) {
+            self.coverage().count("fault: stray consent to a recovery");
+            self.ask(broker, Request::Recover(Recovery { from, ..Recovery::default() }.into()));
+        }
+    }
+
     /// As `hawser resume --empty-disks` does first, if restarted controllers wait for nothing else.
     pub fn go_on_without_emptied_brokers(&mut self) {
         self.run_at_most(seconds(10), |it| {
             it.has_an_active_controller() || it.metadata_wait().is_some()
         });
         if let Some(wait) = self.metadata_wait().filter(|it| it.is_precaution)
-            && self.have_half_had_a_disk_replaced()
+            && self.have_half_lost_their_copies()
         {
             self.recover_controllers_without(None, |it| wait.emptied.contains(it));
         }
     }
 
+    /// Whether the disks that may have had a broker's two copies of the metadata are gone, and their successors
+    /// are not registered yet.
+    pub(crate) fn has_lost_its_copies(&self, broker: NodeId) -> bool {
+        let listed = self.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
+        let listed = listed.filter(|(_, it)| it.state != DiskState::Replaced);
+        let (gone, left): (Vec<_>, Vec<_>) =
+            listed.partition(|it| self.bay_of(broker, *it.0).is_none());
+        gone.len() > 1 || gone.len() == 1 && left.iter().all(|it| it.1.state == DiskState::Failed)
+    }
+
     /// Fewer are no reason for the controllers to wait.
-    pub(crate) fn have_half_had_a_disk_replaced(&self) -> bool {
-        let replaced = self.setup.brokers().filter(|&it| self.has_had_a_disk_replaced(it));
+    pub(crate) fn have_half_lost_their_copies(&self) -> bool {
+        let replaced = self.setup.brokers().filter(|&it| self.has_lost_its_copies(it));
         2 * replaced.count() >= self.cluster().brokers().len() - self.cluster().newcomers().len()
     }
 

@@ -7,6 +7,7 @@ use hawser_model::{DiskId, NodeId, PartitionId};
 use hawser_storage::fs::{Access, BLOCK_BYTES, Damage, Fault, FileSystem, Image};
 use tracing::info;
 
+use super::device::Drive;
 use super::{Bay, Death, Sim};
 use crate::checks::ShadowImage;
 
@@ -87,12 +88,18 @@ impl Sim {
         info!("wipe {bay:?}");
         let drive = self.drive(bay);
         drive.files.wipe();
-        drive.was_replaced = true;
         (drive.id, drive.is_unreadable) = (None, false);
     }
 
-    pub fn has_had_a_disk_replaced(&self, broker: NodeId) -> bool {
-        self.nodes[&broker].drives.iter().any(|it| it.was_replaced)
+    /// Puts these disks in the place of a broker's, and returns those. The broker must be down.
+    pub(crate) fn mount(&mut self, broker: NodeId, drives: Vec<Drive>) -> Vec<Drive> {
+        info!("mount other disks on node {broker}");
+        std::mem::replace(&mut self.node(broker).drives, drives)
+    }
+
+    /// Leaves the broker empty folders.
+    pub(crate) fn unmount(&mut self, broker: NodeId) -> Vec<Drive> {
+        self.mount(broker, (0..self.setup.disks_per_broker).map(|_| Drive::new()).collect())
     }
 
     /// The disk must not be in use.
@@ -100,7 +107,6 @@ impl Sim {
         info!("restored {bay:?} from an older image");
         let drive = self.drive(bay);
         drive.files.restore(&backup.image);
-        drive.was_replaced |= drive.id != backup.id;
         drive.id = backup.id;
         if let Some((disk, shadow)) = backup.id.zip(backup.shadow.as_ref()) {
             self.checks.image_restored(disk, shadow);

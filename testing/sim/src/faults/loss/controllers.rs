@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_model::NodeId;
+use hawser_protocol::peer::admin::{Operation, Request};
 use hawser_storage::fs::Fault;
 
 use super::{Harm, Losses, take_down};
 use crate::agenda::{millis, seconds};
-use crate::world::{Backup, Bay, Pace, Sim};
+use crate::world::{Backup, Bay, Death, Pace, Sim, audit};
 
 pub type ControllerBackups = BTreeMap<NodeId, Backup>;
 
@@ -43,7 +44,18 @@ impl Losses {
         let (term, share) = (sim.cluster().position.term, some(sim, &[0.5, 1.0]));
         let backups = self.controller_backups.take();
         let wiped_share = 1.0 - some(sim, &[0.0, 0.5, 1.0]);
-        for node in sim.setup.controllers() {
+        let may_pause = self.is_reckless && !is_whole_site && sim.setup.controllers >= 3;
+        let paused =
+            sim.dice.pick(sim.setup.controllers()).filter(|_| may_pause && sim.dice.chance(0.2));
+        if let Some(node) = paused {
+            // It will find heartbeats waiting that know nothing of what has been decided since.
+            sim.coverage().count("fault: a controller sleeps through the setback of the others");
+            sim.pause(node);
+            let [before, after] = [0; 2].map(|_| sim.dice.time(millis(300)..seconds(4)));
+            sim.run_for(before);
+            sim.after(after, move |sim| sim.resume(node));
+        }
+        for node in sim.setup.controllers().filter(|&it| Some(it) != paused) {
             let down = sim.dice.time(millis(30)..seconds(2));
             take_down(sim, node, down);
             match &backups {
@@ -62,14 +74,63 @@ impl Losses {
                 self.restart_with_late_disks(sim, node, lasts, late_share);
             }
         }
-        let (began, holds_off) = (sim.now(), !self.is_reckless || sim.dice.chance(0.5));
-        while holds_off && sim.cluster().position.term <= term && sim.now() - began < seconds(60) {
+        if !self.is_reckless || sim.dice.chance(0.5) {
+            self.hold_off(sim, term, lasts);
+        }
+        self.back_up_controllers(sim);
+    }
+
+    /// Half of the brokers store a change while the others are down. The controllers are then restored to
+    /// before it, and that half starts on empty folders. No disk is harmed, so it costs no budget.
+    pub fn mount_half_late(&mut self, sim: &mut Sim, lasts: Duration) {
+        let is_settled = sim
+            .run_at_most(seconds(10), |sim| sim.setup.brokers().all(|it| sim.is_ready(it)))
+            && audit::is_settled(sim).is_ok()
+            && sim.cluster().newcomers().is_empty()
+            && sim.setup.controllers().all(|it| sim.has_recovered(it));
+        if !is_settled
+            || self.dead.is_some()
+            || sim.setup.spare_controllers > 0
+            || sim.checks.may_lose_decisions()
+        {
+            return sim.coverage().count("fault: withheld, as beyond the budget");
+        }
+        sim.coverage().count("fault: half of the brokers' disks are mounted late");
+        self.back_up_controllers(sim);
+        let brokers = sim.dice.shuffled(sim.setup.brokers());
+        let (late, stale) = brokers.split_at(brokers.len().div_ceil(2));
+        stale.iter().for_each(|&node| sim.kill(node, Death::Crash));
+        let operations = vec![Operation::Undrain { broker: late[0], disk: None }];
+        sim.ask(late[0], Request::Operate { operations, dry_run: false });
+        sim.run_for(seconds(2));
+
+        let term = sim.cluster().position.term;
+        sim.nodes().for_each(|node| sim.kill(node, Death::Crash));
+        self.note_set_back(sim);
+        sim.checks.allow_lost_decisions(true);
+        for (node, backup) in self.controller_backups.iter().flatten() {
+            sim.restore_image(Bay::Store(*node), backup);
+        }
+        let unmounted = Vec::from_iter(late.iter().map(|&node| (node, sim.unmount(node))));
+        sim.nodes().for_each(|node| sim.start(node));
+        let has_gone_on = sim.run_at_most(seconds(6), |sim| sim.has_an_active_controller());
+        assert!(!has_gone_on, "restored controllers went on without the disks of {late:?}");
+        for (node, drives) in unmounted {
+            take_down(sim, node, lasts);
+            sim.mount(node, drives);
+        }
+        self.hold_off(sim, term, lasts);
+    }
+
+    /// Until the controllers are back in a later term.
+    fn hold_off(&mut self, sim: &mut Sim, term: u64, lasts: Duration) {
+        let began = sim.now();
+        while sim.cluster().position.term <= term && sim.now() - began < seconds(60) {
             sim.run_for(seconds(1));
             if sim.now() - began > lasts {
                 self.mend_all(sim);
             }
         }
-        self.back_up_controllers(sim);
     }
 
     fn do_disks_remember(&self, sim: &Sim) -> bool {

@@ -11,12 +11,10 @@ use std::time::Duration;
 use hawser_model::NodeId;
 use hawser_model::metadata::{ControllerState, Disk, DiskState, Position, Witness};
 use hawser_protocol::peer::admin::Recovery;
-use hawser_tiering::object_key;
 use tracing::info;
 
 use super::Losses;
 use crate::agenda::{Time, seconds};
-use crate::clients::requests;
 use crate::world::{Bay, Death, Pace, Sim};
 
 /// How long the operator watches a cluster without an active controller before reading the runbook.
@@ -111,7 +109,6 @@ impl Losses {
         self.review_controllers(sim);
         if self.controllers.has_met_a_disaster {
             empty_a_joiner_that_has_another_log(sim);
-            repeat_a_lost_deletion(sim);
         }
         self.empty_abandoned_disks(sim);
         recover_without_the_last_copy(sim, self.dead);
@@ -180,7 +177,7 @@ fn recover_if_told_to(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait() else { return };
     // Only an emptied broker joins a second cluster, so what the first had on it is gone too.
     let mut emptied = sim.brokers_of_a_second_cluster();
-    emptied.extend(wait.emptied.iter().filter(|&&it| sim.has_had_a_disk_replaced(it)));
+    emptied.extend(wait.emptied.iter().filter(|&&it| sim.has_lost_its_copies(it)));
     let is_gone =
         |node: &NodeId| dead.is_some_and(|bay| bay.node() == *node) || emptied.contains(node);
     let first_log = sim.cluster().metadata_log_id();
@@ -222,31 +219,16 @@ fn recover_without_the_last_copy(sim: &mut Sim, dead: Option<Bay>) {
     }
 }
 
-/// Restarted controllers wait if half of the brokers show empty disks, which may only be unmounted.
+/// Restarted controllers wait if half of the brokers show empty disks. `Fault::LateMounts` shows them just the
+/// same, and there they must not go on. So only an operator can tell them that these disks are really gone.
 fn resume_without_emptied_brokers(sim: &mut Sim, dead: Option<Bay>) {
     let Some(wait) = sim.metadata_wait().filter(|it| it.is_precaution) else { return };
     let mut gone = wait.emptied;
-    gone.retain(|&it| sim.has_had_a_disk_replaced(it) && sim.have_half_had_a_disk_replaced());
+    gone.retain(|&it| sim.has_lost_its_copies(it) && sim.have_half_lost_their_copies());
     if wait.recovery.is_some_and(|needed| needed.without.iter().any(|it| gone.contains(it))) {
         gone.extend(dead.map(Bay::node));
         let has_helped = sim.recover_controllers_without(None, |it| gone.contains(it));
         sim.coverage().count_if(has_helped, "operator: went on without half of the brokers' disks");
-    }
-}
-
-/// Objects were deleted by a log start offset that was then lost. It might be the wrong store, so uploads
-/// and retention wait until an operator gives those records up.
-fn repeat_a_lost_deletion(sim: &mut Sim) {
-    let lost = sim.cluster().partitions().find_map(|(id, it)| {
-        let uploaded = &it.tiered.as_ref()?.uploaded;
-        let is_gone = !sim.checks.tiers.bucket.objects.contains_key(&object_key(uploaded.manifest));
-        (is_gone && it.start.offset < uploaded.end).then_some((id, uploaded.end))
-    });
-    if let Some((id, end)) = lost
-        && let Some(leader) = sim.leader(id).filter(|&it| sim.is_ready(it))
-    {
-        sim.coverage().count("operator: gave up records whose deletion was lost");
-        sim.begin(leader, &requests::delete_records(&sim.target(id), end), 2);
     }
 }
 
