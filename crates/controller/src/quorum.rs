@@ -68,8 +68,8 @@ pub struct Quorum {
     image: MetadataImage,
     guard: Guard,
     loss_search: Option<LossSearch>,
-    /// The history that we have given up at an operator's word, until a controller leads again.
-    dropped: Option<std::sync::Arc<hawser_model::metadata::Cluster>>,
+    /// The history that we last gave up at an operator's word.
+    dropped: Option<recovery::Dropped>,
     /// Why there has long been no leader.
     wait: Option<MetadataWait>,
     /// The roster of our log, when that ended here.
@@ -359,7 +359,6 @@ impl Quorum {
 
     fn note_leader(&mut self) {
         (self.loss_search, self.wait, self.has_seen_a_start) = (None, None, false);
-        self.dropped = None;
         self.guard.note_leader();
     }
 

@@ -65,7 +65,8 @@ impl Refusals {
             let histories = histories.filter(|it| !image.accounts_for(it.1)).collect();
             let is_unused = ours.is_empty() && image.cluster.topics().all(|it| it.is_internal());
             let wait = waits::for_refusal(&brokers, histories, is_unused, !ours.is_empty());
-            return Some(MetadataWait { term: quorum.latest_term(), ..wait });
+            let undone_by_recovery = image.notes.undone.clone();
+            return Some(MetadataWait { term: quorum.latest_term(), undone_by_recovery, ..wait });
         }
         // They have seen only failovers more, which a salvage allows for.
         let missing = Missing::for_recovery(quorum.missing(now), witnesses, &image.cluster);

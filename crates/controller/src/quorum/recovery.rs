@@ -54,6 +54,11 @@ pub struct LossSearch {
     pub wait: Option<MetadataWait>,
 }
 
+pub struct Dropped {
+    in_favour_of: Witness,
+    history: Arc<Cluster>,
+}
+
 struct Round {
     nonce: Nonce,
     began: Instant,
@@ -101,7 +106,8 @@ impl Quorum {
             tracing::warn!(
                 "an operator has chosen another history; dropping this controller's log"
             );
-            self.dropped = Some(Arc::clone(&self.image.cluster));
+            self.dropped =
+                Some(Dropped { in_favour_of: chosen, history: Arc::clone(&self.image.cluster) });
             self.start_over();
         }
         self.guard.consent = (now, consent);
@@ -250,7 +256,8 @@ impl Quorum {
             return None;
         }
 
-        let undone = versions.describe_undone(self.dropped.as_ref().filter(|_| from.is_some()));
+        let dropped = self.dropped.as_ref().filter(|it| Some(it.in_favour_of) == from);
+        let undone = versions.describe_undone(dropped.map(|it| &it.history));
         tracing::warn!(
             from = ?chosen.position, seen = ?proven.position, ?absent, ?silent, ?undone,
             "the controllers have lost decisions; carrying on from the latest metadata that is left"

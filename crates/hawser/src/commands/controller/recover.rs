@@ -63,22 +63,26 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
         Some(_) => "A controller is active. See `hawser status` for the partitions.".to_owned(),
         None => "A controller is active, and has nothing to recover.".to_owned(),
     });
-    consent.inspect(|consent| eprint!("{}", describe_undone(consent, &undone)));
+    if let Some(consent) = consent {
+        undone
+            .into_iter()
+            .chain(describe_unseen(&consent))
+            .for_each(|it| eprintln!("undone: {it}"));
+    }
     Ok(())
 }
 
-fn describe_undone(consent: &Recovery, undone: &[String]) -> String {
-    let mut text = String::from_iter(undone.iter().map(|line| format!("undone: {line}\n")));
+fn describe_unseen(consent: &Recovery) -> Option<String> {
     let unseen = match &consent.without[..] {
         [] => consent
             .undone
             .map(|_| "that a disk has seen, and of which no copy was at hand".to_owned()),
         nodes => Some(format!("that only node {} had stored", show::list(nodes))),
     };
-    text.extend(unseen.map(|which| {
-        format!("undone: any change {which}. No node at hand can list those, so check topics, users, ACLs and retention\n")
-    }));
-    text
+    Some(format!(
+        "any change {}. No node at hand can list those, so check topics, users, ACLs and retention",
+        unseen?
+    ))
 }
 
 /// For `hawser resume`: lets restarted controllers go on, if they wait only for these brokers, and
@@ -115,7 +119,10 @@ fn wait_of(
     undone: &mut Vec<String>,
 ) -> Result<Option<MetadataWait>> {
     match target.ask_via(http, &Request::Status)? {
-        Reply::Waiting(wait) => Ok(Some(*wait)),
+        Reply::Waiting(wait) => {
+            undone.clone_from(&wait.undone_by_recovery);
+            Ok(Some(*wait))
+        }
         Reply::Status(status) => {
             *undone = status.undone_by_recovery;
             Ok(status.metadata_wait.filter(|it| it.is_refusal))

@@ -22,6 +22,9 @@ pub struct MetadataWait {
     /// The latest Raft term that the controller knows of.
     #[serde(default)]
     pub term: u64,
+    /// As in the status, which a refused broker cannot get.
+    #[serde(default)]
+    pub undone_by_recovery: Vec<String>,
 }
 
 /// An operator's consent that the controllers go on, although decisions may be lost.
@@ -58,6 +61,7 @@ hawser_format::schema! {
         3 is_refusal: bool, 4 is_precaution: bool,
         5 emptied: Vec<NodeId> [since 5, ignorable],
         6 term: u64 [since 5, ignorable],
+        7 undone_by_recovery: Vec<String> [since 5, ignorable],
     }
     struct Recovery {
         0 without: Vec<NodeId>, 1 undone: Option<Position>, 2 from: Option<Witness>,
