@@ -22,6 +22,8 @@ use super::pending::PendingImage;
 /// Several times what brokers take to store an announcement. Those that have not may lack the space
 /// that the deletion would free.
 const FULL_DISK_WAITS: Duration = Duration::from_secs(2);
+/// Every entry goes to every broker, so starts wait this long to share one with further announcements.
+const SHARING_WAIT: Duration = Duration::from_millis(100);
 /// For one partition. A further proposal is dropped, and its leader makes it again.
 const MOST_ANNOUNCED: usize = 4;
 
@@ -32,6 +34,7 @@ pub struct LogStarts {
     entries: VecDeque<Announcements>,
     /// The entry that last announced each. One that was withdrawn and made again waits for that.
     last_entry: BTreeMap<(PartitionId, LogStart), u64>,
+    next_entry_of_its_own: Instant,
     next_look_at_disks: Instant,
 }
 
@@ -73,13 +76,15 @@ impl LogStarts {
         stored: impl FnOnce() -> u64,
     ) {
         let (now, starts) = (pending.now(), std::mem::take(&mut self.unproposed));
+        let is_due = !starts.is_empty() || now >= self.next_entry_of_its_own;
         if !starts.is_empty() {
             self.last_entry.extend(starts.iter().map(|&it| (it, index)));
             self.entries.push_back(Announcements { index, at: now, starts });
         }
-        if self.entries.is_empty() {
+        if self.entries.is_empty() || !is_due {
             return;
         }
+        self.next_entry_of_its_own = now + SHARING_WAIT;
         let stored = stored();
         while let Some(entry) = self.entries.pop_front_if(|it| it.index <= stored) {
             for start in entry.starts {
