@@ -7,7 +7,6 @@
 
 mod access;
 mod acl;
-mod announced;
 mod broker;
 mod cluster;
 mod configs;

@@ -1,5 +1,6 @@
 //! The whole of the metadata at one position of its log.
 
+mod announced;
 mod config_bytes;
 mod failover;
 mod history;

@@ -17,6 +17,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::Request;
 use tokio::time::sleep;
 
+use super::pen::is_careless;
 use super::produce::{Answer, Channel};
 use super::producer::ALL_IN_SYNC;
 use super::topics::{self, LEDGER};
@@ -72,11 +73,6 @@ pub(super) async fn run(site: Site, number: usize) {
     if let Err(error) = work(&site, &id).await {
         site.pen.write(Event::Complaint { client: id, error: format!("{error:#}") });
     }
-}
-
-/// Whether this writer aborts by its own dice, any number of times in a row.
-pub(super) fn is_careless(id: &str) -> bool {
-    id.starts_with("latecomer-")
 }
 
 async fn work(site: &Site, id: &str) -> Result<()> {

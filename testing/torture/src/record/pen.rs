@@ -92,8 +92,7 @@ impl Progress {
                 raise(self.furthest_read.entry((team, partition)).or_default(), offset);
             }
             Event::TransactionEnded { transaction, outcome }
-                if outcome == Outcome::Committed
-                    || super::latecomer::is_careless(&transaction.owner) =>
+                if outcome == Outcome::Committed || is_careless(&transaction.owner) =>
             {
                 self.last_commits.insert(transaction.owner, at);
             }
@@ -148,6 +147,11 @@ impl Progress {
             })
         })
     }
+}
+
+/// Whether this writer aborts by its own dice, any number of times in a row. It need only end transactions.
+pub(super) fn is_careless(id: &str) -> bool {
+    id.starts_with("latecomer-")
 }
 
 fn raise<T: Ord>(known: &mut T, seen: T) {

@@ -5,8 +5,9 @@
 //! An announcement ends with the leader epoch and the settings that justified it. So whoever finds one
 //! may put it in force.
 
-use super::{Cluster, Intent, Record};
+use super::Cluster;
 use crate::PartitionId;
+use crate::metadata::{Intent, Record};
 
 impl Cluster {
     /// The records that must go with `record`, to end the announcements that it outdates.
