@@ -233,7 +233,7 @@ impl Connection<'_> {
                     let RequestBody::Produce(write) = &mut decoded.request.body else {
                         unreachable!("by its key")
                     };
-                    decoder.take_in(write, &mut account).await;
+                    let _growth = decoder.take_in(write, &mut account).await;
                     let pass = frames.admit_write(frame, write).await;
                     (decoded, Some(pass))
                 } else {

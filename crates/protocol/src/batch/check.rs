@@ -18,6 +18,10 @@ use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
 use super::{Allowance, Compression, Invalid, Keyless, PREFIX_BYTES, Records, Submitted};
 
+/// The least that one batch counts against the decompression limit, so that many tiny batches are
+/// not free.
+const SETUP_COST_BYTES: usize = 1024;
+
 impl Submitted {
     /// Checks what a Produce request carries for one partition. The body shares `bytes`.
     pub fn check(bytes: Bytes, allowance: &mut Allowance) -> Result<Self, Invalid> {
@@ -143,6 +147,6 @@ fn summarize_compressed(
     let (result, bytes) = codec.stream(records, limit, Origin::Producer, |plain| {
         summarize(plain, fields, Origin::Producer, key)
     });
-    allowance.bytes = allowance.bytes.saturating_sub(bytes);
+    allowance.bytes = allowance.bytes.saturating_sub(bytes.max(SETUP_COST_BYTES));
     Ok((result?, bytes))
 }

@@ -31,9 +31,6 @@ pub enum Compression {
 
 /// Go's decoder refuses a gzip header with a name or a comment that is longer.
 const LONGEST_GZIP_TEXT_BYTES: usize = 511;
-/// The least that one batch counts against the decompression limit, so that many tiny batches are
-/// not free.
-const SETUP_COST_BYTES: usize = 1024;
 
 thread_local! {
     /// Making a context costs more than decompressing a small batch.
@@ -102,7 +99,7 @@ impl Compression {
             let result = consume(&mut stream);
             let Metered { bytes, failure, .. } = stream.into_inner();
             let bytes = if failure == Some(Invalid::TooLarge) { limit } else { bytes };
-            (failure.map_or(result, Err), bytes.max(SETUP_COST_BYTES))
+            (failure.map_or(result, Err), bytes)
         };
         let outcome = match self {
             Self::None => Ok(run(&mut &*stored)),
