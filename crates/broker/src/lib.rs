@@ -73,5 +73,4 @@ pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRe
 pub use producer_ids::ProducerIdKey;
 pub use recovered_disk::RecoveredDisk;
 pub use requests::admin::acls::filter::Fields as AclFields;
-pub use requests::minds_a_broken_login;
 pub use workers::{Job, Workers};

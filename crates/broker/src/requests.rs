@@ -40,7 +40,6 @@ use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::prefetching::written_by;
-pub use self::profile::minds_a_broken_login;
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, Effect, Greeting, RequestId};
 use crate::input::Event;

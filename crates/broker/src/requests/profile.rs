@@ -107,14 +107,6 @@ impl Software {
     }
 }
 
-/// Whether the client of a SaslAuthenticate in this version gives up if its connection closes in the middle
-/// of the login. KafkaJS takes that for a wrong password.
-pub fn minds_a_broken_login(greeting: Option<&Greeting>, version: i16) -> bool {
-    let mut software = Software::default();
-    greeting.into_iter().for_each(|it| software.note(it));
-    software.0 == Library::Unnamed && version_of_kafkajs(ApiKey::SaslAuthenticate) == Some(version)
-}
-
 /// A binding gives either a version that follows the library's, or one like `0.14.0-librdkafka-2.2.0`.
 fn major_of_librdkafka(version: &str) -> Option<u32> {
     version.rsplit("rdkafka-").next()?.split('.').next()?.parse().ok()
@@ -127,7 +119,6 @@ fn version_of_kafkajs(key: ApiKey) -> Option<i16> {
         Produce => Some(7),
         Metadata => Some(6),
         FindCoordinator => Some(2),
-        SaslAuthenticate => Some(1),
         InitProducerId | AddPartitionsToTxn | AddOffsetsToTxn | TxnOffsetCommit | EndTxn => Some(1),
         _ => None,
     }
