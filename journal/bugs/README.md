@@ -334,6 +334,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
 - [A share that hung took ever more of a broker's memory](hung-share-fills-memory.md)
 - [A slow partition whose leader kept changing never uploaded](new-leaders-put-off-uploads.md)
+- [Flink's exactly-once sink filled the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
+- [After a pause, partitions of churning groups had no owner for a minute](leave-goes-to-a-former-coordinator.md)
 - [A link that dropped many packets got a running broker fenced](lossy-link-fences-a-broker.md)
 - [The copy that refused writes waited for gave way to other programs](repair-gives-way-to-other-programs.md)
 - [KafkaJS could not commit at a new coordinator that an earlier transaction had written to](kafkajs-cannot-commit-at-a-new-coordinator.md)
@@ -647,7 +649,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
 - [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
-- [Flink's exactly-once sink fills the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
 - [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)

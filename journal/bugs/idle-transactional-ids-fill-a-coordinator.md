@@ -1,12 +1,19 @@
-# Flink's exactly-once sink fills the transaction coordinators within days
+# Flink's exactly-once sink filled the transaction coordinators within days
 
-Open. An outage in plain use, which loses nothing. Found by the tester of clients, on `f8a60b92`.
+Fixed. An outage in plain use, which lost nothing. Found by the tester of clients, on `f8a60b92`.
 
-**How it shows.** Flink takes a new transactional id for each checkpoint of each subtask, and ids are kept for a week. One coordinator is full at 256,376, so seven ids a second fill all 16. New ids then get
-`POLICY_VIOLATION`, which is fatal, and the status says Healthy. Kafka took 302,799 ids in one partition.
+**How it showed.** Flink takes a new transactional id for each checkpoint of each subtask, and ids are kept for a week. One coordinator was full at 256,376, so seven ids a second filled all 16. New ids then got
+`POLICY_VIOLATION`, which is fatal. Kafka took 302,799 ids in one partition.
 
-**Cause.** An idle id is charged 512 bytes of `broker.coordinator.memory_bytes` until it expires.
+**Cause.** An idle id was charged 512 bytes of `broker.coordinator.memory_bytes` until it expired, and about as much toward the size of a listing.
 
-**Untried.** Keep idle ids on disk, as the archive does producers. To expire them early would break the promise that nothing expires early.
+**Fix.** Beyond 65,536 ids in a coordinator, those that have long been idle become *dormant*: they are kept in compressed pages, and charged what those take. A call wakes one. They are listed, described, fenced by a loss and expired like the others.
 
-**Test.** [`idle_transactional_ids_fill_a_coordinator`](../../testing/known-bugs/scripts/idle_transactional_ids_fill_a_coordinator.py) is expected to fail.
+Rejected:
+
+- Expiring ids early. A producer that is only slow would lose its id, and a restored Flink job its commit.
+- Keeping them on disk. Each new id, listing and expiry would wait for reads, and an index in memory would still take half as much.
+
+**Cost.** Memory is still finite, as Kafka's heap is. A coordinator with millions of ids takes longer to load. A listing of over 512 MiB is refused, and needs a filter. A dormant id's old connections are treated as after a change of coordinator.
+
+**Tests.** The stories in `crates/coordinator/tests/stories/dormant.rs`, and [`idle_transactional_ids_fill_a_coordinator`](../../testing/known-bugs/scripts/idle_transactional_ids_fill_a_coordinator.py).

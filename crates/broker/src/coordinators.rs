@@ -6,6 +6,7 @@
 //! are *deferred*: the shard keeps a ticket for them and replies later.
 
 mod add_partitions;
+mod hints;
 mod in_doubt;
 mod late_commits;
 mod late_writes;
@@ -34,6 +35,7 @@ use crate::view::View;
 use crate::waiter::{CoordinatorTask, InternalTopic, Outcome, RequestItem, Waiter};
 use add_partitions::PartitionAdds;
 pub use add_partitions::Writer;
+pub use hints::{Hints, Origin};
 pub use in_doubt::Finding;
 use in_doubt::InDoubt;
 pub use late_commits::{Doubt, Doubts, LateCommits, REPEAT, Subjects};
@@ -57,6 +59,7 @@ pub struct Coordinators {
     late_commits: LateCommits,
     in_doubt: InDoubt,
     pings: Pings,
+    hints: Hints,
     work: StepWork,
     needs_review: bool,
     last_ticket: u64,
@@ -99,6 +102,7 @@ impl Coordinators {
             late_commits,
             in_doubt,
             pings,
+            hints: Hints::default(),
             work: StepWork::default(),
             needs_review: false,
             last_ticket: 0,
@@ -219,8 +223,13 @@ impl Coordinators {
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.hints.disconnect(connection);
         self.late_commits.disconnect(connection);
         self.markers.late_writes.disconnect(connection);
+    }
+
+    pub fn hints(&mut self) -> &mut Hints {
+        &mut self.hints
     }
 
     pub fn late_commits(&mut self) -> &mut LateCommits {
@@ -286,6 +295,7 @@ impl Coordinators {
             Message::OwnersFound(id, index, claims) => {
                 self.in_doubt.take_answer(env, (id, index), claims)
             }
+            Message::Hint(hint) => self.hint(env, replicas, hint, Origin::Peer),
             Message::MarkerWritten(mut receipt) => {
                 markers::drop_outdated(env.view, &mut receipt);
                 // If this broker no longer coordinates the transaction, its successor starts over.
@@ -338,6 +348,7 @@ impl Coordinators {
     pub fn tick(&mut self, env: &mut Env, replicas: &mut ReplicaManager) {
         self.in_doubt.review(env.view, replicas);
         self.in_doubt.ask_if_due(env, replicas.replicas());
+        self.deliver_hints(env, replicas);
         self.needs_review |= !self.shards.groups.is_empty() || !self.shards.transactions.is_empty();
     }
 

@@ -101,6 +101,12 @@ impl Groups {
         Ok(self.with_group(context, group, |it, scope| it.leave(scope, leavers)))
     }
 
+    /// The member has asked an earlier coordinator to leave. It may have joined again since, so it is removed
+    /// only if it misses its next heartbeat.
+    pub fn doubt_member(&mut self, context: &mut Context, group: &str, member: &str) {
+        self.with_group(context, group, |it, scope| it.doubt_member(scope, member));
+    }
+
     pub fn consumer_heartbeat(
         &mut self,
         context: &mut Context,

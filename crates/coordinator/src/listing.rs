@@ -1,7 +1,7 @@
 //! Lists a coordinator's groups or transactional ids a slice at a time.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::ops::Bound::{Included, Unbounded};
 
 use crate::workload::SMALL_JOB;
 use crate::{Name, Workload};
@@ -25,18 +25,27 @@ impl Cursor {
         items: &'a BTreeMap<Name, T>,
         workload: &mut Workload,
     ) -> Vec<(&'a Name, &'a T)> {
-        let from = match std::mem::replace(self, Self::End) {
-            Self::Start => Unbounded,
-            Self::At(name) => Included(name),
+        self.advance_in(|first| items.range(first..), workload)
+    }
+
+    /// `items_from` gives the items in the order of their names, from some name on.
+    pub(crate) fn advance_in<N: Borrow<Name>, T, I: Iterator<Item = (N, T)>>(
+        &mut self,
+        items_from: impl FnOnce(Name) -> I,
+        workload: &mut Workload,
+    ) -> Vec<(N, T)> {
+        let first = match std::mem::replace(self, Self::End) {
+            Self::Start => Name::default(),
+            Self::At(name) => name,
             Self::End => return Vec::new(),
         };
         let (mut taken, before) = (Vec::new(), workload.done);
-        for (name, item) in items.range((from, Unbounded)) {
+        for (name, item) in items_from(first) {
             if workload.done - before > SMALL_JOB && !workload.admits_large_job() {
-                *self = Self::At(name.clone());
+                *self = Self::At(name.borrow().clone());
                 break;
             }
-            workload.spend(ITEM_WORK + name.len());
+            workload.spend(ITEM_WORK + name.borrow().len());
             taken.push((name, item));
         }
         taken

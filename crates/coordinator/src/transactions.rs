@@ -12,6 +12,8 @@
 //! transactional id gets a new one, and what the old one has left open waits for an operator.
 
 mod admin;
+mod dormancy;
+mod dormant;
 mod late_calls;
 mod marker_window;
 mod record;
@@ -28,19 +30,23 @@ use hawser_model::Instant;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Delivery, OpenTransaction};
 
+use self::dormancy::Sweep;
+use self::dormant::Dormant;
 use self::late_calls::LateCalls;
 use self::state::State;
 use self::transaction::{Caller, Shared, Transaction, memory_size};
 use crate::memory_budget::{Charge, of_listed};
-use crate::{Context, Entry, Machine, Name, Reply, Ticket, Unreadable};
+use crate::{Context, Entry, Granted, Machine, Name, Reply, Ticket, Unreadable};
 
 #[derive(Debug, Default)]
 pub struct Transactions {
     ids: BTreeMap<Name, Transaction>,
     /// While loading: the ids whose latest state may have been lost.
     stale: BTreeSet<Name>,
-    /// The log has had a loss, so an id that is unknown may not just have expired.
-    has_loss: bool,
+    /// How many losses the log has had. After one, an id that is unknown may not just have expired.
+    losses: u32,
+    dormant: Dormant,
+    sweep: Sweep,
     shared: Shared,
 }
 
@@ -55,6 +61,10 @@ impl Transactions {
         call: Call,
     ) {
         let caller = Caller { ticket, source };
+        if !self.ids.contains_key(id) && !id.is_empty() {
+            self.make_room(context);
+            self.rouse(context, id);
+        }
         let reply = match (check(context, id, &call), self.ids.get_mut(id)) {
             (Err(code), _) => Reply::Refused(code),
             (Ok(()), Some(known)) => {
@@ -74,7 +84,7 @@ impl Transactions {
         call: &Call,
     ) -> Reply {
         // Its producer may have been replaced, or granted a commit. Any other error lets it abort and go on.
-        if self.has_loss && !matches!(call, Call::Init { former: None, .. }) {
+        if self.losses > 0 && !matches!(call, Call::Init { former: None, .. }) {
             return Reply::Refused(ErrorCode::ProducerFenced);
         }
         let Call::Init { timeout, .. } = call else {
@@ -106,6 +116,9 @@ impl Transactions {
     pub fn claim(&mut self, context: &mut Context, ticket: Ticket, open: &[OpenTransaction]) {
         let (mut asked, mut claims) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         open.iter().for_each(|&it| asked.entry(it.producer).or_default().push(it));
+        for id in self.dormant.owners_of(&asked.keys().copied().collect()) {
+            self.rouse(context, &id);
+        }
         for transaction in self.ids.values_mut() {
             let own = transaction.state().producer_ids().filter_map(|id| asked.remove(&id));
             for open in Vec::from_iter(own.flatten()) {
@@ -114,6 +127,11 @@ impl Transactions {
         }
         context.out.replies.push((ticket, Reply::Claims(claims)));
         self.send_markers(context);
+    }
+
+    /// A former coordinator has heard the producer begin a later transaction than this one.
+    pub fn note_went_on(&mut self, id: &str, after: Granted) {
+        self.ids.get_mut(id).into_iter().for_each(|it| it.note_went_on(after));
     }
 
     /// The leaders of these partitions have committed a transaction's marker.
@@ -151,6 +169,10 @@ impl Machine for Transactions {
         for record in records {
             let (id, state) = record::read(record)?;
             self.stale.remove(&id);
+            if !self.ids.contains_key(&id) {
+                self.make_room_while_loading();
+                self.dormant.remove(&mut self.shared.memory_budget, &id);
+            }
             match state {
                 Some(state) => {
                     self.ids.insert(id.clone(), Transaction::new(id, state, LateCalls::default()))
@@ -163,7 +185,7 @@ impl Machine for Transactions {
 
     fn replay_truncation(&mut self) {
         self.stale = self.ids.keys().cloned().collect();
-        self.has_loss = true;
+        self.losses += 1;
     }
 
     fn resume(&mut self, context: &mut Context) {
@@ -174,6 +196,7 @@ impl Machine for Transactions {
                 false => transaction.resume(context, &mut self.shared),
             }
         }
+        self.make_room_after_loading(context);
         self.send_markers(context);
     }
 
@@ -186,10 +209,11 @@ impl Machine for Transactions {
                 self.ids.remove(&id);
             }
         }
+        self.expire_dormant(context);
         self.send_markers(context);
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        self.shared.alarms.next()
+        self.shared.alarms.next().into_iter().chain(self.sweep.next_expiry).min()
     }
 }

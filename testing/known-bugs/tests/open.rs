@@ -1,23 +1,21 @@
 //! One test for each script. A test has its script's name, which says what goes wrong.
 
-use hawser_known_bugs::{expect_failure, expect_success};
-
 macro_rules! scripts {
     ($expect:ident: $($script:ident)*) => {$(
         #[test]
         fn $script() -> anyhow::Result<()> {
-            $expect(stringify!($script))
+            hawser_known_bugs::$expect(stringify!($script))
         }
     )*};
 }
 
 scripts! { expect_failure:
-    idle_transactional_ids_fill_a_coordinator
 }
 
 scripts! { expect_success:
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
+    idle_transactional_ids_fill_a_coordinator
     repair_gives_way_to_other_programs
     run_of_losses_fences_a_broker
 }

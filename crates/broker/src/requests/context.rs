@@ -16,11 +16,12 @@ use hawser_model::{
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Hint, Marker};
 
 use crate::changes;
 use crate::coordinators::{
-    self, Arrival, Coordinator, Coordinators, Finding, Intent, LateCommits, LateWrites, Writer,
+    self, Arrival, Coordinator, Coordinators, Finding, Hints, Intent, LateCommits, LateWrites,
+    Origin, Writer,
 };
 use crate::disks::{Disks, Query};
 use crate::env::Env;
@@ -324,6 +325,14 @@ impl Context<'_> {
     pub fn coordinating<M: Coordinator>(&self, key: &str) -> Option<Leading<'_>> {
         let log = coordinators::coordinating_partition::<M>(self.view, key).ok()?;
         self.leading(self.view.cluster.partition(log)?).ok()
+    }
+
+    pub fn hints(&mut self) -> &mut Hints {
+        self.coordinators.hints()
+    }
+
+    pub fn hint(&mut self, hint: Hint, origin: Origin) {
+        self.coordinators.hint(&mut self.env, self.replicas, hint, origin);
     }
 
     pub fn late_writes(&mut self) -> &mut LateWrites {

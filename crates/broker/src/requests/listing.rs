@@ -3,7 +3,7 @@
 //!
 //! Whatever exists throughout a listing is listed once. If any slice of it is not safe to send, the
 //! whole request is refused. Names are charged to the coordinators so that a listing takes at most an
-//! eighth of what they hold.
+//! eighth of what they hold. Dormant transactional ids are not, so a listing of too many is refused.
 
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ use crate::waiter::Outcome;
 const PAUSE_BETWEEN_SLICES: Duration = Duration::from_millis(1);
 /// The rows that fit one of Kafka's frames. With the default settings a listing has under 512 MiB.
 const MOST_BYTES: usize = 2000 << 20;
+/// Or more, with a larger budget: live ids never take more than four times that.
+const MOST_TRANSACTION_BYTES: usize = 512 << 20;
 const ENCODES: &str = "a version leaves out the fields that it lacks";
 
 #[derive(Debug)]
@@ -79,7 +81,11 @@ impl Listing {
         if matches!(outcome, Outcome::Due) && self.error.is_none() {
             for (index, cursor) in &mut self.cursors {
                 let bytes = self.subject.extend(cx, &self.rights, *index, cursor);
-                self.error = bytes.map_or(RETRY, refusal_of_size).or(self.error);
+                let budget = cx.view.config.settings.coordinator.memory_bytes.saturating_mul(4);
+                let has_too_many = matches!(self.subject, Subject::Transactions(..))
+                    && bytes.is_ok_and(|it| it > budget.max(MOST_TRANSACTION_BYTES));
+                let refusal = has_too_many.then_some(ErrorCode::PolicyViolation);
+                self.error = bytes.map_or(RETRY, refusal_of_size).or(refusal).or(self.error);
             }
             self.cursors.retain(|(_, cursor)| *cursor != Cursor::End);
             if !self.cursors.is_empty() {

@@ -15,15 +15,17 @@ use hawser_protocol::kafka::messages::{
     SyncGroupRequest, SyncGroupResponse,
 };
 use hawser_protocol::kafka::{ErrorCode, Header, StrBytes};
+use hawser_protocol::peer::transaction::Hint;
 
 use super::connections::Connection;
 use super::context::{Context, Progress, respond};
 use super::wire::{self, code_of, text, user_of};
-use crate::coordinators::Intent;
+use crate::coordinators::{Intent, Origin};
 use crate::waiter::Outcome;
 
 /// From this version on, LeaveGroup has a list of members.
 const LEAVE_BATCH_VERSION: i16 = 3;
+const LEAVE_EPOCH: i32 = -1;
 /// How long a Heartbeat waits for its coordinator to load. Far shorter than any session timeout.
 const WAIT_FOR_LOAD: Duration = Duration::from_secs(1);
 const RECHECK_AFTER: Duration = Duration::from_millis(50);
@@ -138,9 +140,14 @@ pub fn leave(
     }
     let group = &request.group_id;
     let results = rights.check(Read, Resource::Group(group)).and_then(|()| {
-        cx.call_coordinator(0, group, Intent::Write, |groups: &mut Groups, context| {
-            groups.leave(context, group, &leavers)
-        })
+        let results =
+            cx.call_coordinator(0, group, Intent::Write, |groups: &mut Groups, context| {
+                groups.leave(context, group, &leavers)
+            });
+        if let [(member, None)] = leavers[..] {
+            pass_on_leave(cx, group, member, results.is_ok());
+        }
+        results
     });
     let response = LeaveGroupResponse::default();
     match results {
@@ -156,6 +163,15 @@ pub fn leave(
             response.with_members(members.collect())
         }
     }
+}
+
+/// Clients ask only one coordinator to leave. If that is no longer theirs, their partitions would have no reader
+/// for a whole session.
+fn pass_on_leave(cx: &mut Context, group: &str, member: &str, is_taken: bool) {
+    let taken_in =
+        cx.coordinating::<Groups>(group).filter(|_| is_taken).map(|it| it.leader.epoch());
+    let hint = Hint::Left { group: group.into(), member: member.into() };
+    cx.hint(hint, taken_in.map_or(Origin::Refused, Origin::TakenIn));
 }
 
 pub fn refuse_leave(code: ErrorCode) -> LeaveGroupResponse {
@@ -190,6 +206,9 @@ pub fn consumer_heartbeat(
                 &request,
             ))
         });
+    if request.member_epoch == LEAVE_EPOCH {
+        pass_on_leave(cx, &request.group_id, &request.member_id, result.is_ok());
+    }
     match result {
         Ok(Ok(response)) => response,
         Ok(Err(Rejection { code, message })) => {

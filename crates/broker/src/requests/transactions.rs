@@ -18,13 +18,13 @@ use hawser_protocol::kafka::messages::{
     InitProducerIdResponse,
 };
 use hawser_protocol::kafka::{self, ErrorCode, Response, TopicRef};
-use hawser_protocol::peer::transaction::Protocol;
+use hawser_protocol::peer::transaction::{Hint, Protocol};
 
 use super::context::{Context, Progress, respond};
 use super::profile::Profile;
 use super::wire::code_of;
 use super::wire::user_of;
-use crate::coordinators::coordinating_partition;
+use crate::coordinators::{Origin, coordinating_partition};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -43,6 +43,8 @@ pub struct Transaction {
     asked: Asked,
     /// The user, the transactional id and the call, until it has been probed.
     again: Option<(Option<Name>, Name, Call)>,
+    /// What the next coordinator must be told if this broker is none. librdkafka may abort there, and not ask again.
+    hint: Option<Hint>,
 }
 
 #[derive(Debug)]
@@ -65,7 +67,7 @@ pub fn init_producer_id(
     version: i16,
     request: InitProducerIdRequest,
 ) -> Progress<Transaction> {
-    let init = Transaction { source, version, asked: Asked::Init, again: None };
+    let init = Transaction::new(source, version, Asked::Init);
     let permitted = match &request.transactional_id {
         Some(id) => may_transact(rights, id),
         None if rights.may_write_somewhere() => Ok(()),
@@ -111,7 +113,7 @@ pub fn add_partitions(
         Err(_) => Err(ErrorCode::OperationNotAttempted),
     };
     let asked = Asked::AddPartitions(topics, found);
-    Transaction { source, version, asked, again: None }.call(
+    Transaction::new(source, version, asked).call(
         cx,
         None,
         &request.v3_and_below_transactional_id,
@@ -145,12 +147,10 @@ pub fn add_offsets(
     let permitted = may_transact(rights, &request.transactional_id)
         .and_then(|()| rights.check(Read, Resource::Group(&request.group_id)));
     if let Err(code) = permitted {
-        return Transaction { source, version, asked: Asked::AddOffsets, again: None }
-            .answer(Err(code));
+        return Transaction::new(source, version, Asked::AddOffsets).answer(Err(code));
     }
     cx.create_internal_topic::<Groups>();
-    let waiting =
-        Transaction { source, version, asked: Asked::AwaitingGroupsTopic(request), again: None };
+    let waiting = Transaction::new(source, version, Asked::AwaitingGroupsTopic(request));
     if cx.waits() > 0 { Progress::Wait(waiting) } else { waiting.resume(cx, Outcome::Due) }
 }
 
@@ -173,7 +173,7 @@ pub fn end(
         cx.late_writes().note_abort(source);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
-    Transaction { source, version, asked: Asked::End { renews }, again: None }.call(
+    Transaction::new(source, version, Asked::End { renews }).call(
         cx,
         None,
         &request.transactional_id,
@@ -186,6 +186,10 @@ fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
 }
 
 impl Transaction {
+    fn new(source: Source, version: i16, asked: Asked) -> Self {
+        Self { source, version, asked, again: None, hint: None }
+    }
+
     fn call(
         mut self,
         cx: &mut Context,
@@ -196,6 +200,13 @@ impl Transaction {
         if let (Ok(call), false) = (&call, self.source.is_probed) {
             cx.late_writes().watch(self.source);
             self.again = Some((user.clone(), id.into(), call.clone()));
+            match call {
+                Call::Add { .. } => self.hint = cx.hints().of_add(self.source, id),
+                Call::End { .. } if self.source.abort_awaits_add => {
+                    cx.hints().expect_end(self.source)
+                }
+                _ => {}
+            }
         }
         match call.map(|call| cx.call_transactions(user, id, self.source, call)) {
             Ok(()) => Progress::Wait(self),
@@ -229,6 +240,11 @@ impl Transaction {
                 && !self.source.is_probed
             {
                 cx.late_writes().note_transaction(self.source, granted);
+            }
+            match (granted, &self.asked, self.hint.take()) {
+                (Ok(ended), Asked::End { .. }, _) => cx.hints().note_end(self.source, ended),
+                (Err(_), _, Some(hint)) => cx.hint(hint, Origin::Refused),
+                _ => {}
             }
             return self.answer(granted.map(|granted| granted.producer));
         };

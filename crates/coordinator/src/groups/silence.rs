@@ -24,7 +24,7 @@ use crate::{Name, Record, Unreadable};
 const VALUE: Schema = Schema { name: "SilenceValue", version: 0, flexible: false };
 
 /// A little more than the usual heartbeat interval, so that live members cause no record.
-const LONGEST_GRACE: Duration = Duration::from_secs(4);
+pub const LONGEST_GRACE: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub struct Silence {

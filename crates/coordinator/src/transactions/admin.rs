@@ -1,5 +1,6 @@
 //! Listing and describing transactions.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::state::{STATUS_NAMES, State};
 use crate::memory_budget::TRANSACTION_PARTITION_BYTES;
 use crate::pattern::{BadPattern, Pattern};
 use crate::wire::{milliseconds, text};
-use crate::{Context, Cursor, Workload};
+use crate::{Context, Cursor, Name, Workload};
 
 /// Which transactions to list.
 #[derive(Debug)]
@@ -68,9 +69,8 @@ impl Transactions {
         cursor: &mut Cursor,
         filter: &Filter,
     ) -> Vec<listed::TransactionState> {
-        let (ids, now) = (cursor.advance(&self.ids, context.workload), context.now.latest);
-        let states = ids.into_iter().map(|(id, transaction)| (id, transaction.state()));
-        let matching = states.filter(|(id, state)| filter.matches(id, state, now));
+        let states = cursor.advance_in(|first| self.states_from(first), context.workload);
+        let matching = states.iter().filter(|(id, it)| filter.matches(id, it, context.now.latest));
         let listed = matching.map(|(id, state)| {
             listed::TransactionState::default()
                 .with_transactional_id(text(id).into())
@@ -80,6 +80,18 @@ impl Transactions {
         listed.collect()
     }
 
+    /// Those of live and of dormant ids, in one order.
+    fn states_from(&self, first: Name) -> impl Iterator<Item = (Name, Cow<'_, State>)> {
+        let mut live = self.ids.range(first.clone()..).peekable();
+        let mut dormant = self.dormant.rows_from(first).peekable();
+        std::iter::from_fn(move || {
+            match dormant.next_if(|row| live.peek().is_none_or(|(id, _)| row.id < **id)) {
+                Some(row) => Some((row.id.clone(), Cow::Owned(row.into_state()))),
+                None => live.next().map(|(id, it)| (id.clone(), Cow::Borrowed(it.state()))),
+            }
+        })
+    }
+
     /// Refuses to describe a transaction if the workload does not admit that now.
     pub fn admit_description(&self, workload: &mut Workload, id: &str) -> Result<(), ErrorCode> {
         let partitions = self.ids.get(id).map_or(0, |it| it.state().partition_count());
@@ -87,7 +99,10 @@ impl Transactions {
     }
 
     pub fn describe(&self, id: &str, cluster: &Cluster) -> Option<described::TransactionState> {
-        let state = self.ids.get(id)?.state();
+        let state = match self.ids.get(id) {
+            Some(live) => live.state(),
+            None => &self.dormant.get(id)?.into_state(),
+        };
         let (since, topics) = match state.unfinished() {
             Some((_, partitions)) => (state.start_date.get(), by_topic(partitions, cluster)),
             None => (-1, Vec::new()),

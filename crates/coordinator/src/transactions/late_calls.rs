@@ -77,6 +77,10 @@ impl LateCalls {
         self.has_begun
     }
 
+    pub fn note_begun(&mut self) {
+        self.has_begun = true;
+    }
+
     /// Calls of any producer but the current one pass, to be refused by their epoch.
     pub fn admit(
         &mut self,

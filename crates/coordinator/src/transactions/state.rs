@@ -92,10 +92,10 @@ pub struct State {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Retired {
-    id: ProducerId,
+    pub id: ProducerId,
     /// Its last transaction and the decision on it, if both are known.
     last: Option<(TransactionSerial, Outcome)>,
-    outcomes: Outcomes,
+    pub outcomes: Outcomes,
     is_exhausted: bool,
 }
 

@@ -17,7 +17,7 @@ use crate::alarms::Alarms;
 use crate::memory_budget::{
     Account, Charge, MemoryBudget, TRANSACTION_BYTES, TRANSACTION_PARTITION_BYTES, of_listed,
 };
-use crate::{Context, Entry, Name, Reply, Ticket};
+use crate::{Context, Entry, Granted, Name, Reply, Ticket};
 
 /// How soon markers that were not acknowledged go out again.
 const REDELIVERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -89,6 +89,20 @@ impl Transaction {
 
     pub fn distrust_open_connections(&mut self, context: &Context) {
         self.late_calls = LateCalls::after_load(context.now.instant);
+    }
+
+    pub fn into_state(self) -> State {
+        self.state
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.state.unfinished().is_none() && self.waiting.is_empty()
+    }
+
+    pub fn note_went_on(&mut self, after: Granted) {
+        if self.state.granted() == after && self.state.outcome().is_some() {
+            self.late_calls.note_begun();
+        }
     }
 
     /// Answers a leader's question about an open transaction of one of this id's producer ids.

@@ -2,6 +2,7 @@
 
 mod classic;
 mod consumer;
+mod dormant;
 mod large;
 mod memory_budget;
 mod migration;

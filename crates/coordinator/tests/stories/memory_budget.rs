@@ -133,8 +133,11 @@ fn transactional_ids_are_refused_until_some_expire() {
         let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, init));
         matches!(stage.reply(ticket), Some(Reply::Refused(PolicyViolation)))
     };
-    let first_refused = (0..1000).find(|&truck| is_refused(&mut stage, truck)).unwrap();
+    let first_refused = (0..10_000).find(|&truck| is_refused(&mut stage, truck)).unwrap();
     stage.fail_over();
+    // The quarter of the budget that live ids had may now hold dormant ones.
+    let mut more = first_refused..first_refused * 3 / 2;
+    let first_refused = more.find(|&truck| is_refused(&mut stage, truck)).unwrap();
     assert!(is_refused(&mut stage, first_refused) && !is_refused(&mut stage, 0));
 
     stage.pass(8 * DAY);
@@ -236,8 +239,10 @@ fn a_user_that_has_filled_a_coordinator_with_transactional_ids_keeps_no_other_ou
         let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, init));
         matches!(stage.reply(ticket), Some(Reply::Refused(PolicyViolation)))
     };
-    let refused = (0..1000).find(|&it| is_refused(&mut stage, "mallory", it)).unwrap();
+    let refused = (0..10_000).find(|&it| is_refused(&mut stage, "mallory", it)).unwrap();
     stage.fail_over();
+    let refused =
+        (refused..refused * 3 / 2).find(|&it| is_refused(&mut stage, "mallory", it)).unwrap();
 
     assert!(is_refused(&mut stage, "mallory", refused) && !is_refused(&mut stage, "billing", 0));
 }

@@ -1,4 +1,5 @@
-//! Messages between a transaction coordinator and the leaders of the transaction's partitions.
+//! Messages between a transaction coordinator and the leaders of the transaction's partitions, and from a
+//! former coordinator to its successor.
 //!
 //! Requests are repeated until they are answered, and each message is harmless however late it
 //! arrives.
@@ -6,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hawser_format::FeatureLevel;
 use hawser_model::{
     LeaderEpoch, Offset, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
 };
@@ -31,6 +33,27 @@ pub enum Message {
     FindOwners(AskId, (u32, LeaderEpoch), Vec<OpenTransaction>),
     /// The answer, for those that are.
     OwnersFound(AskId, u32, Vec<(OpenTransaction, Claim)>),
+    /// It is sent once, and not answered.
+    Hint(Hint),
+}
+
+/// What a client has told a former coordinator, and will not tell the new one.
+#[derive(Clone, Debug)]
+pub enum Hint {
+    /// The producer has begun a later transaction than this one. So its next abort is not meant for this one.
+    WentOn {
+        transactional_id: Arc<str>,
+        producer: ProducerIdentity,
+        after: TransactionSerial,
+    },
+    Left {
+        group: Arc<str>,
+        member: Arc<str>,
+    },
+}
+
+impl Hint {
+    pub const SENT_FROM: FeatureLevel = FeatureLevel::new(5);
 }
 
 /// A transaction that has written to a partition, and has no marker there.
@@ -123,6 +146,11 @@ hawser_format::schema! {
         3 MarkerWritten(delivery: Delivery),
         11 FindOwners(id: AskId, coordinator: (u32, LeaderEpoch), open: Vec<OpenTransaction>),
         12 OwnersFound(id: AskId, index: u32, claims: Vec<(OpenTransaction, Claim)>),
+        20 Hint(hint: Hint) [since 5],
+    }
+    enum Hint {
+        0 WentOn { 0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 after: TransactionSerial },
+        1 Left { 0 group: Arc<str>, 1 member: Arc<str> },
     }
     struct OpenTransaction {
         0 partition: PartitionId, 1 producer: ProducerId, 2 last_marker: TransactionSerial,

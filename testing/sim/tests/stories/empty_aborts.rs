@@ -8,7 +8,7 @@ use hawser_protocol::kafka::ErrorCode::{
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::story::Connection;
 
-use crate::late_requests::{connect_librdkafka, under_way};
+use crate::late_requests::{connect_librdkafka, lead_elsewhere, under_way};
 use crate::stage::*;
 use crate::transactions::{Truck, is_marker, result, truck};
 
@@ -71,6 +71,36 @@ fn librdkafka_is_never_told_that_it_has_aborted_what_it_committed() {
     assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(ConcurrentTransactions));
     sim.run_for(seconds(20));
     assert_eq!(end_on(&mut sim, &control, &truck, Abort), Err(InvalidTxnState));
+}
+
+#[test]
+fn librdkafka_may_abort_a_transaction_of_which_only_its_former_coordinator_has_heard() {
+    let (mut sim, truck) = under_way();
+    let former = committed_by_librdkafka(&mut sim, &truck);
+
+    lead_elsewhere(&mut sim, truck.log, |sim| {
+        sim.request_on(&former, &truck.add_request(sim), 0).unwrap();
+        sim.run_for(millis(100));
+
+        let control = connect_librdkafka(sim, truck.log);
+        assert_eq!(end_on(sim, &control, &truck, Abort), Err(InvalidProducerIdMapping));
+    });
+}
+
+#[test]
+fn a_late_add_at_its_former_coordinator_excuses_no_abort_of_what_was_committed_since() {
+    let (mut sim, truck) = under_way();
+    let former = committed_by_librdkafka(&mut sim, &truck);
+
+    lead_elsewhere(&mut sim, truck.log, |sim| {
+        let control = connect_librdkafka(sim, truck.log);
+        sim.request_on(&control, &truck.add_request(sim), 0).unwrap();
+        assert_eq!(end_on(sim, &control, &truck, Commit), Ok(()));
+        sim.request_on(&former, &truck.add_request(sim), 0).unwrap();
+        sim.run_for(millis(100));
+
+        assert_eq!(end_on(sim, &control, &truck, Abort), Err(InvalidTxnState));
+    });
 }
 
 // A known bug: journal/bugs/empty-abort-kills-librdkafka.md

@@ -562,3 +562,29 @@ fn librdkafka_is_told_of_a_coordinator_that_was_removed_after_a_blackout() {
     let brokers = sim.request_on(&connection, &request, 9).unwrap().brokers;
     assert_eq!(brokers.len(), 4, "the removed broker has left the answer");
 }
+
+/// No stock client asks a second coordinator to leave.
+#[test]
+fn a_member_that_leaves_at_its_former_coordinator_does_not_keep_its_partitions_for_a_session() {
+    for knows_of_successor in [false, true] {
+        let (mut sim, scans, offsets, old) = billing();
+        let [commit, _] = commits_of_a_member(&mut sim, old, scans);
+        let leave = ConsumerGroupHeartbeatRequest::default()
+            .with_group_id(GROUP.into())
+            .with_member_id("member".into())
+            .with_member_epoch(-1);
+        let connection = sim.open(old);
+        sim.pause(old);
+        let new = successor(&mut sim, offsets, old);
+
+        sim.resume(old);
+        if knows_of_successor {
+            sim.run_for(seconds(1));
+        }
+        _ = sim.request_on(&connection, &leave, 1);
+        sim.run_for(seconds(6));
+
+        let code = sim.request(new, &commit, 9).unwrap().topics[0].partitions[0].error_code;
+        assert_eq!(code, ErrorCode::UnknownMemberId.code());
+    }
+}

@@ -104,9 +104,7 @@ fn kafka_python_2_follows_its_coordinators_away_and_back() {
     }
 }
 
-// The same bug.
 #[test]
-#[should_panic(expected = "the producer hangs on a closed connection")]
 fn kafka_python_2_goes_on_at_coordinators_that_have_returned() {
     go_on_after_a_return(DEFAULT_ID, Topic::GROUPS);
     go_on_after_a_return(DEFAULT_ID, Topic::TRANSACTIONS);

@@ -18,6 +18,7 @@ use super::{BUSY, Group, ITEM_WORK};
 use crate::groups::classic::Join;
 use crate::groups::consumer::{Heartbeat, Rejection};
 use crate::groups::scope::Scope;
+use crate::groups::silence::LONGEST_GRACE;
 use crate::memory_budget::{self, Charge, MEMBER_BYTES};
 use crate::{Reply, Ticket};
 
@@ -99,6 +100,15 @@ impl Group {
         leavers: &[(&str, Option<&str>)],
     ) -> Vec<Result<(), ErrorCode>> {
         self.membership.leave(scope, leavers)
+    }
+
+    pub fn doubt_member(&mut self, scope: &mut Scope, id: &str) {
+        if self.membership.has_member(id) {
+            let configs = scope.cluster.configs().of(Some(scope.group));
+            let grace = LONGEST_GRACE.max(scope.settings.heartbeat_interval(configs) * 4 / 3);
+            self.membership.end_session_at(id, scope.now.instant + grace);
+            scope.wake_by(scope.now.instant + grace);
+        }
     }
 
     pub fn consumer_heartbeat(
