@@ -26,8 +26,9 @@ spec:
   replicas: {{ .count }}
   ordinals: { start: {{ .first }} }
   podManagementPolicy: Parallel
-  # Time for a restarted node's replicas to catch up before the next node stops.
-  minReadySeconds: 30
+  # Kubernetes would restart a node of each set at once, and go on before its replicas have caught
+  # up. See docs/containers.md for the rolling restart.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: {{ toJson $own }}
   template:
