@@ -150,6 +150,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The last fixes, checked from outside](last-check.md)
 - [Ages, markers and pacing, checked from outside](check-of-ages-and-markers.md)
 - [The redesign of recovery, checked from outside](redesign-check.md)
+- [The runbooks, run as they are printed](runbooks-as-printed.md)
 - [A second reading of the checks that were eased or changed](eased-checks.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)

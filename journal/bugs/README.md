@@ -329,6 +329,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
+- [The rolling upgrade failed as written](rolling-upgrade-fails-as-written.md)
+- [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)
+- [`hawser produce` went on in a re-created topic, or failed, by chance](produce-goes-on-in-a-namesake.md)
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
@@ -634,6 +637,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)

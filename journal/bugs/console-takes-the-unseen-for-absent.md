@@ -10,6 +10,8 @@ Fixed. Found by a tester with a browser (C4 to C9).
 | An offline partition was only "under-replicated" | A topic's summary had one count | It has three |
 | 16 of 20 headers, without a word | | "and 4 more" |
 | Blank tables when the node died | Any failure dropped the last answer | It stays until the node turns out to be alive |
+| A cancelled move was logged as "ended" | One event for both | "cancelled", if just the original replicas are left |
+| A partition that does not exist had no leader, `#/group/100%` threw, and a filter that matched nothing said that there was no traffic | | Each says what is so |
 
 For the moment in which a new coordinator loads its groups, they are still missing without a word.
 

@@ -4,8 +4,7 @@ Fixed. Broken promises P38 and P60. Found by a tester of the operator's tools (o
 
 **Cause.** The command fetched and committed by the topic's name.
 
-**Fix.** `Brokers` remembers the id that a name had when a command first looked, fetches and commits by that id, and fails once the name has another. That covers `group reset` too, and `produce` at its next failover.
-`verify` still reads by name. It stores nothing, and compares replicas of one moment.
+**Fix.** `Brokers` remembers the id that a name had when a command first looked, fetches and commits by that id, and fails once the name has another. That covers `group reset` too. [The other commands](produce-goes-on-in-a-namesake.md) followed.
 
 **Cost.** Such a command ends with an error, also where it used to start again because the new topic was shorter.
 

@@ -90,6 +90,48 @@ mod tests {
         Ok(())
     }
 
+    /// Runs a page's first block of commands that has `words`, after `preamble`.
+    fn follow(page: &str, words: &str, preamble: &str, folder: &Path) -> Result<String> {
+        let page = fs::read_to_string(root().join("docs").join(page))?;
+        let mut blocks = page.split("```").filter_map(|it| it.strip_prefix("sh\n"));
+        let block = blocks.find(|it| it.contains(words)).expect("the page has such a block");
+        let script = format!("{preamble}\n{block}");
+        let output = Command::new("sh").args(["-c", &script]).current_dir(folder).output()?;
+        Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
+    }
+
+    #[test]
+    fn the_rolling_upgrade_installs_the_kits_package_and_restarts_only_after_its_check()
+    -> Result<()> {
+        let machine = r#"
+            dpkg() { dpkg-deb --extract "$2" .; }
+            runuser() { shift 3; PATH=usr/bin "$@"; }
+            systemctl() { echo "$@"; }"#;
+        for (binary, done) in [("/bin/true", "restart hawser\n"), ("/bin/false", "")] {
+            let folder = tempfile::tempdir()?;
+            fs::create_dir(folder.path().join("kit"))?;
+            debian_package(Path::new(binary), &folder.path().join("kit"))?;
+            assert_eq!(follow("runbooks/upgrade.md", "kit/", machine, folder.path())?, done);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn the_charts_nodes_are_restarted_one_at_a_time_and_only_in_a_healthy_cluster() -> Result<()> {
+        let sets = fs::read_to_string(root().join("deploy/helm/templates/nodes.yaml"))?;
+        assert!(sets.contains("type: OnDelete"), "Kubernetes would update both sets at once");
+        // The second pod never comes back.
+        let cluster = r#"kubectl() {
+            case $1 in
+                get) echo first second third;;
+                exec) [ "$deleted" != second ];;
+                delete) deleted=$2; echo "$2";;
+            esac
+        }"#;
+        assert_eq!(follow("containers.md", "kubectl delete", cluster, root())?, "first\nsecond\n");
+        Ok(())
+    }
+
     #[test]
     fn the_compose_file_and_the_chart_name_this_version() {
         let read = |name| fs::read_to_string(root().join("deploy").join(name)).unwrap();

@@ -154,7 +154,7 @@ impl ReplicaManager {
             path = self.disks.get(kept.slot).path(), %replica_id,
             partition = %kept.replica.partition, end = %kept.replica.log.end(),
             "a replica is not in the metadata, and is not known to have been deleted. It is set \
-             aside: `hawser disk dump` reads its records; see docs/runbooks/controller.md"
+             aside: `hawser disk dump` reads its records; see docs/runbooks/disaster.md"
         );
         self.set_aside.insert(replica_id, kept);
     }

@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::{Brokers, check, explain};
 
 const INIT_PRODUCER_ID_VERSION: i16 = 4;
-const PRODUCE_VERSION: i16 = 9;
+const PRODUCE_VERSION: i16 = 13;
 
 pub struct Producer<'a> {
     brokers: Brokers<'a>,
@@ -65,7 +65,8 @@ impl<'a> Producer<'a> {
         self.brokers.retry(|brokers| {
             for (leader, indexes) in brokers.by_leader(topic, unsent.keys().copied())? {
                 let batches = indexes.iter().map(|index| (*index, &unsent[index]));
-                let request = client::produce_request(topic, batches);
+                let mut request = client::produce_request(topic, batches);
+                request.topic_data[0].topic_id = brokers.topic_id(topic)?;
                 let answer = brokers.call(leader, &request, PRODUCE_VERSION)?;
                 for row in answer.responses.iter().flat_map(|it| &it.partition_responses) {
                     let records = unsent.get(&row.index).context("a stray answer")?.contents.span;

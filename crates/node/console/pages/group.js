@@ -9,7 +9,14 @@ const find = (state, name) => state.answers.groups?.groups.find((it) => it.group
 const membersPath = ({ coordinator, group }) =>
   `members/${coordinator}/of-${encodeURIComponent(group)}`;
 
-export const parse = decodeURIComponent;
+/** A name that was typed into the address may have a bare percent sign. */
+export function parse(word) {
+  try {
+    return decodeURIComponent(word);
+  } catch {
+    return word;
+  }
+}
 
 export function needs(state, name) {
   const group = find(state, name);

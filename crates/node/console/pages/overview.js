@@ -8,7 +8,7 @@ import { underReplicated } from "../parts/under-replicated.js";
 import { eventList } from "../parts/event-list.js";
 import { isSmall, map } from "../parts/map.js";
 import { moves } from "../parts/moves.js";
-import { groupTable } from "./groups.js";
+import { groupTable, whatIsMissing } from "./groups.js";
 import { topicTable } from "./topics.js";
 
 const ROWS = 4;
@@ -53,7 +53,11 @@ export function view(state) {
   const topics = cluster.topics.filter((topic) => !topic.name.startsWith("__")).slice(0, ROWS);
   const lists = isSmall(cluster) && [
     card({ title: "Topics", aside: all("topics") }, topicTable(topics, true)),
-    card({ title: "Groups", aside: all("groups") }, groupTable(state.answers.groups?.groups, ROWS)),
+    card(
+      { title: "Groups", aside: all("groups") },
+      groupTable(state.answers.groups?.groups, ROWS),
+      state.answers.groups && h("p.more", whatIsMissing(state)),
+    ),
   ];
   return [
     summary(cluster),

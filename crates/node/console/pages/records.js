@@ -26,11 +26,16 @@ export function needs(state, id, index, from) {
 export function view(state, id, index, from) {
   const { topic, start, end, path } = locate(state, id, index, from);
   if (!topic) return empty("There is no such topic.");
+  if (!(index >= 0 && index < topic.partitions)) return empty("There is no such partition.");
   if (!path)
     return answered(state, `partitions/${id}/${index}`, () => empty("No leader answers for it."));
   const here = `#/records/${id}/${index}`;
   const { first, next } = state.answers[path] ?? {};
-  const onchange = (event) => (location.hash = `${here}/${Math.floor(event.target.value)}`);
+  const onchange = ({ target }) => {
+    location.hash = `${here}/${Math.floor(target.value)}`;
+    // Otherwise the same offset would be no change next time.
+    target.value = "";
+  };
   const aside = [
     h("input", { type: "number", placeholder: "Go to offset", "aria-label": "Offset", onchange }),
     first > start && h("a", { href: `${here}/${start}` }, "Oldest"),

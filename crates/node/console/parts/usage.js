@@ -10,6 +10,7 @@ const HEADINGS = { clients: "Client id", users: "User", addresses: "Address", to
 export function usageTable(report, list, { limit = 10, filter = "", isOfTopic } = {}) {
   const matches = ({ name, user }) => `${name ?? ""} ${user ?? ""}`.includes(filter);
   const rows = report[list].filter(matches).slice(0, limit);
+  if (rows.length === 0 && report[list].length > 0) return empty("None of the busiest matches.");
   if (rows.length === 0) return empty(`No traffic in the last ${report.seconds} seconds.`);
   const moved = (row) => row.bytes_in + row.bytes_out;
   const top = most(rows, moved);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Cluster, MoveReason, Partition, ReplicaState};
+use hawser_model::metadata::{Cluster, Move, MoveReason, Partition, ReplicaState};
 use hawser_model::{NodeId, PartitionId};
 use hawser_protocol::peer::status_query::Severity;
 
@@ -29,6 +29,7 @@ pub enum ChangeKind {
     RequestBegan,
     CaughtUp,
     MoveEnded,
+    MoveCancelled,
 }
 
 #[derive(Clone, Default)]
@@ -137,9 +138,17 @@ fn move_change(old: &Partition, new: &Partition) -> Option<ChangeKind> {
         (None, Some(MoveReason::Balance)) => Some(ChangeKind::BalanceBegan),
         (None, Some(MoveReason::Spread)) => Some(ChangeKind::SpreadBegan),
         (None, Some(MoveReason::Requested)) => Some(ChangeKind::RequestBegan),
+        (Some(moving), None) if is_undone(moving, old, new) => Some(ChangeKind::MoveCancelled),
         (Some(_), None) => Some(ChangeKind::MoveEnded),
         _ => None,
     }
+}
+
+/// Whether a move has ended by dropping every replica that it had added, and no other.
+fn is_undone(moving: &Move, old: &Partition, new: &Partition) -> bool {
+    let ids =
+        |partition: &Partition| BTreeSet::from_iter(partition.replicas.iter().map(|it| it.id));
+    ids(old) != ids(new) && ids(new) == moving.original.iter().copied().collect()
 }
 
 impl ChangeKind {
@@ -182,6 +191,7 @@ impl ChangeKind {
             Self::RequestBegan => (Severity::Routine, format!("{moves} began, on request")),
             Self::CaughtUp => (Severity::Routine, format!("{replicas} caught up on {brokers}")),
             Self::MoveEnded => (Severity::Routine, format!("{moves} ended")),
+            Self::MoveCancelled => (Severity::Routine, format!("{moves} cancelled")),
         }
     }
 

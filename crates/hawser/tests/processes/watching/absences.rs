@@ -1,10 +1,10 @@
 //! What the console and the commands say when things are missing, large or gone.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, PATIENCE, retry_for, wait_until};
+use hawser_harness::{Builder, Cluster, PATIENCE, retry_for, wait_until};
 use hawser_protocol::kafka::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
@@ -12,9 +12,9 @@ use hawser_protocol::kafka::messages::{DeleteRecordsRequest, TopicName};
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
-use crate::client::Connection;
+use crate::client::{self, Connection};
 use crate::one_broker;
-use crate::shell::{command, feed, numbers, say};
+use crate::shell::{ask, command, feed, numbers, say};
 
 #[test]
 fn consume_commits_nothing_for_a_topic_that_was_created_again() -> Result<()> {
@@ -35,6 +35,84 @@ fn consume_commits_nothing_for_a_topic_that_was_created_again() -> Result<()> {
     let said = String::from_utf8(reader.wait_with_output()?.stderr)?;
     assert!(said.contains("deleted and created again"), "{said}");
     assert_eq!(say(&cluster, "consume scans --group billing --until end")?.lines().count(), 3000);
+    cluster.finish()
+}
+
+#[test]
+fn produce_writes_nothing_to_a_topic_that_was_created_again() -> Result<()> {
+    let cluster = one_broker().start()?;
+    say(&cluster, "topic create scans")?;
+    let mut writer = command(&cluster, "produce scans");
+    let mut writer = writer.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    writeln!(writer.stdin.as_ref().unwrap(), "old")?;
+    say(&cluster, "consume scans -n 1")?;
+
+    say(&cluster, "topic delete scans").and_then(|_| say(&cluster, "topic create scans"))?;
+    say(&cluster, "consume scans --until end")?;
+    // It has ended already if the deletion overtook its first answer.
+    let _ = writeln!(writer.stdin.take().unwrap(), "new");
+
+    let said = String::from_utf8(writer.wait_with_output()?.stderr)?;
+    assert!(said.contains("lines were written, and some of the next may have been"), "{said}");
+    assert_eq!(say(&cluster, "consume scans --until end")?, "");
+    cluster.finish()
+}
+
+#[test]
+fn the_console_says_what_does_not_exist_or_was_cancelled() -> Result<()> {
+    let (mut browser, shape) = (Browser::start()?, with_disks_that_may_hang().brokers(2));
+    let cluster = shape.start()?;
+    say(&cluster, "topic create scans --replication-factor 1")?;
+    feed(&mut command(&cluster, "produce scans"), numbers(0..10))?;
+    let page = |name| format!("http://{}/#/{name}", cluster.node(1001).http);
+
+    browser.open(&page("records/1/7"))?;
+    browser.expect("main", &["There is no such partition"])?;
+    browser.open(&page("group/100%"))?;
+    browser.expect("main", &["There is no such group"])?;
+
+    let target = 3 - client::leader(cluster.bootstrap())?;
+    cluster.node(target).post("/fault", &json!({ "fault": "hang" }))?;
+    say(&cluster, &format!("move scans 0 --to {target} --no-wait"))?;
+    say(&cluster, "move scans 0 --cancel --no-wait")?;
+    cluster.node(target).post("/fault", &json!({ "fault": "heal" }))?;
+    browser.open(&page("events"))?;
+    browser.expect("main", &["1 move cancelled"])?;
+    assert_eq!(browser.crashes, [Value::Null; 0]);
+    cluster.finish()
+}
+
+/// A cluster that takes no disk for failed.
+fn with_disks_that_may_hang() -> Builder {
+    let shape = Cluster::builder().controllers(1).set("testing.fault_injection", true);
+    shape.set("broker.stall_timeout", "10m")
+}
+
+#[test]
+fn the_console_denies_no_group_while_its_coordinator_loads() -> Result<()> {
+    let mut browser = Browser::start()?;
+    let cluster = with_disks_that_may_hang().set("broker.coordinator.partitions", 1).start()?;
+    say(&cluster, "topic create scans")?;
+    feed(&mut command(&cluster, "produce scans"), numbers(0..10))?;
+    say(&cluster, "consume scans -n 3 --group billing")?;
+    let log = ask(&cluster, "topic describe __consumer_offsets")?;
+    let coordinator = log[0]["leader"].as_u64().unwrap() as u32;
+    let at_the_others = |fault| {
+        let mut others = (1..=3).filter(|id| *id != coordinator).map(|id| cluster.node(id));
+        others.try_for_each(|it| it.post("/fault", &json!({ "fault": fault })).map(drop))
+    };
+
+    at_the_others("hang")?;
+    cluster.kill(coordinator)?;
+
+    for page in ["overview", "groups", "group/billing"] {
+        browser.open(&format!("http://{}/?{page}#/{page}", cluster.node(1001).http))?;
+        browser
+            .expect("main", &["Groups may be missing: their coordinator has not loaded them"])?;
+    }
+    at_the_others("heal")?;
+    browser.expect("main", &["Lag 7"])?;
+    assert_eq!(browser.crashes, [Value::Null; 0]);
     cluster.finish()
 }
 
