@@ -173,7 +173,7 @@ for loss in "true", "rm /mnt/disk-0/cluster.metadata":
     on(1, block("runbooks/controller", "cp -aT /var"))
     for each in 1, 3, 4:
         on(each, "systemctl start --no-block hawser")
-    if "controller recover" in on(1, "hawser status --wait 15s --http node-1:9094 2>/dev/null || true"):
+    if "controller recover" in on(1, "hawser status --wait 15s --http node-1:9094 || true"):
         on(1, "hawser controller recover --http node-1:9094")
     healthy()
     on(1, "hawser topic list; hawser user list; hawser acl list; hawser verify; hawser consume scans --until end | sort -n | cmp - sent; wc -l sent")
