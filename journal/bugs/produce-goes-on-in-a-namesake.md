@@ -2,7 +2,7 @@
 
 Fixed. Found by reading every command for topics that it knows only by name.
 
-**How it showed.** If the new topic had the same leaders, the command wrote on there, chose keys' partitions by the old topic's count, and reported all its lines as written. After any retry it failed instead.
+**How it showed.** If the new topic had the same leaders, the command wrote on to partitions that it had not used yet, and reported all its lines as written. At any other it failed.
 
 **Fix.** It produces by the topic's id, and so always fails.
 

@@ -110,7 +110,7 @@ impl Coordinators {
     }
 
     /// The group coordinators that have finished loading.
-    pub fn groups(&self) -> impl Iterator<Item = &Groups> {
+    pub fn groups(&self) -> impl Iterator<Item = (u32, &Groups)> {
         self.shards.groups.loaded()
     }
 

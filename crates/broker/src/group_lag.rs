@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_coordinator::Groups;
 use hawser_coordinator::groups::Progress;
-use hawser_model::metadata::Cluster;
+use hawser_model::metadata::{Cluster, Topic};
 use hawser_model::{Map, NodeId, Offset, PartitionId, TopicId};
 use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 
@@ -19,6 +19,8 @@ use crate::view::View;
 pub struct GroupOffsets {
     groups: Vec<Progress>,
     topics: BTreeMap<TopicId, ReadTopic>,
+    /// The partitions of `__consumer_offsets` that it does not lead, or has yet to load.
+    pub unloaded: Vec<u32>,
 }
 
 struct ReadTopic {
@@ -36,14 +38,20 @@ pub fn extent(view: &View, replicas: &Replicas, partition: PartitionId) -> Optio
 }
 
 impl GroupOffsets {
-    pub(crate) fn of<'a>(shards: impl Iterator<Item = &'a Groups>, cluster: &Cluster) -> Self {
-        let groups: Vec<_> = shards.flat_map(Groups::progress).collect();
+    pub(crate) fn of<'a>(
+        shards: impl Iterator<Item = (u32, &'a Groups)>,
+        cluster: &Cluster,
+    ) -> Self {
+        let shards = BTreeMap::from_iter(shards);
+        let count = cluster.topic_named(Topic::GROUPS).map_or(0, |it| it.partitions.len() as u32);
+        let unloaded = (0..count).filter(|index| !shards.contains_key(index)).collect();
+        let groups: Vec<_> = shards.into_values().flat_map(Groups::progress).collect();
         let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
         let topics = ids.into_iter().filter_map(|id| cluster.topic(id)).map(|topic| {
             let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });
-        Self { topics: topics.collect(), groups }
+        Self { topics: topics.collect(), groups, unloaded }
     }
 
     /// The partitions that the groups read, by the broker that leads them.
@@ -110,7 +118,7 @@ mod tests {
         let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
         let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
         let topics = [(topic, ReadTopic { name: "scans".to_owned(), leaders: Vec::new() })].into();
-        let group_offsets = GroupOffsets { groups: vec![group], topics };
+        let group_offsets = GroupOffsets { groups: vec![group], topics, unloaded: Vec::new() };
         let (start, end) = (Offset::new(100), Offset::new(150));
         let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
 

@@ -72,6 +72,8 @@ struct GroupsReport {
     silent: Vec<NodeId>,
     /// How many groups did not fit their brokers' answers.
     left_out: usize,
+    /// The partitions of `__consumer_offsets` that are in no answer. `None` without any answer.
+    unloaded: Option<Vec<u32>>,
 }
 
 #[derive(Serialize)]
@@ -151,7 +153,9 @@ impl Console {
         let mut report = GroupsReport::default();
         for (id, answer) in self.status_collector.ask(questions).join_all().await {
             match answer {
-                Some(Answer::Groups { groups, left_out }) => {
+                Some(Answer::Groups { groups, left_out, unloaded }) => {
+                    let everywhere = report.unloaded.get_or_insert_with(|| unloaded.clone());
+                    everywhere.retain(|index| unloaded.contains(index));
                     report
                         .groups
                         .extend(groups.into_iter().map(|lag| Coordinated { lag, coordinator: id }));

@@ -59,7 +59,7 @@ pub struct StatusCollector {
     broker: OnceLock<(Arc<Clients>, MirrorLags, Handle)>,
     recorder: Recorder,
     overview: Cache<Option<Arc<Overview>>>,
-    lags: Cache<Option<Vec<GroupLag>>>,
+    lags: Cache<Option<(Vec<GroupLag>, Vec<u32>)>>,
     next_id: AtomicU64,
     waiting: Mutex<Map<u64, oneshot::Sender<Answer>>>,
 }
@@ -188,15 +188,21 @@ impl StatusCollector {
 
     /// The consumer lag of the groups that this node coordinates.
     pub async fn own_lags(self: &Arc<Self>) -> Option<Vec<GroupLag>> {
+        Some(self.own_groups().await?.0)
+    }
+
+    /// That, and the partitions of `__consumer_offsets` that it does not cover.
+    async fn own_groups(self: &Arc<Self>) -> Option<(Vec<GroupLag>, Vec<u32>)> {
         let measure = async {
             let readers = self.machines.broker.as_ref()?.inspect(Broker::group_offsets).await?;
             let questions = readers.leaders().into_iter();
             let questions = questions.map(|(id, led)| (id, Question::Extents(Vec::from_iter(led))));
             let answers = self.ask(questions).join_all().await.into_iter();
-            Some(readers.lags(answers.flat_map(|(_, answer)| match answer {
+            let lags = readers.lags(answers.flat_map(|(_, answer)| match answer {
                 Some(Answer::Extents(extents)) => extents,
                 _ => Vec::new(),
-            })))
+            }));
+            Some((lags, readers.unloaded))
         };
         self.lags.get(measure).await
     }
@@ -234,7 +240,7 @@ impl StatusCollector {
                 Answer::Partitions(page.await??)
             }
             Question::BrokerStats { seconds } => Answer::BrokerStats(self.recorder.stats(seconds)),
-            Question::Groups => within_one_answer(self.own_lags().await?),
+            Question::Groups => within_one_answer(self.own_groups().await?),
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
             }
@@ -248,7 +254,7 @@ impl StatusCollector {
 }
 
 /// The answer shares a link with heartbeats, so it has only as many groups as fit a few megabytes.
-fn within_one_answer(mut groups: Vec<GroupLag>) -> Answer {
+fn within_one_answer((mut groups, unloaded): (Vec<GroupLag>, Vec<u32>)) -> Answer {
     const ROW_BYTES: usize = 32;
     let (count, mut bytes) = (groups.len(), 0);
     groups.retain(|group| {
@@ -256,5 +262,5 @@ fn within_one_answer(mut groups: Vec<GroupLag>) -> Answer {
         let with_it = bytes + ROW_BYTES + group.group.len() + topics.sum::<usize>();
         (with_it <= MOST_ANSWER_BYTES).then(|| bytes = with_it).is_some()
     });
-    Answer::Groups { left_out: count - groups.len(), groups }
+    Answer::Groups { left_out: count - groups.len(), groups, unloaded }
 }

@@ -10,6 +10,7 @@ macro_rules! scripts {
 }
 
 scripts! { expect_failure:
+    bare_mount_point_passes_for_a_new_disk
 }
 
 scripts! { expect_success:

@@ -78,8 +78,9 @@ impl<M: Kind> Shards<M> {
         self.shards.is_empty()
     }
 
-    pub fn loaded(&self) -> impl Iterator<Item = &M> {
-        self.shards.values().filter(|shard| shard.is_loaded).map(|shard| &shard.machine)
+    pub fn loaded(&self) -> impl Iterator<Item = (u32, &M)> {
+        let loaded = self.shards.iter().filter(|(_, shard)| shard.is_loaded);
+        loaded.map(|(&index, shard)| (index, &shard.machine))
     }
 
     /// The shard of a partition if it can serve the request now, or else the error for the client.

@@ -20,12 +20,13 @@ export function view(state) {
 
 /** Why the list of groups may not have them all, if it may not. */
 export function whatIsMissing({ answers, cluster }) {
-  const { silent, left_out: leftOut } = answers.groups;
+  const { silent, unloaded, left_out: leftOut } = answers.groups;
   const unlisted = cluster.totals.topics > cluster.topics.length ? cluster.totals : {};
   const log = cluster.topics.find((it) => it.name === "__consumer_offsets") ?? unlisted;
   if (silent.length > 0) return `Groups may be missing: no answer from broker ${silent.join(", ")}.`;
   if (log.offline + log.under_min_isr > 0)
     return "Groups may be missing: some have no coordinator while partitions are unavailable.";
+  if (unloaded?.length > 0) return "Groups may be missing: their coordinator has not loaded them yet.";
   if (leftOut > 0) return `${leftOut} more groups do not fit here. "hawser group list" shows them all.`;
 }
 

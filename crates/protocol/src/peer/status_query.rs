@@ -76,6 +76,8 @@ pub enum Answer {
     Groups {
         groups: Vec<GroupLag>,
         left_out: usize,
+        /// The partitions of `__consumer_offsets` of which this answer says nothing.
+        unloaded: Vec<u32>,
     },
     Extents(Vec<Extent>),
     Usage(Usage),
@@ -139,7 +141,7 @@ hawser_format::schema! {
         0 Overview(overview: Arc<Overview>),
         1 Partitions(list: Vec<PartitionView>),
         2 BrokerStats(stats: BrokerStats),
-        3 Groups { 0 groups: Vec<GroupLag>, 1 left_out: usize },
+        3 Groups { 0 groups: Vec<GroupLag>, 1 left_out: usize, 2 unloaded: Vec<u32> [since 5, ignorable] },
         4 Extents(list: Vec<Extent>),
         5 Usage(usage: Usage),
         6 Details(json: String),

@@ -41,13 +41,15 @@ fn consume_commits_nothing_for_a_topic_that_was_created_again() -> Result<()> {
 #[test]
 fn produce_writes_nothing_to_a_topic_that_was_created_again() -> Result<()> {
     let cluster = one_broker().start()?;
-    say(&cluster, "topic create scans")?;
+    // The second line is the first for its partition, so that no sequence gives it away.
+    let create = || say(&cluster, "topic create scans --partitions 2");
+    create()?;
     let mut writer = command(&cluster, "produce scans");
     let mut writer = writer.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     writeln!(writer.stdin.as_ref().unwrap(), "old")?;
     say(&cluster, "consume scans -n 1")?;
 
-    say(&cluster, "topic delete scans").and_then(|_| say(&cluster, "topic create scans"))?;
+    say(&cluster, "topic delete scans").and_then(|_| create())?;
     say(&cluster, "consume scans --until end")?;
     // It has ended already if the deletion overtook its first answer.
     let _ = writeln!(writer.stdin.take().unwrap(), "new");
