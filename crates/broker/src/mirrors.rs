@@ -271,7 +271,7 @@ fn copy_offsets(
     env: &mut Env,
     replicas: &mut ReplicaManager,
     coordinators: &mut Coordinators,
-    GroupChange { group, offsets, mut gone }: GroupChange,
+    GroupChange { group, offsets, mut gone, has_moved }: GroupChange,
 ) -> Result<(), ErrorCode> {
     let (view, at) = (env.view, env.view.clock.cluster_now().latest);
     let shard = (coordinating_partition::<Groups>(view, &group)?.index, Intent::Write);
@@ -282,6 +282,6 @@ fn copy_offsets(
         (partition, Committed { offset, leader_epoch: None, metadata, at, retention: None })
     });
     coordinators.call(env, replicas, shard, None, |groups: &mut Groups, context| {
-        groups.copy_offsets(context, &group, offsets.collect(), gone)
+        groups.copy_offsets(context, &group, offsets.collect(), gone, has_moved)
     })?
 }

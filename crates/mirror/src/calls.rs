@@ -51,6 +51,8 @@ pub struct GroupChange {
     pub offsets: Vec<CopiedOffset>,
     /// The partitions in which the source's group has no offset any more.
     pub gone: Vec<PartitionId>,
+    /// Whether the group reads any of the mirror's topics here. Then those offsets become its own, and are not deleted.
+    pub has_moved: bool,
 }
 
 /// What a group has here.

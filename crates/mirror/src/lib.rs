@@ -13,6 +13,7 @@
 //! | [`comparison`] | from [`excerpts`] of both, whether they are equal |
 //! | [`topics`] | which topics are copied, with which configs, and who fetches each partition from where |
 //! | [`groups`] | which offsets of which groups are copied |
+//! | [`samples`] | by which names it shows whether the source hides topics or groups |
 //! | [`bans`] | which changes of the source's ACLs may have been made for the cut-over |
 //! | [`progress`] | from [`survey`]s of both clusters, whether the copy has caught up |
 //! | [`history`] | what a reversal would lose |
@@ -26,6 +27,7 @@ pub mod fetcher;
 pub mod groups;
 pub mod history;
 pub mod progress;
+pub mod samples;
 pub mod survey;
 pub mod topics;
 pub mod transactions;

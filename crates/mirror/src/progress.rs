@@ -18,6 +18,10 @@ use crate::topics::fault;
 
 pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that matches; --topics is a \
                             regular expression, such as 'scans|bills'";
+pub const DENIED_GROUPS: &str = "a group that the source denies to the mirror's user by name is neither \
+                                 copied nor noticed, since that user lacks Describe on the cluster";
+pub const DENIED_TOPICS: &str = "a topic that matches is neither copied nor noticed if the mirror's user has no \
+                                 right to it, and that user lacks the right to some names that match";
 const RECENTLY: Duration = Duration::from_secs(5);
 
 /// What one broker knows of a mirror. It has none of the secrets.
@@ -53,7 +57,7 @@ pub struct About {
     pub selection: Selection,
     /// See [`crate::bans`].
     pub bans: Vec<Acl>,
-    /// See [`crate::bans::closing`].
+    /// See [`crate::bans::closing`]. Also the bans that this cluster had by itself.
     pub closing: Vec<Acl>,
     /// See [`hawser_model::mirroring::surplus`].
     #[serde(default)]
@@ -93,6 +97,8 @@ pub struct Progress {
     /// Those of them that have gone on at the source too, so that nobody can tell where they should go on.
     pub groups_split: Vec<String>,
     pub open_transactions: Vec<String>,
+    /// The partitions in which the source has records that it does not serve yet.
+    pub uncommitted: Vec<String>,
     /// What will not mend by waiting.
     pub faults: Vec<String>,
     /// What may.
@@ -157,7 +163,10 @@ impl Progress {
 
     /// Whether nothing is left to be decided at the source.
     pub fn is_settled(&self) -> bool {
-        self.caught_up && self.open_transactions.is_empty() && self.groups_split.is_empty()
+        self.caught_up
+            && self.open_transactions.is_empty()
+            && self.uncommitted.is_empty()
+            && self.groups_split.is_empty()
     }
 
     /// Equal end offsets do not show that the records are the same. The leaders do: see [`crate::trust`].
@@ -190,6 +199,8 @@ impl Progress {
         let (mut lag_records, mut unknown) = (0, Vec::new());
         for (index, before) in (0..).zip(&source.ends) {
             let (here, after) = (surveys.copy.end(name, index), surveys.after.end(name, index));
+            self.uncommitted
+                .extend(after.filter(|it| it.uncommitted > 0).map(|_| format!("{name}-{index}")));
             let [there, copied] =
                 [*before, here].map(|it| it.map_or(0, |it| it.high_watermark.get()));
             lag_records = there.saturating_sub(copied).saturating_add(lag_records);

@@ -30,6 +30,9 @@ pub struct Survey {
     pub groups: BTreeMap<String, GroupOffsets>,
     /// Why some of the groups may be missing.
     pub groups_failure: Option<String>,
+    /// What may be missing without such a reason, since no answer to this user would tell.
+    #[serde(default)]
+    pub blind_spots: Vec<String>,
     /// The groups with offsets in a transaction that is not over. Only a survey for a promotion asks for those.
     pub pending: BTreeSet<String>,
     /// Why the topics and their leaders may be out of date.
@@ -51,6 +54,9 @@ pub struct SurveyedTopic {
 pub struct End {
     pub high_watermark: Offset,
     pub has_open_transaction: bool,
+    /// How many offsets the log has beyond that. Under `min.insync.replicas`, Kafka acknowledges `acks=1` and holds them back.
+    #[serde(default)]
+    pub uncommitted: u64,
 }
 
 impl Survey {

@@ -1,7 +1,7 @@
 //! Which of the source's topics a mirror copies, what their copies are to be like, and which of the
 //! source's brokers each partition is fetched from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hawser_model::metadata::{Cluster, MirrorState, Origin, Selection, SourceTopicId, Topic};
@@ -14,13 +14,11 @@ use regex_lite::Regex;
 
 use crate::calls::Led;
 use crate::fetcher::{Key, Task};
+use crate::samples::Samples;
 use crate::survey::{Catalog, ListedTopic};
 
 /// Kafka's code for a config that is set on the topic itself.
 const SET_ON_TOPIC: i8 = 1;
-
-/// Names with consecutive hashes reach every partition of `__consumer_offsets`, if it has no more than this.
-const MOST_COORDINATOR_PARTITIONS: u32 = 31 * 31;
 
 /// A [`Selection`], compiled.
 #[derive(Clone, Debug)]
@@ -28,6 +26,9 @@ pub struct Selector {
     topics: Regex,
     excluded_topics: Regex,
     groups: Regex,
+    /// The topics that the pattern spells out, and [samples](Samples) of the rest.
+    pub named_topics: Vec<String>,
+    pub sample_topics: Vec<String>,
 }
 
 impl Selector {
@@ -37,11 +38,15 @@ impl Selector {
             let whole = Regex::new(pattern).and_then(|_| Regex::new(&format!("^(?s:{pattern})$")));
             whole.map_err(|why| format!("'{pattern}' is not a regular expression: {why}"))
         };
-        Ok(Self {
-            topics: compile(&selection.topics)?,
-            excluded_topics: compile(&selection.excluded_topics)?,
-            groups: compile(&selection.groups)?,
-        })
+        let (topics, groups) = (compile(&selection.topics)?, compile(&selection.groups)?);
+        let excluded_topics = compile(&selection.excluded_topics)?;
+        let plain = selection.topics.replace('\\', "");
+        let words = BTreeSet::from_iter(plain.split(['|', '(', ')']));
+        let (named_topics, sample_topics) =
+            (Samples::of_topics(&selection.topics).names.into_iter())
+                .filter(|it| !excluded_topics.is_match(it) && !Topic::is_internal_name(it))
+                .partition(|it| words.contains(&**it) && !it.ends_with('.'));
+        Ok(Self { topics, excluded_topics, groups, named_topics, sample_topics })
     }
 
     fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
@@ -67,28 +72,6 @@ impl Selector {
     pub fn takes_group(&self, name: &str) -> bool {
         self.groups.is_match(name)
     }
-}
-
-/// Names that stand for all the groups that a pattern matches. A user who may describe these may describe those,
-/// unless one is denied by name, and each of those shares its coordinator with one of these.
-pub fn sample_groups(pattern: &str) -> Vec<String> {
-    let plain = |it: &str| {
-        let name = it.replace("\\.", ".");
-        name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it)).then_some(name)
-    };
-    let beginning_with = |prefix: String| {
-        let letter = |it: u32| char::from(b'A' + it as u8);
-        let name = |it| format!("{prefix}hawser-{}{}", letter(it / 31), letter(it % 31));
-        Vec::from_iter((0..MOST_COORDINATOR_PARTITIONS).map(name))
-    };
-    let samples =
-        pattern.split('|').filter(|it| !it.is_empty()).map(|it| match it.strip_suffix(".*") {
-            Some(prefix) => plain(prefix).map(beginning_with),
-            None => plain(it).map(|it| vec![it]),
-        });
-    samples
-        .collect::<Option<Vec<_>>>()
-        .map_or_else(|| beginning_with(String::new()), |it| it.concat())
 }
 
 /// Why a topic that this cluster has is not being copied, if so. It has an `origin` if it is the mirror's, and a
@@ -254,8 +237,10 @@ pub fn configs(
             _ if !Origin::dictates(name) => {
                 configs.remarks.push(format!("{name} is {value} at the source, and will be {here}"))
             }
-            // Kafka's default would only make compaction and retention coarser.
-            _ if name == "segment.bytes" && !is_own => {}
+            // Kafka's default would only make compaction coarser. But smaller segments would expire sooner.
+            _ if name == "segment.bytes"
+                && !is_own
+                && value_of(described, "cleanup.policy") == Some("compact") => {}
             _ => _ = configs.copied.insert(name.to_owned(), value.to_owned()),
         }
     }
@@ -296,6 +281,7 @@ mod tests {
         let described = [
             ("retention.ms", "-1", 4),
             ("retention.bytes", "-1", 5),
+            ("segment.bytes", "1073741824", 5),
             ("cleanup.policy", "delete", SET_ON_TOPIC),
             ("min.insync.replicas", "1", 5),
             ("remote.storage.enable", "true", SET_ON_TOPIC),
@@ -304,7 +290,10 @@ mod tests {
         let Configs { copied, remarks } =
             configs(&Cluster::default(), "scans", &described.map(row));
 
-        assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
+        assert_eq!(
+            Vec::from_iter(copied.keys()),
+            ["cleanup.policy", "retention.ms", "segment.bytes"]
+        );
         assert_eq!(
             remarks[1..],
             ["remote.storage.enable is true at the source, and will be false"]

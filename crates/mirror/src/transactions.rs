@@ -50,6 +50,8 @@ pub(crate) fn marked_from(row: &PartitionData) -> Offset {
 pub struct OpenTransactions {
     all: BTreeMap<ProducerId, Standing>,
     search: Option<Search>,
+    /// Whether those that are due have been [`Standing::Gone`].
+    has_sought_aborts: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,11 @@ enum Standing {
     Sought(Offset),
     /// Its producer's next marker is a commit.
     Marked,
+    /// Its records, which begin at this offset, are gone. The hole is too small for all substitutes, so its producer's
+    /// next marker is being sought.
+    Gone(Offset),
+    /// That marker is an abort. Whether it ends this transaction or a later one, all records before it are aborted.
+    Aborting { first: Offset, marker: Offset },
     /// It needs a substitute for its marker, at this offset or later.
     Due(Outcome, Offset),
 }
@@ -76,7 +83,7 @@ impl OpenTransactions {
     /// Takes each producer with the first offset of its transaction.
     pub fn new(open: Vec<(ProducerId, Offset)>) -> Self {
         let all = open.into_iter().map(|(id, first)| (id, Standing::Unchecked(first))).collect();
-        Self { all, search: None }
+        Self { all, ..Self::default() }
     }
 
     /// Where the source must be read, for [`Self::search`], before anything more is copied.
@@ -98,7 +105,7 @@ impl OpenTransactions {
         }
         let wanted = self.all.values().filter_map(|it| match *it {
             Standing::Unchecked(first) => Some(first),
-            Standing::Sought(_) => Some(next),
+            Standing::Sought(_) | Standing::Gone(_) => Some(next),
             _ => None,
         });
         if let Some(next) = wanted.min().map(|it| it.max(next).max(reached)).filter(|&it| it < end)
@@ -108,7 +115,9 @@ impl OpenTransactions {
         }
         for it in self.all.values_mut() {
             match *it {
-                Standing::Unchecked(first) => *it = Standing::Due(Outcome::Abort, first),
+                Standing::Unchecked(first) | Standing::Gone(first) => {
+                    *it = Standing::Due(Outcome::Abort, first)
+                }
                 Standing::Sought(from) => *it = Standing::Due(Outcome::Commit, from),
                 _ => {}
             }
@@ -157,7 +166,7 @@ impl OpenTransactions {
         let end = admitted.last().map(|it| it.header.end());
         for it in self.all.values_mut() {
             match *it {
-                Standing::Due(Outcome::Abort, _) if has_passed_hole => {
+                Standing::Due(Outcome::Abort, _) | Standing::Gone(_) if has_passed_hole => {
                     return Err(HaltCause::Compacted);
                 }
                 Standing::Due(Outcome::Commit, _) if end >= Some(source.marked_from) => {
@@ -178,16 +187,33 @@ impl OpenTransactions {
         source: SourceLog,
     ) -> Option<Search> {
         let at = hole.header.base;
+        for it in self.all.values_mut() {
+            if let Standing::Aborting { first, marker } = *it
+                && marker < hole.header.end()
+            {
+                *it = Standing::Unchecked(first);
+            }
+        }
         let unchecked = self.all.values().filter_map(|it| match *it {
             Standing::Unchecked(first) => Some(first),
             _ => None,
         });
         if let Some(next) = unchecked.min() {
+            self.has_sought_aborts = false;
             return Some(Search { next, end: at });
         }
+        let due = self.all.values().filter(|it| matches!(it, Standing::Due(..))).count();
         if at < source.marked_from {
             let kept = self.all.values_mut().filter(|it| matches!(it, Standing::Kept(_)));
             kept.for_each(|it| *it = Standing::Sought(at));
+        } else if due > hole.header.contents.span as usize
+            && !std::mem::replace(&mut self.has_sought_aborts, true)
+        {
+            for it in self.all.values_mut() {
+                if let Standing::Due(Outcome::Abort, first) = *it {
+                    *it = Standing::Gone(first);
+                }
+            }
         }
         let mut ahead = rest.iter();
         while self.is_seeking() {
@@ -203,7 +229,7 @@ impl OpenTransactions {
     }
 
     fn is_seeking(&self) -> bool {
-        self.all.values().any(|it| matches!(it, Standing::Sought(_)))
+        self.all.values().any(|it| matches!(it, Standing::Sought(_) | Standing::Gone(_)))
     }
 
     /// Takes a batch that a search has found.
@@ -219,6 +245,10 @@ impl OpenTransactions {
             (Standing::Sought(from), Kind::Marker { outcome, .. }) => match outcome {
                 Outcome::Commit => Standing::Marked,
                 Outcome::Abort => Standing::Due(Outcome::Commit, from),
+            },
+            (Standing::Gone(first), Kind::Marker { outcome, .. }) => match outcome {
+                Outcome::Commit => Standing::Due(Outcome::Abort, first),
+                Outcome::Abort => Standing::Aborting { first, marker: header.base },
             },
             (standing, _) => standing,
         };

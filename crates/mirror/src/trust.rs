@@ -41,6 +41,11 @@ impl Trust {
         self.sight.map(|(_, until)| until)
     }
 
+    /// `None` until the source has been seen at that time or later.
+    pub fn in_sight_since(&self, time: Timestamp) -> Option<Timestamp> {
+        self.sight.filter(|&(_, until)| until >= time).map(|(since, _)| since)
+    }
+
     pub fn doubt(&mut self, partition: PartitionId, now: Timestamp) {
         self.doubted_at.insert(partition, now);
     }

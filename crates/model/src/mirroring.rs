@@ -18,18 +18,20 @@ pub fn may_serve(acl: &Acl, topic: &str) -> bool {
     acl.pattern.kind != ResourceKind::Topic || acl.pattern.covers(topic)
 }
 
-/// Whether this is a right for the applications of some `copies`, and for those of none of the `others`.
+/// Whether this applies to the applications of some `copies`, and to those of none of the `others`.
 pub fn serves_only(acl: &Acl, copies: &[&str], others: &[&str]) -> bool {
     let serves = |topics: &[&str]| topics.iter().any(|it| may_serve(acl, it));
-    is_right(acl) && acl.pattern.kind != ResourceKind::Cluster && serves(copies) && !serves(others)
+    acl.pattern.kind != ResourceKind::Cluster && serves(copies) && !serves(others)
 }
 
-/// The rights and quotas of the selected kinds that a cluster has, and that are not among these.
+/// Whether this is a denial that limits a right among those.
+pub fn limits_any<'a>(acl: &Acl, those: impl IntoIterator<Item = &'a Acl>) -> bool {
+    !is_right(acl) && those.into_iter().any(|it| is_right(it) && Permits::overlap(it, acl))
+}
+
+/// The ACLs and quotas of the selected kinds that a cluster has, and that are not among these.
 pub fn surplus_of(permits: &Permits, cluster: &Cluster, selection: &Selection) -> Permits {
-    let acls = cluster
-        .access()
-        .acls()
-        .filter(|it| selection.acls && is_right(it) && !permits.acls.contains(it));
+    let acls = cluster.access().acls().filter(|it| selection.acls && !permits.acls.contains(it));
     let known = BTreeSet::from_iter(permits.quotas.iter().map(lifted));
     let quotas = quotas_of(cluster).filter(|it| selection.quotas && !known.contains(&lifted(it)));
     Permits { acls: acls.collect(), quotas: quotas.collect(), ..Permits::default() }
@@ -87,8 +89,9 @@ pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits
         let is_copy = topic.mirrored().is_some_and(|it| it.mirror == mirror.name);
         if is_copy { &mut copies } else { &mut others }.push(&*topic.name);
     }
-    let mut records =
-        follow_acls(mirror, cluster, &mut seen, |it| serves_only(it, &copies, &others));
+    let mut records = follow_acls(mirror, cluster, &mut seen, |it| {
+        is_right(it) && serves_only(it, &copies, &others)
+    });
     records.extend(follow_quotas(mirror, cluster, &mut seen, !others.is_empty()));
     (fit_for(seen, cluster), records)
 }
@@ -109,21 +112,20 @@ pub fn withdraw(mirror: &Mirror, cluster: &Cluster) -> Vec<Record> {
     revoked.chain(follow_quotas(mirror, cluster, &mut Permits::default(), true)).collect()
 }
 
-/// The ACLs that hold here and not at the source, though the source had them, or they grant rights on a copy.
+/// The ACLs that hold here and not at the source, though the source had them, or they name a copy.
 pub fn surplus(mirror: &Mirror, cluster: &Cluster) -> Vec<Acl> {
     let copies = Vec::from_iter(
         cluster.topics().filter(|it| it.mirrored().is_some_and(|it| it.mirror == mirror.name)),
     );
-    let opens_a_copy = |acl: &Acl| {
-        is_right(acl)
-            && acl.pattern.kind == ResourceKind::Topic
+    let names_a_copy = |acl: &Acl| {
+        acl.pattern.kind == ResourceKind::Topic
             && copies.iter().any(|it| acl.pattern.covers(&it.name))
     };
     let surplus = cluster
         .access()
         .acls()
         .filter(|it| mirror.selection.acls && !mirror.permits.acls.contains(it));
-    surplus.filter(|it| mirror.permits.own_acls.contains(it) || opens_a_copy(it)).collect()
+    surplus.filter(|it| mirror.permits.own_acls.contains(it) || names_a_copy(it)).collect()
 }
 
 /// Those of the other mirrors that still follow a source.
@@ -151,10 +153,7 @@ fn follow_acls(
         !is_the_sources(acl)
             && (own.contains(acl) || neighbours(mirror, cluster).any(|it| it.acls.contains(acl)))
     });
-    let is_needed = |acl: &mut Acl| {
-        !is_right(acl) && staying.iter().any(|it| is_right(it) && Permits::overlap(it, acl))
-    };
-    own.extend(revoked.extract_if(.., is_needed));
+    own.extend(revoked.extract_if(.., |it| limits_any(it, &staying)));
     revoked.iter().for_each(|it| _ = own.remove(it));
     seen.own_acls = own;
     let added = seen.acls.iter().filter(|it| !is_here(it)).cloned().map(AccessChange::AddAcl);

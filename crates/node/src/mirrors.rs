@@ -19,6 +19,7 @@
 //! No thread runs unless the metadata has a mirror, and none keeps anything that matters after a crash.
 
 mod comparing;
+mod confirmed;
 mod fetching;
 mod groups;
 mod http;
@@ -33,6 +34,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hawser_access::sasl::Mechanism;
@@ -41,7 +43,7 @@ use hawser_broker::Event;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::progress::Lags;
 use hawser_model::metadata::{Cluster, MirrorState, Source};
-use hawser_model::{Map, NodeId, Timestamp};
+use hawser_model::{Map, NodeId, PartitionId, Timestamp};
 use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -52,7 +54,7 @@ use self::worker::Worker;
 use crate::client::{self, Credentials, Options};
 use crate::mailbox::Mailbox;
 use crate::relay::Relay;
-use crate::status_query::StatusCollector;
+use crate::status_query::{MirrorStatus, StatusCollector};
 use crate::tiering::Tiering;
 use crate::tls::pem_files;
 
@@ -145,6 +147,21 @@ impl Mirrors {
     pub fn lags(&self) -> Vec<(String, Lags)> {
         let workers = self.workers.lock().clone();
         workers.into_iter().map(|(name, worker)| (name, worker.lags())).collect()
+    }
+}
+
+impl MirrorStatus for Mirrors {
+    fn lags(&self) -> Vec<(String, Lags)> {
+        self.lags()
+    }
+
+    fn retain_fetched(&self, partitions: &mut Vec<PartitionId>, within: Duration) {
+        let (workers, now) = (self.workers.lock().clone(), worker::now());
+        partitions.retain(|id| {
+            let mut lags =
+                workers.values().filter_map(|it| it.lag_by_partition.lock().get(id).copied());
+            lags.any(|it| it.measured_at + within >= now)
+        });
     }
 }
 

@@ -19,7 +19,7 @@ use hawser_broker::{Broker, BrokerMetrics};
 use hawser_controller::Controller;
 use hawser_mirror::progress::Lags;
 use hawser_model::metadata::Cluster;
-use hawser_model::{Map, NodeId};
+use hawser_model::{Map, NodeId, PartitionId};
 use hawser_protocol::peer;
 use hawser_protocol::peer::status_query::{
     Answer, GroupLag, Load, Message, Overview, Question, Subject,
@@ -48,7 +48,12 @@ const OVERVIEW_FRESHNESS: Duration = Duration::from_millis(400);
 const LAG_FRESHNESS: Duration = Duration::from_secs(1);
 const MOST_ANSWER_BYTES: usize = 4 << 20;
 
-type MirrorLags = Box<dyn Fn() -> Vec<(String, Lags)> + Send + Sync>;
+/// What this node's mirrors know.
+pub trait MirrorStatus: Send + Sync {
+    fn lags(&self) -> Vec<(String, Lags)>;
+    /// Keeps the copies whose source has answered a fetch within that time.
+    fn retain_fetched(&self, partitions: &mut Vec<PartitionId>, within: Duration);
+}
 
 pub struct StatusCollector {
     pub thread: Handle,
@@ -56,7 +61,7 @@ pub struct StatusCollector {
     machines: Machines,
     metrics: Arc<Metrics>,
     /// The way to this node's broker, its mirrors, and threads for long work.
-    broker: OnceLock<(Arc<Clients>, MirrorLags, Handle)>,
+    broker: OnceLock<(Arc<Clients>, Arc<dyn MirrorStatus>, Handle)>,
     recorder: Recorder,
     overview: Cache<Option<Arc<Overview>>>,
     lags: Cache<Option<(Vec<GroupLag>, Vec<u32>)>>,
@@ -101,7 +106,7 @@ impl StatusCollector {
     pub fn look_up_with(
         self: &Arc<Self>,
         clients: Arc<Clients>,
-        mirrors: MirrorLags,
+        mirrors: Arc<dyn MirrorStatus>,
         helpers: Handle,
     ) {
         self.broker.get_or_init(|| (clients, mirrors, helpers));
@@ -119,7 +124,7 @@ impl StatusCollector {
 
     async fn mirror_lags(&self) -> Option<Answer> {
         let (cluster, (_, mirrors, _)) = (self.own_metadata().await?, self.broker.get()?);
-        let lags = BTreeMap::from_iter(mirrors());
+        let lags = BTreeMap::from_iter(mirrors.lags());
         let shares = cluster.mirrors().map(|it| {
             let lag = lags.get(&it.name).copied().unwrap_or_default();
             let complaints = hawser_model::mirroring::complaints(it, &cluster);
@@ -243,6 +248,11 @@ impl StatusCollector {
             Question::Groups => within_one_answer(self.own_groups().await?),
             Question::Extents(ids) => {
                 Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&ids)).await?)
+            }
+            Question::FetchedExtents { mut partitions, within_ms } => {
+                let (_, mirrors, _) = self.broker.get()?;
+                mirrors.retain_fetched(&mut partitions, Duration::from_millis(within_ms));
+                Answer::Extents(broker.as_ref()?.inspect(move |it| it.extents(&partitions)).await?)
             }
             Question::Usage { topic } => {
                 Answer::Usage(self.metrics.traffic.accounts.usage(topic.as_deref()))

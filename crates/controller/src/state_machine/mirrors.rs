@@ -114,9 +114,23 @@ fn create(pending: &mut PendingImage, name: &str, mirror: Mirror) -> Outcome {
         "the mirror's patterns and certificates are too long".to_owned()
     } else {
         let mirror = Mirror { name: name.to_owned(), state: MirrorState::Running, ..mirror };
-        return record_configs(pending, vec![Record::Mirror(mirror.into())]);
+        record_configs(pending, vec![Record::Mirror(mirror.into())])?;
+        if !is_continued {
+            disown_promoted(pending, name);
+        }
+        return Ok(());
     };
     reject(ErrorCode::InvalidRequest, why)
+}
+
+/// The topics that an earlier mirror of this name has promoted are not the new one's.
+fn disown_promoted(pending: &mut PendingImage, name: &str) {
+    let disowned = Vec::from_iter(pending.cluster().topics().filter_map(|topic| {
+        let mut origin = topic.origin.clone().filter(|it| it.is_promoted && it.mirror == name)?;
+        origin.mirror.clear();
+        Some(Record::Origin(topic.id, origin))
+    }));
+    disowned.into_iter().for_each(|it| pending.record(it));
 }
 
 fn unknown<T>(name: &str) -> Outcome<T> {
@@ -194,14 +208,21 @@ fn check_judged(
 /// The topics of a deleted mirror can be promoted too.
 fn promote(pending: &mut PendingImage, name: &str, cut_over: CutOver) -> Outcome {
     check_judged(pending, name, &cut_over)?;
-    let CutOver { forks, lifted, missing, .. } = cut_over;
+    let CutOver { forks, lifted, missing, mut tails, .. } = cut_over;
     lift_bans(pending, name, lifted.into_iter().collect())?;
     let_go(pending, name, &Vec::from_iter(forks.keys().cloned()));
     edit_findings(pending, name, |it| it.missing = it.missing.take().or(missing.map(shortened)));
-    let by_id = |(topic, it): (String, _)| Some((pending.cluster().topic_named(&topic)?.id, it));
+    let by_id = |(topic, forks): (String, _)| {
+        let tails = tails.remove(&topic).unwrap_or_default();
+        Some((pending.cluster().topic_named(&topic)?.id, (forks, tails)))
+    };
     let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
+    let level = pending.cluster().feature_level();
     let has_topics = edit_origins(pending, name, |id, origin| {
-        origin.forks = forks.remove(&id).unwrap_or_default();
+        (origin.forks, origin.tails) = forks.remove(&id).unwrap_or_default();
+        if !level.admits(origin) {
+            origin.tails.clear();
+        }
         origin.trimmed.clear();
         origin.is_promoted = true;
         origin.halts.clear();
@@ -368,8 +389,8 @@ fn follow(
 }
 
 fn new_origin(mirror: &str, source_id: SourceTopicId, trimmed: BTreeSet<u32>) -> Origin {
-    let (mirror, (halts, forks)) = (mirror.to_owned(), Default::default());
-    Origin { mirror, source_id, is_promoted: false, halts, trimmed, forks }
+    let (mirror, (halts, forks, tails)) = (mirror.to_owned(), Default::default());
+    Origin { mirror, source_id, is_promoted: false, halts, trimmed, forks, tails }
 }
 
 /// A copy is tiered as this cluster's topics are, but that gives way to its source's policy and retention.

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A mirror replaces and deletes only offsets that it has copied. So a group that has committed in this cluster is not
-//! taken back to where it left the other.
+//! taken back to where it left the other. Nor does it lose the offsets of its quiet partitions when the other forgets it.
 
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ impl Groups {
         group: &str,
         mut offsets: Vec<(PartitionId, Committed)>,
         mut gone: Vec<PartitionId>,
+        has_moved: bool,
     ) -> Result<(), ErrorCode> {
         let is_own = |partition| {
             self.position(group, partition, context.cluster).pending
@@ -43,12 +44,18 @@ impl Groups {
                         || new.at - old.at > RENEWAL
                 })
         });
-        if !offsets.is_empty() {
-            let by = Committer::Mirror;
-            self.commit(
-                context,
-                Commit { group, member: "", instance: None, generation: -1, by, offsets },
-            )?;
+        let mut kept = Vec::new();
+        if has_moved {
+            let stored = |it| Some((it, self.stored(context, group, it)?.committed.clone()));
+            kept.extend(gone.drain(..).filter_map(stored));
+        }
+        for (by, offsets) in [(Committer::Mirror, offsets), (Committer::Handover, kept)] {
+            if !offsets.is_empty() {
+                self.commit(
+                    context,
+                    Commit { group, member: "", instance: None, generation: -1, by, offsets },
+                )?;
+            }
         }
         // That spares the topics that a member here reads.
         if gone.is_empty() { Ok(()) } else { self.delete_offsets(context, group, &gone).map(drop) }

@@ -134,7 +134,7 @@ impl Group {
             return Err(ErrorCode::InvalidCommitOffsetSize);
         }
         // A producer from before KIP-447 cannot say which member it works for.
-        let unchecked = commit.is_transactional() && commit.is_anonymous() || commit.is_copied();
+        let unchecked = commit.is_transactional() && commit.is_anonymous() || commit.is_by_mirror();
         match self.is_blank() {
             _ if unchecked || commit.generation < 0 && self.membership.count() == 0 => {}
             true if commit.knows_member_epochs() => return Err(ErrorCode::GroupIdNotFound),

@@ -42,6 +42,8 @@ pub enum Committer {
     /// The broker has made sure that this partition is part of the producer's open transaction.
     Transaction(ProducerIdentity),
     Mirror,
+    /// A mirror makes offsets that it has copied the group's own.
+    Handover,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +91,10 @@ impl Commit<'_> {
 
     pub(super) fn is_copied(&self) -> bool {
         matches!(self.by, Committer::Mirror)
+    }
+
+    pub(super) fn is_by_mirror(&self) -> bool {
+        matches!(self.by, Committer::Mirror | Committer::Handover)
     }
 
     pub(super) fn is_transactional(&self) -> bool {

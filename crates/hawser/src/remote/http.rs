@@ -49,6 +49,13 @@ struct Signature {
 #[error("{0}")]
 pub struct Misdirected(String);
 
+/// The node at this address does not know the request, or its answer has another shape.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} seems to run another release than this command; finish the upgrade, or use that release's `hawser`"
+)]
+pub struct OtherRelease(String);
+
 type Reply = Result<ureq::http::Response<ureq::Body>, ureq::Error>;
 
 impl Client {
@@ -107,10 +114,14 @@ impl Client {
         if head.status == StatusCode::MISDIRECTED_REQUEST {
             return Err(Misdirected(format!("{address} says: {}", text.trim())).into());
         }
+        ensure!(
+            head.status != StatusCode::NOT_FOUND || !text.is_empty(),
+            OtherRelease(address.clone())
+        );
         ensure!(head.status.is_success(), "{address} says: {}", text.trim());
         let proof = header(&head, http::AUTHENTICATION_INFO).and_then(http::parse_data_parameter);
         ensure!(proof == expected_proof, "{address} does not know the password itself");
-        serde_json::from_str(&text).with_context(|| format!("{address} gave an unexpected answer"))
+        serde_json::from_str(&text).with_context(|| OtherRelease(address.clone()))
     }
 
     /// `None` if there is no user to log in as, or if the node asks for no password.
@@ -156,4 +167,31 @@ fn header(head: &Parts, name: impl AsHeaderName) -> Option<&str> {
 fn config(timeout: Duration) -> ConfigBuilder<AgentScope> {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     config.timeout_global(Some(timeout))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use hawser_mirror::survey::Survey;
+
+    use super::*;
+
+    #[test]
+    fn an_unknown_route_and_an_answer_of_another_shape_are_put_down_to_the_release() {
+        for (status, body) in [("404 Not Found", ""), ("200 OK", r#"{"topics":{},"groups":{}}"#)] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let client = Client::new(&listener.local_addr().unwrap().to_string());
+            std::thread::spawn(move || {
+                let (mut socket, _) = listener.accept()?;
+                BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+                write!(socket, "HTTP/1.1 {status}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+            });
+
+            let why = client.get::<Survey>("/").unwrap_err();
+
+            assert!(why.to_string().contains("another release"), "{why:#}");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 
 /// A series, and its value in each minute, in the notation of `promtool test rules`.
-type Series = (&'static str, &'static str);
+type Series<'a> = (&'a str, &'a str);
 
 const NODE_IS_READY: Series = ("hawser_ready{}", "1x60");
 /// For each alert, what must set it off, and no other, within an hour.
@@ -52,7 +52,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
 ];
 
 /// One test for `promtool`: after an hour of these series, exactly these alerts fire.
-fn case(jobs: &[(&str, &[Series])], firing: &[&str]) -> Value {
+pub fn case(jobs: &[(&str, &[Series])], firing: &[&str]) -> Value {
     let series = jobs.iter().flat_map(|(job, series)| {
         let labelled = move |name: &str| name.replace('{', &format!(r#"{{job="{job}","#));
         series
@@ -77,7 +77,7 @@ fn rules() -> std::path::PathBuf {
     hawser_stock::root().join("deploy/alerts.yml")
 }
 
-fn check(cases: Vec<Value>) -> Result<()> {
+pub fn check(cases: Vec<Value>) -> Result<()> {
     hawser_stock::require("promtool", "prometheus")?;
     let file = tempfile::NamedTempFile::new()?;
     fs::write(&file, json!({ "rule_files": [rules()], "tests": cases }).to_string())?;

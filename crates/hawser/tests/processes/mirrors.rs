@@ -10,7 +10,7 @@ mod markers;
 mod ownership;
 mod promotions;
 mod reversals;
-mod seeded;
+mod troubles;
 
 use std::ops::Range;
 

@@ -5,7 +5,7 @@ use super::*;
 
 /// A word for each offset: `k=v`, a tombstone `k`, a hole `-`, a lost offset `?`, an expired one `^`, a transaction's
 /// `+k=v`, its `COMMIT` or `ABORT`, or a substitute `commit` or `abort`. A read brings one offset.
-fn read(log: &str, from: Offset) -> Excerpt {
+pub fn read(log: &str, from: Offset) -> Excerpt {
     let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
     let (id, epoch) = (ProducerId::new(7), ProducerEpoch::default());
     let marker =

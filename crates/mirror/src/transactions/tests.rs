@@ -111,6 +111,31 @@ fn a_hole_that_is_too_small_for_the_substitutes_halts_the_copy() {
     assert_eq!(go_on("_ _ _ ."), Err(HaltCause::Compacted));
 }
 
+#[test]
+fn a_transaction_whose_producer_aborts_next_takes_no_offset_of_a_small_hole() {
+    check(&[
+        ["a b", "_ _ _ a b a- b- a a+", "a b _ a b a- b- a a+"],
+        ["a b", "_ _ _ . _ . a- b-", "a b _ . _ . a- b-"],
+        ["a b c", "_ _ _ _ a b c a- b+ c-", "a b c b- a b c a- b+ c-"],
+    ]);
+}
+
+#[test]
+fn an_abort_that_is_purged_while_it_is_awaited_gets_a_substitute() {
+    let mut open = locate(&read("a b", Offset::ZERO, 9).0);
+    let mut go_on_from = |source, from| loop {
+        let (batches, log) = read(source, open.search_from().unwrap_or(Offset::new(from)), 1);
+        let reached = batches.last().unwrap().header.end();
+        if open.search_from().is_some() {
+            open.search(&batches, reached, log);
+        } else if let admitted @ [_, ..] = &open.admit(batches, log).unwrap()[..] {
+            break Vec::from_iter(admitted.iter().map(word)).join(" ");
+        }
+    };
+    assert_eq!(go_on_from("_ _ _ . a- b- a a+", 2), "_ .");
+    assert_eq!(go_on_from("_ _ _ . _ b- a a+", 4), "a- b-");
+}
+
 /// The hole's last offset may have had the abort of `b`.
 #[test]
 fn a_hole_that_is_too_small_is_not_passed_if_it_only_seems_recent() {

@@ -167,7 +167,7 @@ impl From<SourceTopicId> for TopicFolder {
 /// Where a topic's records were copied from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The mirror's name. The mirror may have been deleted.
+    /// The mirror's name. The mirror may have been deleted. A promoted topic's is empty once another has that name.
     pub mirror: String,
     pub source_id: SourceTopicId,
     pub is_promoted: bool,
@@ -178,6 +178,10 @@ pub struct Origin {
     pub trimmed: BTreeSet<u32>,
     /// For each partition, the offset up to which it was known to equal its source when it was promoted.
     pub forks: Vec<Offset>,
+    /// Digests of the last records before the forks. They show a reversal that this topic has got those, also once it
+    /// has compacted or expired them.
+    #[serde(default)]
+    pub tails: BTreeSet<u64>,
 }
 
 /// Why a partition's copy cannot go on beyond `at`.
@@ -304,7 +308,7 @@ hawser_format::schema! {
     newtype SourceTopicId((u64, u64))
     struct Origin {
         0 mirror: String, 1 source_id: SourceTopicId, 2 is_promoted: bool, 3 halts: BTreeMap<u32, Halt>,
-        4 trimmed: BTreeSet<u32>, 5 forks: Vec<Offset>,
+        4 trimmed: BTreeSet<u32>, 5 forks: Vec<Offset>, 6 tails: BTreeSet<u64> [since 5],
     }
     struct Halt { 0 at: Offset, 1 cause: HaltCause }
     enum HaltCause {

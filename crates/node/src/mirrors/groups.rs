@@ -9,10 +9,10 @@ use hawser_mirror::calls::{Answer, Call, GroupChange, Holding};
 use hawser_mirror::groups;
 use hawser_mirror::progress::Moved;
 use hawser_mirror::topics::{Selector, copy_of};
+use hawser_model::PartitionId;
 use hawser_model::metadata::{Cluster, Topic};
-use hawser_model::{Map, NodeId, Offset, PartitionId};
-use hawser_protocol::peer::status_query::{self, Question};
 
+use super::confirmed;
 use super::topics::repeat;
 use super::worker::Worker;
 use crate::client::{Remote, check};
@@ -34,7 +34,11 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let (mut held, listed) = holdings(worker, cluster);
         held.retain(|group, _| selector.takes_group(group));
         *worker.moved.lock() = moved(cluster, &held);
-        held.retain(|_, it| !it.copied.is_empty());
+        held.retain(|_, Holding { copied, own }| {
+            // A member may be reading from a copied offset.
+            copied.extend(own.iter().filter(|(_, left_at)| left_at.is_some()).map(|(id, _)| id));
+            !copied.is_empty()
+        });
         source.doubt_listing();
         let (mut found, failure) =
             source.group_offsets(|it| is_own(it) && selector.takes_group(it))?;
@@ -56,6 +60,7 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         // Offsets also go with their topic, whose copy is to keep them. A second broker will have heard of that.
         let missed_before = std::mem::take(&mut missed);
         let mut changes = Vec::from_iter(found.into_iter().map(|(group, all)| {
+            let has_moved = held.get(&group).is_some_and(|it| !it.own.is_empty());
             let mut gone = held.remove(&group).map(|it| it.copied).unwrap_or_default();
             gone.retain(|id| {
                 name_of(id).is_some_and(|name| {
@@ -64,11 +69,15 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             });
             missed.extend(gone.iter().map(|id| (group.clone(), *id)));
             gone.retain(|id| missed_before.contains(&(group.clone(), *id)));
-            GroupChange { group, offsets: groups::in_copies(cluster, mirror, &catalog, all), gone }
+            let offsets = groups::in_copies(cluster, mirror, &catalog, all);
+            GroupChange { group, offsets, gone, has_moved }
         }));
-        let ends = high_watermarks(worker, cluster, &changes);
+        let partitions =
+            changes.iter().flat_map(|it| it.offsets.iter().map(|it| &it.partition).chain(&it.gone));
+        let ends = confirmed::ends(worker, cluster, partitions.copied())?;
         changes.retain_mut(|it| {
             groups::clamp(&mut it.offsets, &ends);
+            it.gone.retain(|it| ends.contains_key(it));
             !it.offsets.is_empty() || !it.gone.is_empty()
         });
         store(worker, cluster, changes)
@@ -107,29 +116,6 @@ fn moved(cluster: &Cluster, held: &BTreeMap<String, Holding>) -> Moved {
         }
     }
     moved
-}
-
-/// A deposed leader may give a low one, which only holds an offset back until the next look.
-fn high_watermarks(
-    worker: &Worker,
-    cluster: &Cluster,
-    changes: &[GroupChange],
-) -> Map<PartitionId, Offset> {
-    let mut led = BTreeMap::<NodeId, BTreeSet<_>>::new();
-    for id in changes.iter().flat_map(|it| &it.offsets).map(|it| it.partition) {
-        if let Some(leader) = cluster.partition(id).and_then(|it| it.leading_replica()) {
-            led.entry(leader.node).or_default().insert(id);
-        }
-    }
-    let questions =
-        led.into_iter().map(|(leader, ids)| (leader, Question::Extents(Vec::from_iter(ids))));
-    let status = &worker.home.status;
-    let answers = status.thread.block_on(async { status.ask(questions).join_all().await });
-    let extents = answers.into_iter().flat_map(|(_, answer)| match answer {
-        Some(status_query::Answer::Extents(extents)) => extents,
-        _ => Vec::new(),
-    });
-    extents.map(|it| (it.partition, it.end)).collect()
 }
 
 fn store(worker: &Worker, cluster: &Cluster, changes: Vec<GroupChange>) -> Result<()> {

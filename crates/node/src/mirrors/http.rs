@@ -11,11 +11,11 @@ use anyhow::{Context, Result, ensure};
 use hawser_access::Rights;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::history::{Digests, Wanted};
-use hawser_mirror::progress::{About, NO_TOPIC, Report};
+use hawser_mirror::progress::{About, DENIED_GROUPS, DENIED_TOPICS, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
-use hawser_model::metadata::{Cluster, Mirror, MirrorState, Source, Topic};
+use hawser_model::metadata::{Cluster, Mirror, MirrorState, Permission, Source, Topic};
 use hawser_model::mirroring;
 use hawser_protocol::peer::admin::{MirrorChange, Request};
 
@@ -40,14 +40,20 @@ impl Mirrors {
     fn report(&self, cluster: &Cluster, name: &str) -> Report {
         let worker = self.workers.lock().get(name).cloned();
         let copies = Vec::from_iter(topics::copies(cluster, name).map(|(it, _)| &*it.name));
-        let about = cluster.mirror(name).map(|it| About {
-            state: it.state,
-            from: it.source.bootstrap.clone(),
-            selection: it.selection.clone(),
-            bans: it.permits.bans.iter().map(|(acl, _)| acl.clone()).collect(),
-            closing: hawser_mirror::bans::closing(&it.permits, &copies),
-            surplus: mirroring::surplus(it, cluster),
-            findings: it.findings.clone(),
+        let about = cluster.mirror(name).map(|it| {
+            // A promotion lifts none that is this cluster's own.
+            let bans = it.permits.bans.iter().map(|(acl, _)| acl.clone());
+            let (own, bans) = bans.partition(|acl| it.permits.own_acls.contains(acl));
+            let own = Vec::into_iter(own).filter(|acl| acl.rule.permission == Permission::Deny);
+            About {
+                state: it.state,
+                from: it.source.bootstrap.clone(),
+                selection: it.selection.clone(),
+                bans,
+                closing: own.chain(hawser_mirror::bans::closing(&it.permits, &copies)).collect(),
+                surplus: mirroring::surplus(it, cluster),
+                findings: it.findings.clone(),
+            }
         });
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))
@@ -104,20 +110,25 @@ impl Mirrors {
             let takes_topic = |topic: &str, it: &_| selector.covers((cluster, &name), topic, it);
             let takes_group = |it: &str| selector.takes_group(it);
             let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
+            let sight = source.check_sight_of_groups(&mirror.selection.groups);
+            let blind_spots = blind_spots(&mut source, &selector, &sight)?;
             // Before the offsets, so that those include whatever has ceased to be pending.
-            let pending =
-                source.check_sight_of_groups(&mirror.selection.groups).and_then(
-                    |()| match is_full {
-                        true => source.pending_groups(&catalog, takes_group),
-                        false => Ok(BTreeSet::new()),
-                    },
-                );
-            let mut survey = Survey { doubt, ..source.survey(takes_topic, takes_group)? };
+            let pending = sight.and_then(|_| match is_full {
+                true => source.pending_groups(&catalog, takes_group),
+                false => Ok(BTreeSet::new()),
+            });
+            let mut survey =
+                Survey { doubt, blind_spots, ..source.survey(takes_topic, takes_group)? };
             match pending {
                 Ok(pending) => survey.pending = pending,
                 Err(why) => _ = survey.groups_failure.get_or_insert(format!("{why:#}")),
             }
-            let configs = super::topics::check_configs(&mut source, cluster, &name);
+            let configs = source
+                .check_sight_of_topics(&selector)
+                .and_then(|()| super::topics::check_configs(&mut source, cluster, &name))
+                .and_then(
+                    |()| if is_full { source.check_agreed_retention(&catalog) } else { Ok(()) },
+                );
             let settings_problem =
                 match configs.and_then(|()| permits::uncopied(&mut source, cluster, &name)) {
                     Ok(due) => due.map(|_| "some ACLs or quotas have yet to be copied".to_owned()),
@@ -202,6 +213,17 @@ impl Mirrors {
     }
 }
 
+/// See [`Survey::blind_spots`]. Takes what [`Remote::check_sight_of_groups`] has found.
+fn blind_spots(
+    source: &mut Remote,
+    selector: &Selector,
+    sight: &Result<bool>,
+) -> Result<Vec<String>> {
+    let topics = source.first_hidden(&selector.sample_topics)?.map(|_| DENIED_TOPICS);
+    let groups = matches!(sight, Ok(false)).then_some(DENIED_GROUPS);
+    Ok(topics.into_iter().chain(groups).map(str::to_owned).collect())
+}
+
 fn plan(
     source: &mut Remote,
     selector: &Selector,
@@ -242,7 +264,13 @@ fn plan(
             Err(why) => remark(format!("{why:#}, so it is not copied"), None),
         }
     }
-    let failure = failure.or_else(|| source.check_sight_of_groups(pattern).err());
+    let sight = source.check_sight_of_groups(pattern);
+    let hidden = source.check_sight_of_topics(selector).err().map(|why| format!("{why:#}"));
+    blind_spots(source, selector, &sight)?
+        .into_iter()
+        .chain(hidden)
+        .for_each(|it| remark(it, None));
+    let failure = failure.or(sight.err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));
     let groups =
         groups.into_iter().filter(|(_, it)| it.keys().any(|name| topics.contains_key(name)));

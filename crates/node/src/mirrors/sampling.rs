@@ -9,7 +9,6 @@ use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::Key;
 use hawser_mirror::survey::isolation_at;
 use hawser_mirror::topics::Selector;
-use hawser_model::Offset;
 
 use super::topics::repeat;
 use super::worker::{Worker, now};
@@ -41,9 +40,10 @@ pub fn sample(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
             outcome = outcome.and(answer.map(|answer| {
                 let found = excerpts::of(answer, source.cluster()).filter_map(|(key, excerpt)| {
                     let (from, it) = wanted.get(&key).zip(known.get_mut(&key))?;
-                    if let Some(successors) = it.take(*from, excerpt) {
-                        it.compacted =
-                            it.compacted.max(search(worker, tasks[&key].led, successors));
+                    if let Some(mut successors) = it.take(*from, excerpt) {
+                        let began_at = now();
+                        search(worker, tasks[&key].led, &mut successors);
+                        it.conclude(&successors, now() - began_at);
                     }
                     Some((tasks[&key].led, it.compacted))
                 });
@@ -54,14 +54,16 @@ pub fn sample(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
     });
 }
 
-fn search(worker: &Worker, led: Led, mut successors: Successors) -> Offset {
-    let read = |from| {
-        let call = Call::Read { wanted: vec![(led, from)], max_bytes: SEARCH_BYTES };
-        match worker.home.call(call).blocking_recv() {
+/// Its reads begin small, since the copy mostly has no more than the sample.
+fn search(worker: &Worker, led: Led, successors: &mut Successors) {
+    let mut max_bytes = SAMPLE_BYTES;
+    let mut read = |from| {
+        max_bytes = (2 * max_bytes).min(SEARCH_BYTES);
+        match worker.home.call(Call::Read { wanted: vec![(led, from)], max_bytes }).blocking_recv()
+        {
             Ok((Answer::Excerpts(mut found), _)) => found.pop()?,
             _ => None,
         }
     };
     while read(successors.next).and_then(|it| successors.take(it)).is_some() {}
-    successors.reached
 }

@@ -12,9 +12,10 @@ use hawser_mirror::progress::NO_TOPIC;
 use hawser_mirror::survey::Catalog;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
-use hawser_model::metadata::{Cluster, Findings};
+use hawser_model::metadata::{Cluster, Findings, HaltCause, Origin, Topic};
 use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
 
+use super::confirmed;
 use super::worker::Worker;
 use crate::client::{Remote, check};
 
@@ -64,7 +65,8 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             !catalog.is_empty() || topics::copies(cluster, name).next().is_some(),
             NO_TOPIC
         );
-        source.check_sight_of_groups(&worker.mirror.selection.groups)
+        source.check_sight_of_topics(&selector)?;
+        source.check_sight_of_groups(&worker.mirror.selection.groups).map(drop)
     });
 }
 
@@ -85,6 +87,7 @@ fn follow_each(
             Err(why) => _ = faults.insert(name, format!("not copied: {why:#}")),
         }
     }
+    keep_unconfirmed_configs(worker, cluster, &mut changed)?;
     if changed.is_empty() {
         return Ok(());
     }
@@ -103,6 +106,32 @@ fn follow_each(
     faults.extend(refused.map(|(name, why)| {
         (name, format!("this cluster refuses its partitions or configs: {}", why.message))
     }));
+    Ok(())
+}
+
+/// See [`confirmed`]. Of the partitions that have halted, only one whose source has lost records speaks against it.
+fn keep_unconfirmed_configs(
+    worker: &Worker,
+    cluster: &Cluster,
+    changed: &mut Vec<SourceTopic>,
+) -> Result<()> {
+    let copies = changed.iter().filter_map(|it| cluster.topic_named(&it.name));
+    let ends =
+        confirmed::ends(worker, cluster, copies.flat_map(Topic::partitions).map(|(id, _)| id))?;
+    changed.retain_mut(|wanted| {
+        let Some(copy) = cluster.topic_named(&wanted.name) else { return true };
+        let is_confirmed = copy.partitions().all(|(id, _)| {
+            match copy.mirrored().and_then(|it| it.halts.get(&id.index)) {
+                Some(halt) => !matches!(halt.cause, HaltCause::Truncated(_)),
+                None => ends.contains_key(&id),
+            }
+        });
+        if !is_confirmed {
+            wanted.configs.clone_from(&copy.settings.overrides);
+            wanted.configs.retain(|name, _| Origin::dictates(name));
+        }
+        topics::differs(cluster, wanted)
+    });
     Ok(())
 }
 

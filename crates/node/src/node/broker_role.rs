@@ -86,9 +86,7 @@ impl Node<'_> {
                 self.config.authenticates_clients(),
             ),
         );
-        let watched = Arc::clone(&mirrors);
-        let lags = Box::new(move || watched.lags());
-        status.look_up_with(Arc::clone(&clients), lags, self.helpers.clone());
+        status.look_up_with(Arc::clone(&clients), mirrors.clone(), self.helpers.clone());
         let broker = BrokerLoop {
             answers: Outbox::new(Arc::clone(&clients)),
             relay,

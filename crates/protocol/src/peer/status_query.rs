@@ -48,6 +48,8 @@ pub enum Question {
     Details(Subject),
     /// For a broker: each mirror's lag in the partitions that it leads.
     Mirrors,
+    /// Like [`Self::Extents`], but only for the copies whose source has answered a fetch within so many milliseconds.
+    FetchedExtents { partitions: Vec<PartitionId>, within_ms: u64 },
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +133,7 @@ hawser_format::schema! {
         5 Usage { 0 topic: Option<String> },
         6 Details(subject: Subject),
         7 Mirrors,
+        20 FetchedExtents { 0 partitions: Vec<PartitionId>, 1 within_ms: u64 } [since 5],
     }
     enum Subject {
         0 Configs { 0 topic: String },

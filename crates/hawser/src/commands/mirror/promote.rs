@@ -24,7 +24,8 @@ use serde::Serialize;
 
 use super::bans::{self, Choice};
 use super::status::{self, ASK_AGAIN_AFTER, Look, ensure_running, state_of};
-use super::{change, some_of};
+use super::{change, some_of, tails};
+use crate::remote::http::OtherRelease;
 use crate::remote::{Brokers, Target, check};
 use crate::show;
 
@@ -39,6 +40,8 @@ const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(15);
 /// A broker looks at its lease once a second.
 const LEASE_MARGIN: Duration = Duration::from_secs(2);
 const DESCRIBE_PRODUCERS_VERSION: i16 = 0;
+const TORN: &str =
+    "among those, the rest of any transaction that is committed here in other partitions";
 
 /// An offset for each partition, by topic.
 type Forks = BTreeMap<String, Vec<Offset>>;
@@ -55,6 +58,8 @@ struct Promotion {
     surplus_acls: Vec<Acl>,
     /// They go on from the offsets that they have here, and not from the source's.
     groups_moved: Vec<String>,
+    /// See [`Survey::blind_spots`].
+    blind_spots: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -92,6 +97,9 @@ pub fn when_caught_up(
                 "nothing was promoted, since the source is still being written; stop the clients of {}",
                 some_of(&names)
             ),
+            Err(Hindrance::Failure(why)) if why.is::<OtherRelease>() => {
+                return Err(why.context("nothing was promoted"));
+            }
             Err(Hindrance::Failure(why)) if is_late => {
                 return Err(
                     why.context("nothing was promoted; if the source is gone, give --force")
@@ -109,7 +117,8 @@ pub fn when_caught_up(
     let promoted = promote(target, name, &look.reports, &look.copy, cut_over)?;
     let (missing, groups_moved) =
         (look_back(target, name, &forks, Some(&look.source)), look.progress.groups_moved);
-    print_unforced(target, name, &Promotion { missing, groups_moved, ..promoted })
+    let blind_spots = look.source.blind_spots;
+    print_unforced(target, name, &Promotion { missing, groups_moved, blind_spots, ..promoted })
 }
 
 fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<ExitCode> {
@@ -220,6 +229,7 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
         Err(why) => last_known(&running, &reports, why),
     };
     missing.extend(from_on(&ends).chain(progress::uncompared(&running)));
+    missing.push(TORN.to_owned());
     let aborted = open_transactions(target, &copy, &reports, &mut missing);
     let forks = progress::forks(&copy, &reports[0], |partition| {
         let open = aborted.iter().filter(|it| it.partition == partition);
@@ -232,7 +242,7 @@ pub fn by_force(target: &Target, name: &str, choice: &Choice) -> Result<ExitCode
         forks,
         lifted,
         missing: Some(named.chain(missing.clone()).collect()),
-        judged: None,
+        ..CutOver::default()
     };
     let promoted = promote(target, name, &reports, &copy, cut_over)?;
     Ok(print(target, name, &Promotion { missing, aborted, ..promoted }))
@@ -255,7 +265,8 @@ fn promote(
         is_running: state_of(reports) == Some(MirrorState::Running),
         halts: halts.collect(),
     };
-    change(target, name, MirrorChange::Promote(CutOver { judged: Some(judged), ..cut_over }))?;
+    let (judged, tails) = (Some(judged), tails::before(target, &cut_over.forks));
+    change(target, name, MirrorChange::Promote(CutOver { judged, tails, ..cut_over }))?;
     let topics = reports[0].topics.keys().cloned().collect();
     let surplus_acls = reports[0].about.iter().flat_map(|it| it.surplus.clone()).collect();
     Ok(Promotion { topics, lifted_bans, kept_bans, surplus_acls, ..Promotion::default() })
@@ -275,7 +286,7 @@ fn beyond(forks: &Forks, source: &Survey) -> Vec<String> {
     let lines = source.topics.iter().filter_map(|(name, topic)| {
         let ranges = Vec::from_iter(topic.ends.iter().enumerate().filter_map(|(index, end)| {
             let from = forks.get(name).and_then(|it| it.get(index).copied()).unwrap_or_default();
-            let until = end.map(|it| it.high_watermark).filter(|it| *it > from)?;
+            let until = end.map(|it| it.high_watermark + it.uncommitted).filter(|it| *it > from)?;
             Some(format!("{from} to {until} of partition {index}"))
         }));
         (!ranges.is_empty()).then(|| format!("{name}: the source's offsets {}", ranges.join(", ")))
@@ -378,7 +389,7 @@ fn await_brokers(target: &Target, name: &str) {
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
     await_brokers(target, name);
-    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, blind_spots }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
         for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
@@ -392,6 +403,7 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
             let groups = hawser_model::text::escape_line(&some_of(groups_moved)).to_string();
             lines.push(format!("\nThese groups have members or commits here, and go on from where they are here: {groups}"));
         }
+        lines.extend(blind_spots.iter().map(|it| format!("\nCheck this at the source: {it}.")));
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());
             lines.extend(missing.iter().map(|it| format!("- {}", hawser_model::text::escape_line(it))));

@@ -6,6 +6,7 @@
 //! It first closes them to writes, and deletes none unless each log still ends where it was compared. It may be killed
 //! and run again.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -44,8 +45,10 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Reversal {
     topics: Vec<String>,
+    /// This cluster's other topics. The other cluster never had them, or has deleted them since.
+    kept: Vec<String>,
     lost: Vec<Lost>,
-    /// The rights and quotas that the other cluster lacks: those that go, and those that other topics may need.
+    /// The ACLs and quotas that the other cluster lacks: those that go, and those that other topics may need.
     revoked: Vec<String>,
     not_revoked: Vec<String>,
     is_done: bool,
@@ -86,14 +89,23 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
     );
 
     let lost = find_lost(target, &new, &plan, &own)?;
-    let [revoked, not_revoked] = divide(target, plan.surplus, &own)?;
+    let mut kept = target.remote()?.catalog(None)?;
+    kept.retain(|name, it| !it.is_internal && !own.topics.contains_key(name));
+    let kept = Vec::from_iter(kept.into_keys());
+    let [revoked, not_revoked] = divide(plan.surplus, &own, &kept);
     let is_done = !new.is_plan && (accept_loss || lost.is_empty());
     if is_done {
         replace(target, &new, earlier, &own, revoked.clone())?;
     }
     let [revoked, not_revoked] = [revoked, not_revoked].map(lines_of);
-    let reversal =
-        Reversal { topics: own.topics.into_keys().collect(), lost, revoked, not_revoked, is_done };
+    let reversal = Reversal {
+        topics: own.topics.into_keys().collect(),
+        kept,
+        lost,
+        revoked,
+        not_revoked,
+        is_done,
+    };
     target.print(&reversal, |it| describe(it, &new.name));
     ensure!(
         is_done || new.is_plan,
@@ -149,7 +161,8 @@ fn find_lost(
             let found =
                 here.digests(&wanted).into_iter().flatten().zip(theirs.into_iter().flatten());
             for ((wanted, history), (ours, theirs)) in open.iter_mut().zip(found) {
-                ours.zip(theirs).inspect(|(ours, theirs)| history.take(ours, theirs));
+                let tails = &plan.promoted[&wanted.topic].tails;
+                ours.zip(theirs).inspect(|(ours, theirs)| history.take(ours, theirs, tails));
                 if history.wants() != Some(wanted.from) {
                     advanced_at = Instant::now();
                 }
@@ -162,15 +175,17 @@ fn find_lost(
 }
 
 /// Into those that serve only the topics that are replaced, and the rest.
-fn divide(target: &Target, mut surplus: Permits, own: &Survey) -> Result<[Permits; 2]> {
-    let all = target.remote()?.catalog(None)?;
-    let names = all.iter().filter(|(_, it)| !it.is_internal).map(|(name, _)| name.as_str());
-    let (replaced, others): (Vec<_>, Vec<_>) = names.partition(|it| own.topics.contains_key(*it));
-    let acls =
-        surplus.acls.extract_if(.., |it| mirroring::serves_only(it, &replaced, &others)).collect();
+fn divide(mut surplus: Permits, own: &Survey, kept: &[String]) -> [Permits; 2] {
+    let replaced = Vec::from_iter(own.topics.keys().map(String::as_str));
+    let others = Vec::from_iter(kept.iter().map(String::as_str));
+    let mut acls = BTreeSet::from_iter(
+        surplus.acls.extract_if(.., |it| mirroring::serves_only(it, &replaced, &others)),
+    );
+    let needed = Vec::from_iter(acls.extract_if(.., |it| mirroring::limits_any(it, &surplus.acls)));
+    surplus.acls.extend(needed);
     let quotas = surplus.quotas.extract_if(.., |_| others.is_empty()).collect();
     surplus.acls.retain(|acl| replaced.iter().any(|it| mirroring::may_serve(acl, it)));
-    Ok([Permits { acls, quotas, ..Permits::default() }, surplus])
+    [Permits { acls, quotas, ..Permits::default() }, surplus]
 }
 
 fn lines_of(Permits { acls, quotas, .. }: Permits) -> Vec<String> {
@@ -242,7 +257,7 @@ fn check_ends(target: &Target, name: &str, own: &Survey) -> Result<()> {
 }
 
 fn describe(
-    Reversal { topics, lost, revoked, not_revoked, is_done }: &Reversal,
+    Reversal { topics, kept, lost, revoked, not_revoked, is_done }: &Reversal,
     name: &str,
 ) -> String {
     let (verb, fate) = if *is_done { ("are", "are gone") } else { ("would be", "would be lost") };
@@ -261,6 +276,9 @@ fn describe(
             show::table(["TOPIC", "PARTITION", "FROM", "UNTIL"], lost.iter().map(row))
         ),
     });
+    lines.extend((!kept.is_empty()).then(|| {
+        format!("These topics stay as they are, since it has no promoted copy of them. Delete any that it has deleted since: {}", kept.join(", "))
+    }));
     for (fate, all) in [
         (format!("{verb} removed here"), revoked),
         ("stay, since other topics may need them".to_owned(), not_revoked),

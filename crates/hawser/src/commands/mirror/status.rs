@@ -13,6 +13,7 @@ use hawser_node::api;
 use serde::Serialize;
 
 use super::some_of;
+use crate::remote::http::OtherRelease;
 use crate::remote::{Brokers, Target};
 use crate::show;
 
@@ -92,7 +93,17 @@ pub fn survey_source_in_full(target: &Target, name: &str) -> Result<Survey> {
 fn ask_source(target: &Target, path: &str, name: &str, timeout: Duration) -> Result<Survey> {
     let path = path.replace("{name}", name);
     let (port, began) = (target.any_http_port()?, Instant::now());
-    let answer = target.get(&port, &path, timeout);
+    let mut answer = target.get(&port, &path, timeout);
+    // Amid a rolling upgrade, any broker of this release will do.
+    let is_other = |it: &Result<_>| it.as_ref().is_err_and(anyhow::Error::is::<OtherRelease>);
+    if is_other(&answer) {
+        let mut brokers = Brokers::of(target)?;
+        let ports = brokers.ids().into_iter().filter_map(|id| brokers.http_port(id).ok());
+        answer = ports
+            .map(|it| target.get(&it, &path, timeout))
+            .find(|it| !is_other(it))
+            .unwrap_or(answer);
+    }
     ensure!(answer.is_ok() || began.elapsed() < timeout, "the source was silent for {timeout:?}");
     answer.context("cannot ask the source")
 }
@@ -143,7 +154,7 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
         let looked_at = Instant::now();
         match look() {
             Ok(look) => (reports, progress) = (look.reports, look.progress),
-            Err(why) if why.is::<Unknown>() => return Err(why),
+            Err(why) if why.is::<Unknown>() || why.is::<OtherRelease>() => return Err(why),
             Err(why) => {
                 reports = self::reports(target, name).unwrap_or(reports);
                 progress = Progress { problems: vec![format!("{why:#}")], ..Progress::default() }
@@ -265,6 +276,10 @@ fn describe(
             &progress.groups_split,
         ),
         ("Partitions with an open transaction", &progress.open_transactions),
+        (
+            "Partitions in which the source has yet to replicate records, as under min.insync.replicas",
+            &progress.uncommitted,
+        ),
     ];
     let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(lists.map(|(what, names)| format!("{what}: {}", some_of(names))));

@@ -132,7 +132,7 @@ pub(super) fn follow_acls(source: &Locked, copy: &Locked, topic: &str) -> Result
     administer(copy, &format!("mirror status {topic} --wait 60s")).map(drop)
 }
 
-const WRITERS: [&str; 3] = ["truck", "van", "thief"];
+pub(super) const WRITERS: [&str; 3] = ["truck", "van", "thief"];
 
 /// A mirror `scans` of that topic, to which the [`WRITERS`] may write.
 pub(super) fn pair_with_writers() -> Result<(Locked, Locked)> {

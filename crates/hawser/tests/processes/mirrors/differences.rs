@@ -1,7 +1,7 @@
 //! A copy must lack what its source has removed, and what cannot be seen holds up a promotion.
 
 use anyhow::{Result, ensure};
-use hawser_harness::{PATIENCE, retry_for, run, wait_until};
+use hawser_harness::{Cluster, PATIENCE, retry_for, run, wait_until};
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
 };
@@ -11,6 +11,7 @@ use hawser_protocol::kafka::messages::{
 
 use super::access::administer;
 use super::hazards::copy_nodes;
+use super::troubles::expect_trouble;
 use super::{catch_up, delete_before, mirror_of, pair, position, write};
 use crate::client::{Connection, open_a_transaction_in};
 use crate::security::{Locked, password};
@@ -86,30 +87,134 @@ fn so_does_one_that_was_only_tried_out_here() -> Result<()> {
 }
 
 #[test]
-fn groups_that_may_be_hidden_hold_up_the_promotion_unless_the_mirror_names_its_own() -> Result<()> {
-    let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);
+fn a_group_that_has_moved_here_keeps_its_quiet_partitions_when_the_source_forgets_it() -> Result<()>
+{
+    let (source, copy) = pair()?;
+    say(&source, "topic create bills --partitions 1")?;
+    say(&source, "group reset billing --topic scans --to 7").and_then(|_| catch_up(&copy))?;
+    say(&copy, "group reset billing --topic bills --to 0")?;
+
+    say(&source, "group delete billing").and_then(|_| say(&copy, "mirror promote old"))?;
+
+    assert_eq!(position(&copy, "billing")?, "7");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_hidden_topic_holds_up_the_promotion_if_it_is_named_and_else_is_said_to_be_possible()
+-> Result<()> {
+    let source = source_with(&["describe --group *", "describe --topic bill --prefixed --deny"])?;
+    let copy = one_broker().start()?;
+    administer(&source, "topic create bills")?;
+
+    create_as_reader(&source, &copy, ".* --topics scans|bills")?;
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+    assert!(complaint.contains("bills: --topics names it"), "{complaint}");
+
+    say(&copy, "mirror delete old")?;
+    let created = create_as_reader(&source, &copy, ".* --topics scans|bill.*")?;
+    let promoted = say(&copy, "mirror promote old")?;
+    assert!([created, promoted].iter().all(|it| it.contains("a topic that matches is neither")));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn verify_of_one_topic_counts_its_sources_partitions() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "topic create bills --partitions 1").and_then(|_| catch_up(&copy))?;
+    say(&copy, "config set controller.max_replicas=2")?;
+    say(&source, "topic grow scans --partitions 4")?;
+
+    let said = String::from_utf8(command(&copy, "verify scans").output()?.stdout)?;
+
+    assert!(said.contains("1 of its source's 4 partitions"), "{said}");
+    copy.finish().and(source.finish())
+}
+
+/// A source with the groups `billing`, `billing-1` and `hidden`, whose user `reader` has these rights besides those on topics.
+fn source_with(rights: &[&str]) -> Result<Locked> {
+    let source = Locked::start(one_broker())?;
     feed(&mut source.hawser("admin", "user set reader"), password("reader"))?;
-    for words in [
-        "topic create scans --partitions 1",
-        "group reset billing --topic scans --to 0",
-        "group reset hidden --topic scans --to 0",
-        "acl add reader read,describe-configs --topic *",
-        "acl add reader describe --group billing",
-    ] {
-        administer(&source, words)?;
+    administer(&source, "topic create scans --partitions 1")?;
+    for group in ["billing", "billing-1", "hidden"] {
+        administer(&source, &format!("group reset {group} --topic scans --to 0"))?;
     }
-    let create = |groups: &str| {
-        let from = source.cluster.bootstrap();
-        let words = format!("mirror create old --from {from} --from-user reader --groups {groups}");
-        run(command(&copy, &words).env("HAWSER_FROM_PASSWORD", password("reader")))
-    };
+    for right in ["read,describe-configs --topic *"].iter().chain(rights) {
+        administer(&source, &format!("acl add reader {right}"))?;
+    }
+    Ok(source)
+}
+
+fn create_as_reader(source: &Locked, copy: &Cluster, groups: &str) -> Result<String> {
+    let from = source.cluster.bootstrap();
+    let words = format!("mirror create old --from {from} --from-user reader --groups {groups}");
+    run(command(copy, &words).env("HAWSER_FROM_PASSWORD", password("reader")))
+}
+
+#[test]
+fn groups_that_may_be_hidden_hold_up_the_promotion_unless_the_mirror_names_its_own() -> Result<()> {
+    let (source, copy) = (source_with(&["describe --group billing"])?, one_broker().start()?);
+    let create = |groups| create_as_reader(&source, &copy, groups);
 
     create(".*")?;
     let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
     assert!(complaint.contains("may hide groups"), "{complaint}");
+    expect_trouble(&copy, "it has trouble following the source's topics")?;
 
     say(&copy, "mirror delete old").and_then(|_| create("billing"))?;
-    say(&copy, "mirror promote old")?;
+    assert!(!say(&copy, "mirror promote old")?.contains("by name"));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_pattern_needs_only_the_right_to_its_own_prefix_and_says_what_that_cannot_show() -> Result<()> {
+    let (source, copy) =
+        (source_with(&["describe --group billing- --prefixed"])?, one_broker().start()?);
+
+    let created = create_as_reader(&source, &copy, "billing-[0-9]+")?;
+    let promoted = say(&copy, "mirror promote old")?;
+
+    assert!(say(&copy, "group list")?.contains("billing-1"));
+    assert!(
+        [created, promoted].iter().all(|it| it.contains("denies to the mirror's user by name"))
+    );
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_group_that_is_denied_by_name_holds_up_the_promotion() -> Result<()> {
+    let rights = ["describe --group * --cluster", "describe --group hidden --deny"];
+    let (source, copy) = (source_with(&rights)?, one_broker().start()?);
+
+    create_as_reader(&source, &copy, ".*")?;
+
+    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
+    assert!(complaint.contains("group hidden"), "{complaint}");
+    expect_trouble(&copy, "it has trouble copying groups' offsets")?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn verify_names_the_configs_groups_and_topics_that_would_hold_up_a_promotion() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&source, "group reset billing --topic scans --to 2").and_then(|_| say(&copy, "verify"))?;
+    for (here, there) in [
+        ("group reset billing --topic scans --to 3", "group reset billing --to 9"),
+        ("topic create orders", "topic create orders"),
+        (
+            "config set controller.max_config_bytes=1",
+            "topic settings scans --set retention.bytes=123456789",
+        ),
+    ] {
+        say(&copy, here).and_then(|_| say(&source, there))?;
+    }
+
+    let output = command(&copy, "verify").output()?;
+
+    let said = String::from_utf8(output.stdout)?;
+    let named =
+        ["other offsets at the source: billing", "orders: not copied", "scans: its configs"];
+    assert!(output.status.code() == Some(2) && named.iter().all(|it| said.contains(it)), "{said}");
     copy.finish().and(source.finish())
 }
 
@@ -128,6 +233,7 @@ fn records_that_a_restore_brings_back_to_the_source_are_missed() -> Result<()> {
     let complaint = complaint_of(&mut command(&copy, "mirror promote old"));
     assert!(complaint.contains("the copy lacks its offsets 0 to 8"), "{complaint}");
     assert_eq!(command(&copy, "verify").output()?.status.code(), Some(2));
+    expect_trouble(&copy, "it has trouble following the source's log starts")?;
     copy.finish().and(source.finish())
 }
 
@@ -169,8 +275,7 @@ fn a_cluster_that_tiers_by_default_copies_compacted_and_short_lived_topics() -> 
 
 #[test]
 fn a_copy_that_takes_no_records_still_follows_its_sources_log_start() -> Result<()> {
-    let (source, copy) =
-        (one_broker().start()?, hawser_harness::Cluster::builder().controllers(1).start()?);
+    let (source, copy) = (one_broker().start()?, Cluster::builder().controllers(1).start()?);
     say(&source, "topic create scans --partitions 1").and_then(|_| write(&source, 0..10))?;
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
     catch_up(&copy)?;
@@ -200,5 +305,31 @@ fn a_value_that_was_replaced_only_once_leaves_the_copy_when_it_has_left_the_sour
     say(&source, "topic settings scans --set cleanup.policy=compact")?;
 
     wait_until("its compaction", || super::values(&copy).is_ok_and(|it| it == "new\nlast\n"))?;
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn so_does_one_that_a_transaction_wrote() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, &super::hazards::COMPACTED.replace("policy=compact", "policy=delete"))?;
+    for line in ["a=old\n", "b=kept\n", "a=new\n", "c=last\n"] {
+        let mut kcat = hawser_stock::kcat()?;
+        kcat.args([
+            "-P",
+            "-b",
+            source.bootstrap(),
+            "-t",
+            "scans",
+            "-K=",
+            "-Xtransactional.id=billing",
+        ]);
+        feed(&mut kcat, line)?;
+    }
+    let copy = mirror_of(&source)?;
+
+    say(&source, "topic settings scans --set cleanup.policy=compact")?;
+
+    let expected = "kept\nnew\nlast\n";
+    wait_until("its compaction", || super::values(&copy).is_ok_and(|it| it == expected))?;
     copy.finish().and(source.finish())
 }

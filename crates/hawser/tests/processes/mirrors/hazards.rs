@@ -219,3 +219,30 @@ fn holes_are_copied_as_holes_but_not_by_a_mirror_that_may_have_missed_a_tombston
     assert!(complaint_of(&mut command(&copy, "mirror promote old")).contains("tombstones"));
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_copy_keeps_its_offsets_and_configs_when_its_source_goes_back_to_a_backup() -> Result<()> {
+    let (mut source, copy) = pair()?;
+    let backup = tempfile::tempdir()?;
+    say(&source, "group reset billing --topic scans --to 2")?;
+    source.down().and_then(|()| copy_nodes(&source, source.dir(), backup.path()))?;
+    // Each start takes a leader epoch, and a source in an earlier one is given time before the copy halts.
+    (0..3).try_for_each(|_| {
+        source.up().and_then(|()| write(&source, 10..20)).and_then(|()| source.down())
+    })?;
+    source
+        .up()
+        .and_then(|()| say(&source, "topic settings scans --set retention.ms=77777777777"))?;
+    for group in ["billing", "audit"] {
+        say(&source, &format!("group reset {group} --topic scans --to 15"))?;
+    }
+    catch_up(&copy)?;
+
+    source.down().and_then(|()| copy_nodes(&source, backup.path(), source.dir()))?;
+    source.up().and_then(|()| expect_status(&copy, "the source was truncated"))?;
+    say(&copy, "mirror promote old --force")?;
+
+    assert!(say(&copy, "topic settings scans")?.contains("77777777777"));
+    assert_eq!([position(&copy, "billing")?, position(&copy, "audit")?], ["15", "15"]);
+    copy.finish().and(source.finish())
+}

@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 
-use super::access::{administer, follow_acls, pair_with_writers, who_writes};
+use super::access::{WRITERS, administer, follow_acls, pair_with_writers, who_writes};
 use crate::one_broker;
-use crate::security::Locked;
+use crate::security::{Locked, password};
+use crate::shell::feed;
 
 fn from(site: &Locked) -> String {
     format!("--from {} --from-user admin --acls --quotas", site.cluster.bootstrap())
@@ -79,4 +80,35 @@ fn what_was_revoked_during_a_failover_does_not_come_back_with_the_first_site() -
     let left = administer(&first, "acl list")? + &administer(&first, "quota list")?;
     assert!(said.contains("contractor") && !left.contains("contractor"), "{said}{left}");
     first.finish().and(second.finish())
+}
+
+/// Moves `scans` there and back, and closes each site to writes as the runbook says. The first site also has these topics.
+fn move_there_and_back(banned: &str, others: &[&str]) -> Result<(String, [bool; 3])> {
+    let (first, second) = pair_with_writers()?;
+    for user in WRITERS {
+        feed(&mut first.hawser("admin", &format!("user set {user}")), password(user))?;
+    }
+    others.iter().try_for_each(|it| administer(&first, &format!("topic create {it}")).map(drop))?;
+    let ban = format!("acl add * write --topic {banned} --deny");
+    administer(&first, &ban).and_then(|_| administer(&second, "mirror promote scans"))?;
+    administer(&first, &format!("mirror reverse back {}", from(&second)))?;
+    administer(&first, "mirror status back --wait 60s").and_then(|_| administer(&second, &ban))?;
+    let outcome = (administer(&first, "mirror promote back")?, who_writes(&first));
+    first.finish().and(second.finish()).map(|()| outcome)
+}
+
+#[test]
+fn the_ban_that_closed_the_first_site_ends_with_the_way_back() -> Result<()> {
+    assert_eq!(move_there_and_back("scans", &[])?.1, [true; 3]);
+    Ok(())
+}
+
+#[test]
+fn one_that_stays_for_other_topics_is_not_called_undone() -> Result<()> {
+    let (said, writes) = move_there_and_back("*", &["private"])?;
+    assert!(
+        writes == [false; 3] && said.contains("hold here") && !said.contains("undone"),
+        "{said}"
+    );
+    Ok(())
 }

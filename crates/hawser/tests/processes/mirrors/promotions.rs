@@ -2,30 +2,73 @@
 
 use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
-use hawser_model::Timestamp;
+use hawser_model::{Offset, Timestamp};
 use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::client::produce_request;
 use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
+use hawser_protocol::peer::admin::{CutOver, Judged, MirrorChange, Request};
 
+use super::troubles::expect_trouble;
 use super::{catch_up, pair, write};
 use crate::client::{self, Connection};
 use crate::one_broker;
 use crate::shell::{command, feed, numbers, say};
 
-/// Waits until the cluster's status and its metrics say that the mirror is in trouble.
-fn expect_trouble(copy: &Cluster, words: &str) -> Result<()> {
-    wait_until(words, || {
-        let output = command(copy, "status").output();
-        output.is_ok_and(|it| {
-            it.status.code() == Some(2) && String::from_utf8_lossy(&it.stdout).contains(words)
-        })
-    })?;
-    let sum = |name| copy.node(1).metrics().ok()?.sum(name);
-    wait_until("the metrics", || {
-        sum("hawser_mirror_troubles") > Some(0.0)
-            && sum("hawser_mirror_lag_records").is_some_and(f64::is_nan)
-    })
+/// Sends what a promotion would, if it had looked at the mirror now. Returns the controller's answer.
+fn prepare_promotion(copy: &Cluster) -> Result<impl Fn() -> Result<String>> {
+    let request = MetadataRequest::default().with_topics(None);
+    let mut topics = Connection::to(copy.bootstrap())?.call(&request, 12)?.topics;
+    topics.retain(|it| !it.is_internal);
+    let halts = topics.iter().map(|it| (it.topic_id.into(), 0)).collect();
+    let forks = topics.iter().filter_map(|it| {
+        Some((it.name.as_ref()?.to_string(), vec![Offset::new(10); it.partitions.len()]))
+    });
+    let (forks, judged) = (forks.collect(), Some(Judged { is_running: true, halts }));
+    let change = MirrorChange::Promote(CutOver { forks, judged, ..CutOver::default() });
+    let request = serde_json::to_value(Request::Mirror("old".to_owned(), change))?;
+    Ok(move || Ok(copy.node(1).post("/admin", &request)?.to_string()))
+}
+
+#[test]
+fn the_controller_refuses_a_promotion_whose_mirror_has_changed_since_it_looked() -> Result<()> {
+    let (source, copy) = pair()?;
+    for (site, words) in [
+        (&source, "topic create bills --partitions 1"),
+        (&source, "topic grow bills --partitions 2"),
+        (&copy, "topic delete bills"),
+        (&copy, "mirror pause old"),
+    ] {
+        let promote = prepare_promotion(&copy)?;
+        say(site, words).and_then(|_| catch_up(&copy))?;
+        assert!(promote()?.contains("has changed since"), "{words}");
+    }
+    let promote = prepare_promotion(&copy)?;
+    write(&source, 10..20).and_then(|()| super::delete_before(&source, 15))?;
+    say(&copy, "mirror resume old")
+        .and_then(|_| super::expect_status(&copy, "scans-0: stopped"))?;
+    assert!(promote()?.contains("has changed since") && write(&copy, 0..1).is_err());
+    drop(promote);
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_promotion_fails_for_as_long_as_its_last_look_at_the_source_does() -> Result<()> {
+    let (mut source, copy) = pair()?;
+    prepare_promotion(&copy)?()?;
+    write(&source, 10..15).and_then(|()| source.kill(1))?;
+    let promote = || {
+        let output = command(&copy, "mirror promote old").output()?;
+        assert_eq!(output.status.code(), Some(1));
+        anyhow::Ok(String::from_utf8(output.stdout)?)
+    };
+
+    let said = promote()?;
+    assert!(said.contains("run this again") && said.contains("by partition: 10"), "{said}");
+
+    source.restart(1).and_then(|()| say(&source, "status --wait 60s"))?;
+    assert!(promote()?.contains("scans: the source's offsets 10 to 15 of partition 0"));
+    copy.finish().and(source.finish())
 }
 
 #[test]
@@ -66,6 +109,17 @@ fn topics_that_are_not_copied_degrade_the_status_and_are_named_once_the_source_i
     }
     say(&copy, "status")?;
     copy.finish()
+}
+
+#[test]
+fn a_later_mirror_of_the_same_name_does_not_miss_the_earlier_ones_topics() -> Result<()> {
+    let (source, copy) = pair()?;
+    say(&copy, "mirror promote old").and_then(|_| say(&copy, "mirror delete old"))?;
+    say(&source, "topic create bills")?;
+    say(&copy, &format!("mirror create old --topics bills --from {}", source.bootstrap()))?;
+
+    assert!(!say(&copy, "mirror promote old")?.contains("scans"));
+    copy.finish().and(source.finish())
 }
 
 #[test]
@@ -128,7 +182,8 @@ fn a_forced_promotion_shows_all_of_a_transaction_or_none() {
     let bills = || super::values(&copy).map_or(0, |it| it.matches("bill").count());
     wait_until("the other partition", || bills() > 0).unwrap();
 
-    say(&copy, "mirror promote old --force").unwrap();
+    let said = say(&copy, "mirror promote old --force").unwrap();
 
+    assert!(said.contains("the rest of any transaction"), "{said}");
     assert!([0, 20].contains(&bills()), "it shows a part of a transaction");
 }

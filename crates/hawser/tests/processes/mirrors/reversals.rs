@@ -11,7 +11,7 @@ use super::hazards::copy_nodes;
 use super::{catch_up, pair, values, write};
 use crate::client::Connection;
 use crate::complaint_of;
-use crate::shell::{ask, command, say};
+use crate::shell::{ask, command, feed, say};
 
 fn reversal_from(second: &Cluster) -> String {
     format!("mirror reverse old --from {}", second.bootstrap())
@@ -33,6 +33,34 @@ fn a_reversal_lists_what_a_restored_site_has_taken_below_the_fork() -> Result<()
         plan["lost"],
         json!([{ "topic": "scans", "partition": 0, "from": 10, "until": 15 }])
     );
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn what_the_second_site_has_compacted_or_deleted_since_the_promotion_is_no_loss() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&first, &super::hazards::COMPACTED.replace("scans", "latest"))?;
+    let set = |site, value| feed(&mut command(site, "produce latest --key truck"), value);
+    set(&first, "old\n").and_then(|_| say(&second, "mirror promote old"))?;
+    assert_eq!(super::delete_before(&second, 10)?, None);
+    wait_until("the compaction", || {
+        let read = set(&second, "new\n").and_then(|_| say(&second, "consume latest --until end"));
+        read.is_ok_and(|it| !it.contains("old"))
+    })?;
+
+    assert_eq!(ask(&first, &reversal_from(&second))?["lost"], json!([]));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_reversal_names_a_topic_that_the_second_site_has_deleted() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&first, "topic create payroll").and_then(|_| say(&second, "mirror promote old"))?;
+    say(&second, "topic delete payroll")?;
+
+    let said = say(&first, &reversal_from(&second))?;
+
+    assert!(said.contains("deleted since: payroll"), "{said}");
     first.finish().and(second.finish())
 }
 

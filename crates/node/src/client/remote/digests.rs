@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use hawser_mirror::comparison::Excerpt;
 use hawser_mirror::excerpts;
 use hawser_mirror::history::{Digests, Wanted};
+use hawser_model::Offset;
 
 use super::Remote;
 
@@ -15,6 +17,15 @@ const MOST_RECORDS: usize = 200_000;
 impl Remote {
     /// `None` for a partition that cannot be read now.
     pub fn digests(&mut self, wanted: &[Wanted]) -> Result<Vec<Option<Digests>>> {
+        let found = self.read(wanted)?.into_iter().zip(wanted).map(|(found, it)| {
+            let (from, excerpt) = found?;
+            Digests::of((it.index, from), &excerpt, MOST_RECORDS / wanted.len())
+        });
+        Ok(found.collect())
+    }
+
+    /// Reads each partition once, and says from where: that is later than wanted if its log starts later.
+    pub fn read(&mut self, wanted: &[Wanted]) -> Result<Vec<Option<(Offset, Excerpt)>>> {
         let names = BTreeSet::from_iter(wanted.iter().map(|it| &*it.topic));
         let catalog = self.catalog(Some(&Vec::from_iter(names)))?;
         let starts = self.starts(&catalog);
@@ -31,9 +42,9 @@ impl Remote {
             Some((*broker, excerpts::request(led, (READ_BYTES / shares) as u32)?))
         }));
         let answers = self.call_each(&requests, Self::FETCH_VERSION).into_values();
-        let found = BTreeMap::from_iter(answers.flat_map(|it| excerpts::of(it, self.cluster())));
-        let digests =
-            |(_, (key, _, from))| Digests::of(from, found.get(&key)?, MOST_RECORDS / shares);
-        Ok(rows.into_iter().map(|it| it.and_then(digests)).collect())
+        let mut found =
+            BTreeMap::from_iter(answers.flat_map(|it| excerpts::of(it, self.cluster())));
+        let mut take = |(_, (key, _, from))| Some((from, found.remove(&key)?));
+        Ok(rows.into_iter().map(|it| it.and_then(&mut take)).collect())
     }
 }

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
+use hawser_mirror::samples::Samples;
 use hawser_mirror::survey::{Catalog, GroupOffsets};
-use hawser_mirror::topics::sample_groups;
 use hawser_model::metadata::{Operation, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::ErrorCode;
@@ -72,7 +72,8 @@ impl Remote {
     }
 
     /// Fails if [`Self::group_offsets`] may have left out a group that matches the pattern, and not said so.
-    pub fn check_sight_of_groups(&mut self, pattern: &str) -> Result<()> {
+    /// Returns false if it would still leave out one that is denied to the user by name, of which no answer tells.
+    pub fn check_sight_of_groups(&mut self, pattern: &str) -> Result<bool> {
         let shards =
             self.call_any(&metadata_request(Some(&[Topic::GROUPS])), METADATA_VERSION)?.topics;
         let sees_leaders =
@@ -81,10 +82,12 @@ impl Remote {
             DescribeClusterRequest::default().with_include_cluster_authorized_operations(true);
         let allowed =
             self.call_any(&request, DESCRIBE_CLUSTER_VERSION)?.cluster_authorized_operations;
-        if sees_leaders && allowed & 1 << Operation::Describe as i8 != 0 {
-            return Ok(());
+        let lists_all = allowed & 1 << Operation::Describe as i8 != 0;
+        if sees_leaders && lists_all {
+            return Ok(true);
         }
-        for it in self.coordinators(&sample_groups(pattern))? {
+        let samples = Samples::of_groups(pattern);
+        for it in self.coordinators(&samples.names)? {
             match ErrorCode::try_from_code(it.error_code) {
                 Some(ErrorCode::GroupAuthorizationFailed) => bail!(
                     "the source may hide groups from the mirror's user; allow it Describe on the group '*', or on \
@@ -95,7 +98,7 @@ impl Remote {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(lists_all || samples.are_all)
     }
 
     /// The groups for which a transaction that is not over has an offset in one of these topics. Each partition is

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hawser_mirror::survey::{Catalog, End, ListedTopic, Survey, SurveyedTopic};
+use hawser_mirror::topics::Selector;
 use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, Offset};
+use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_acls_response::DescribeAclsResource;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::{
@@ -18,15 +20,19 @@ use hawser_protocol::kafka::messages::{
     BrokerId, DescribeConfigsRequest, ListOffsetsRequest, TopicName,
 };
 
-use super::Remote;
+use super::{METADATA_VERSION, Remote, metadata_request};
 use crate::client::{Resource, all_acls, check};
 
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
+/// Replica ids and isolation levels, for the high watermark, the last stable offset and Kafka's log end offset. In this
+/// order only an open transaction keeps the second below the first.
+const READERS: [(BrokerId, i8); 3] = [(BrokerId(-1), 0), (BrokerId(-1), 1), (BrokerId(-2), 0)];
 /// How many topics one request asks about.
 const NAMES_AT_ONCE: usize = 200;
+const RETENTION_CONFIGS: [&str; 3] = ["cleanup.policy", "retention.bytes", "retention.ms"];
 
 /// By topic and partition, for those whose leader has answered.
 type Offsets = BTreeMap<String, BTreeMap<i32, Offset>>;
@@ -54,7 +60,7 @@ impl Remote {
         starts
     }
 
-    /// At each of the first `N` isolation levels.
+    /// As each of the first `N` [`READERS`] sees them.
     fn offsets<const N: usize>(&mut self, catalog: &Catalog, which: i64) -> [Offsets; N] {
         let mut asked = BTreeMap::<NodeId, BTreeMap<&str, Vec<_>>>::new();
         for (name, topic) in catalog {
@@ -72,13 +78,11 @@ impl Remote {
                     .with_name(TopicName(name.to_owned().into()))
                     .with_partitions(rows)
             });
-            let request = ListOffsetsRequest::default().with_replica_id(BrokerId(-1));
-            (leader, request.with_topics(topics.collect()))
+            (leader, ListOffsetsRequest::default().with_topics(topics.collect()))
         }));
         let mut found = [const { Offsets::new() }; N];
-        // The high watermark first, so that only an open transaction keeps the last stable offset below it.
-        for (isolation, found) in (0..).zip(&mut found) {
-            requests.values_mut().for_each(|it| it.isolation_level = isolation);
+        for (reader, found) in READERS.into_iter().zip(&mut found) {
+            requests.values_mut().for_each(|it| (it.replica_id, it.isolation_level) = reader);
             let answers = self.call_each(&requests, Self::LIST_OFFSETS_VERSION);
             requests.retain(|leader, _| answers.contains_key(leader));
             for topic in answers.into_values().flat_map(|it| it.topics) {
@@ -93,14 +97,15 @@ impl Remote {
 
     fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
         let starts = self.starts(catalog);
-        let found: [_; 2] = self.offsets(catalog, LATEST);
+        let found: [_; 3] = self.offsets(catalog, LATEST);
         let surveyed = catalog.iter().map(|(name, topic)| {
             let end = |index| {
-                let [high_watermark, stable] =
+                let [high_watermark, stable, log_end] =
                     found.each_ref().map(|it| it.get(name)?.get(&index).copied());
                 Some(End {
                     high_watermark: high_watermark?,
                     has_open_transaction: stable? < high_watermark?,
+                    uncommitted: log_end?.get().saturating_sub(high_watermark?.get()),
                 })
             };
             let ends = (0..).take(topic.leaders.len()).map(end).collect();
@@ -111,6 +116,26 @@ impl Remote {
         surveyed.collect()
     }
 
+    /// Fails if the user may not describe a topic that the mirror names. A listing leaves it out without an error.
+    pub fn check_sight_of_topics(&mut self, selector: &Selector) -> Result<()> {
+        match self.first_hidden(&selector.named_topics)? {
+            Some(name) => bail!(
+                "{name}: --topics names it, but the mirror's user has no right to it at the source"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    pub fn first_hidden(&mut self, topics: &[String]) -> Result<Option<String>> {
+        if topics.is_empty() {
+            return Ok(None);
+        }
+        let request = metadata_request(Some(&Vec::from_iter(topics.iter().map(String::as_str))));
+        let mut listed = self.call_any(&request, METADATA_VERSION)?.topics.into_iter();
+        let hidden = listed.find(|it| it.error_code == ErrorCode::TopicAuthorizationFailed.code());
+        Ok(hidden.and_then(|it| it.name).map(|it| it.to_string()))
+    }
+
     pub fn acls(&mut self) -> Result<Vec<DescribeAclsResource>> {
         let answer = self.call_any(&all_acls(), DESCRIBE_ACLS_VERSION)?;
         check(answer.error_code).context(answer.error_message.unwrap_or_default())?;
@@ -119,7 +144,7 @@ impl Remote {
 
     /// Of those topics that a mirror has created. Kafka has none.
     pub fn origins(&mut self, topics: &[&str]) -> Result<BTreeMap<String, Origin>> {
-        let described = self.describe_topics(topics, Some(Origin::CONFIG))?.into_iter();
+        let described = self.describe_topics(topics, Some(&[Origin::CONFIG]))?.into_iter();
         let origins = described.filter_map(|it| {
             let origin = serde_json::from_str(it.configs.first()?.value.as_deref()?).ok()?;
             Some((it.resource_name.to_string(), origin))
@@ -132,10 +157,34 @@ impl Remote {
         self.describe_topics(topics, None)
     }
 
+    /// Fails if two brokers would keep a topic's records differently. Each of Kafka's describes its own defaults, and a
+    /// copy has those of whichever was asked last.
+    pub fn check_agreed_retention(&mut self, catalog: &Catalog) -> Result<()> {
+        for names in Vec::from_iter(catalog.keys().map(String::as_str)).chunks(NAMES_AT_ONCE) {
+            let request = configs_request(names, Some(&RETENTION_CONFIGS));
+            let requests = self.addresses().keys().map(|it| (*it, request.clone())).collect();
+            let (answers, mut first) =
+                (self.call_each(&requests, DESCRIBE_CONFIGS_VERSION), BTreeMap::new());
+            let topics =
+                answers.iter().flat_map(|(id, it)| it.results.iter().map(move |it| (id, it)));
+            for (broker, DescribeConfigsResult { resource_name, configs, .. }) in topics {
+                for it in configs {
+                    let key @ (topic, config) = (resource_name.as_str(), it.name.as_str());
+                    let (other, value) = *first.entry(key).or_insert((broker, &it.value));
+                    ensure!(
+                        *value == it.value,
+                        "{topic}: the source's brokers {other} and {broker} differ in its {config}; set it on the topic there"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the topic is compacted. Only a Hawser also says so of one that was.
     pub fn has_compacted(&mut self, topic: &str) -> Result<bool> {
         let now = self.topic_configs(&[topic])?.remove(0);
-        let ever = self.describe_topics(&[topic], Some(Topic::EVER_COMPACTED))?.remove(0);
+        let ever = self.describe_topics(&[topic], Some(&[Topic::EVER_COMPACTED]))?.remove(0);
         check(now.error_code).and(check(ever.error_code))?;
         let says_so = |it: &DescribeConfigsResourceResult| {
             it.name.as_str() == Topic::EVER_COMPACTED && it.value.as_deref() == Some("true")
@@ -146,20 +195,22 @@ impl Remote {
     fn describe_topics(
         &mut self,
         topics: &[&str],
-        only: Option<&'static str>,
+        only: Option<&[&'static str]>,
     ) -> Result<Vec<DescribeConfigsResult>> {
         let mut described = Vec::new();
         for names in topics.chunks(NAMES_AT_ONCE) {
-            let topic =
-                DescribeConfigsResource::default().with_resource_type(Resource::Topic as i8);
-            let topic = topic.with_configuration_keys(only.map(|it| vec![it.into()]));
-            let asked = names
-                .iter()
-                .map(|name| topic.clone().with_resource_name((*name).to_owned().into()));
-            let request = DescribeConfigsRequest::default().with_resources(asked.collect());
+            let request = configs_request(names, only);
             described.extend(self.call_any(&request, DESCRIBE_CONFIGS_VERSION)?.results);
         }
         ensure!(described.len() == topics.len(), "the broker left some topics' configs out");
         Ok(described)
     }
+}
+
+fn configs_request(topics: &[&str], only: Option<&[&'static str]>) -> DescribeConfigsRequest {
+    let topic = DescribeConfigsResource::default()
+        .with_resource_type(Resource::Topic as i8)
+        .with_configuration_keys(only.map(|it| it.iter().map(|&it| it.into()).collect()));
+    let asked = topics.iter().map(|&name| topic.clone().with_resource_name(name.to_owned().into()));
+    DescribeConfigsRequest::default().with_resources(asked.collect())
 }

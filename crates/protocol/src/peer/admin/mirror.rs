@@ -69,6 +69,9 @@ pub struct CutOver {
     pub judged: Option<Judged>,
     /// See [`hawser_model::metadata::Findings::missing`].
     pub missing: Option<Vec<String>>,
+    /// See [`hawser_model::metadata::Origin::tails`]. By the topic's name.
+    #[serde(default)]
+    pub tails: BTreeMap<String, BTreeSet<u64>>,
 }
 
 /// What a topic's copy is to be like.
@@ -97,6 +100,7 @@ hawser_format::schema! {
     struct CutOver {
         0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl>,
         2 judged: Option<Judged> [since 5, ignorable], 3 missing: Option<Vec<String>> [since 5, ignorable],
+        4 tails: BTreeMap<String, BTreeSet<u64>> [since 5, ignorable],
     }
     struct Judged { 0 is_running: bool, 1 halts: Vec<(SourceTopicId, u32)> }
     struct SourceTopic {
