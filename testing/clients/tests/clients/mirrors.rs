@@ -4,6 +4,8 @@
 mod compaction;
 mod deposed;
 mod flink;
+mod seeded;
+mod unseen;
 mod way_back;
 
 use std::process::Command;
