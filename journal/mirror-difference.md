@@ -6,23 +6,19 @@ The rejected options below were rejected by argument.
 | question | chosen | rejected, and why |
 |---|---|---|
 | What is compared? | `Progress` walks both sides: topics, log starts and ends, and offsets. A survey says what it could not see, and that counts as a difference | A patch for each find would leave the next blind spot |
-| How far is a copy compacted? | Up to the highest hole that a sample of the source has shown | Fresher configs do not help: Kafka may not compact for days, and the policy may change meanwhile. No compaction at all fills a standby's disks. Halting on a missing record only reports the loss |
+| How far is a copy compacted? | Up to the highest hole that a sample of the source has shown, or the record that replaced one of a hole's | Fresher configs do not help: Kafka may not compact for days, and the policy may change meanwhile. No compaction at all fills a standby's disks. Halting on a missing record only reports the loss |
 | May a vanished transaction be aborted? | If a comparison, as if it had been, finds every key equal | A clock misjudged both ways. Halting whenever it holds a tombstone stops sound changelogs |
 | Which broker of the source is believed? | All, if they agree | The highest leader epoch shows no topic that a deposed broker has missed, nor that the others are out of reach |
 | Is a group gone? | Only if it was asked for by name, twice | A listing omits groups silently, and offsets also go with their topic, whose copy keeps them |
 | Has a moved group gone back? | Its offset here remembers the last that was copied | "The source's is ahead" misses a consumer that was tried out here |
 | Where are troubles kept? | In the metadata | In the brokers' memory they are gone after the disaster for which they matter, and the status, the console and the metrics would each gather their own |
 | How does a reversal stop writes? | It gives the topics an origin that no source has, so they are read-only copies that nothing fetches | A state of its own would need a second check on every path of writes |
-| What has the second site got? | Every record below the fork is compared | A restored site uses its leader epochs again, and may write its last records again |
+| What has the second site got? | Every record below the fork is compared, and the promotion keeps digests of the last | A restored site uses its leader epochs again, and may write its last records again |
 | Whose is a right? | The cluster's, if it was here first or serves a promoted topic. But the source rules over one that serves only copies | "Only what it added" alone would let the first wave of a migration keep every later revocation from being followed |
 
 ## Not built
 
-1. **The seeded test** has one broker at each site, a Hawser as its source, and no transactions or compaction.
-2. **Two records from Kafka** were read in a copy at another offset than they were acknowledged at. That is not traced: it takes a failing run whose Kafka log is kept.
-3. **Configs** come from one broker of the source at a time, though Kafka's brokers may have different defaults.
-4. **`hawser verify`** compares records and log starts, but not configs, groups or rights.
-5. **A reversal** asks for `--accept-loss` even after a clean promotion, once the second site has compacted or expired the last records below the fork. A hash of the last record, kept with the fork, would vouch for those.
-6. **`--groups 'billing-[0-9]+'`** takes Describe on `*`, since only names and `PREFIX.*` are sampled by their own prefix.
+1. **The seeded test** has no logins, so it leaves rights and quotas to other tests. Its clients rest while a fault begins; the torture runs' do not.
+2. **Configs** other than retention and the cleanup policy come from one broker of the source at a time, though Kafka's brokers may have different defaults.
 
 The control of the script that hid a group granted Describe on each group by name. No mirror can tell that from its trigger, so [it now grants `*`](results/hidden-groups-control.patch).

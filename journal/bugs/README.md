@@ -10,6 +10,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [A recovery could forget a move that had been acknowledged](recovery-forgets-an-acknowledged-move.md)
 - [`elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
+- [A source that was restored from a backup took the copy's offsets and retention back with it](restored-source-takes-the-copys-offsets.md)
+- [An unforced promotion passed a topic that the mirror's user could not see](promotion-passes-a-hidden-topic.md)
+- [An unforced promotion lost what Kafka had acknowledged under `min.insync.replicas`](promotion-passes-a-kafka-under-min-isr.md)
+- [A consumer that had moved early skipped records once the source forgot its group](moved-consumer-loses-its-offsets.md)
+- [A promotion could keep the shortest of the default retentions of Kafka's brokers](copy-takes-one-brokers-retention.md)
 - [`mirror reverse` deleted acknowledged records that it had not listed](reversal-deletes-unlisted-records.md)
 - [A promotion lacked the records that a restore had brought back to the source](copy-lacks-restored-records.md)
 - [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
@@ -174,6 +179,11 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
+- [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
+- [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)
+- [The ban that had closed the first site outlasted the way back, and was called undone](cut-over-ban-outlasts-the-way-back.md)
+- [`hawser verify` passed a copy whose configs, groups or rights differed from its source's](verify-misses-configs-and-groups.md)
+- [A copy kept a replaced value that its source had compacted away](copy-keeps-a-replaced-value.md)
 - [A cut-off broker gave fatal errors after the promotion](cut-off-broker-refuses-a-promoted-topic.md)
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
 - [A late heartbeat gave a partition two owners](late-heartbeat-gives-a-partition-two-owners.md)
@@ -352,6 +362,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Kept outcomes made an idle transactional id nine times as large](outcomes-make-idle-ids-large.md)
 - [`hawser controller recover` did not say what it undid, and the status exited with 1 until then](recovery-does-not-say-what-it-undid.md)
 - [A broker that missed the controllers' last entry described no configs while they were down](broker-that-is-behind-describes-no-configs.md)
+- [Amid a rolling upgrade, the new command line failed without naming the cause](new-command-line-fails-at-old-brokers.md)
+- [A `--groups` pattern other than names or `PREFIX.*` needed Describe on `*`](group-pattern-needs-describe-on-all.md)
+- [`mirror reverse` demanded `--accept-loss` once the last records below the fork were compacted](reversal-takes-compaction-for-a-loss.md)
 - [`hawser migrate --check` dropped its warning of a damaged metadata log](migration-check-drops-its-warning.md)
 - [With logins on, `hawser resume` could not reach brokers that waited for it](secured-cluster-cannot-be-resumed.md)
 - [A cluster that tiers by default could not mirror compacted or short-lived topics](tiering-by-default-stops-a-mirror.md)
@@ -614,6 +627,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [Without logins and a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
+- [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
+- [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -664,8 +679,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
-- [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
 - [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
 - [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)

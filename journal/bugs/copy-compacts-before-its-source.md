@@ -6,7 +6,7 @@ Fixed. A tester set a topic from compact to delete before Kafka had compacted it
 
 **Fix.** The leader samples the source's log for holes, and its compaction goal stops at the highest that it has seen, or at the records that replaced that hole's. Without those, a second tester found every value that had been replaced only once still in the copy. See [the design](../mirror-difference.md).
 
-**Cost.** A read of 32 KiB for each compacted partition, every 0.5 to 16 s. Each new hole has the copy read up to those records. A copy [may keep a replaced value](copy-keeps-a-replaced-value.md) longer than its source.
+**Cost.** A read of 32 KiB for each compacted partition, every 0.5 to 16 s. Each new hole has the copy read up to those records. At first a copy [kept some replaced values](copy-keeps-a-replaced-value.md).
 
 **Left.** Below that hole, the copy purges a tombstone after `delete.retention.ms`, even if the source has not come to it.
 

@@ -1,9 +1,12 @@
-# A copy can keep a replaced value that its source has compacted away
+# A copy kept a replaced value that its source had compacted away
 
-Open. It is what remains of a tester's find in [the fix of a loss](copy-compacts-before-its-source.md). Each key's latest value is right, and the promotion ends it.
+Fixed. It was what remained of a tester's find in [the fix of a loss](copy-compacts-before-its-source.md). Each key's latest value was right.
 
-**Cause.** The copy follows only new holes above the highest, and searches only for the successors of records outside transactions. So an old key's value stays until a later record is replaced too.
+**Cause.** The copy followed only new holes above the highest, and searched only for the successors of records outside transactions.
 
-**Next.** Sample below that hole as well, against the copy, and follow a transaction to its marker.
+**Fix.** Every other sample is of the whole log, and any hole is checked against the copy. The search follows each transaction to its marker.
 
-**Test.** `a_new_hole_below_the_highest_is_looked_for` is expected to fail.
+**Cost.** A read of 64 KiB of the copy for each sample that has a hole. A search that shows nothing new is followed by a pause a hundred times as long.
+Like any replica, the copy still waits for its own `min.cleanable.dirty.ratio` or `max.compaction.lag.ms`, and samples take long to find a single new hole in a large log.
+
+**Tests.** `a_new_hole_below_the_highest_is_looked_for`, `only_a_committed_record_is_replaced_or_replaces_another`, `so_does_one_that_a_transaction_wrote`.

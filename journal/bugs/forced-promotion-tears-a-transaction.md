@@ -1,9 +1,17 @@
 # A forced promotion can show a part of a transaction
 
-Open, and known since the mirror was built. No fix has been tried.
+Open, and known since the mirror was built. No fix keeps P99, by which a forced promotion keeps all that was copied.
 
 **Cause.** Each partition is copied by itself, so one may have a transaction's commit while another lacks even its records.
 
-**Next.** Committing an open transaction whose marker another partition has would mend some cases. The rest take cutting committed records back, or holding each marker back until all partitions have passed a common point.
+**Proof.** A transaction writes to A and B, the copy has its commit in A and nothing of it in B, and the source is lost. It cannot be made whole. A marker does not name its transaction's partitions, so the copy is the same as if it had written only to A.
+To hide it is therefore to hide every commit that is later than what the slowest partition has. Those were acknowledged, copied, and perhaps read here. If one partition has halted, that is every transaction since.
+
+| rejected by argument | why |
+|---|---|
+| Commit an open transaction if another partition has its producer's commit | More of its records may be missing here. And before transactions v2, Kafka's markers do not tell a producer's transactions apart |
+| Hold each commit back until all partitions have passed it | It loses the same transactions, since one halted or offline partition stops all. And the markers still arrive one by one |
+
+**What was done.** Every forced promotion says so. Before, only one that aborted a transaction did.
 
 **Test.** `a_forced_promotion_shows_all_of_a_transaction_or_none` is expected to fail.

@@ -8,6 +8,6 @@ Fixed. Testers hid a group from the mirror's user, and took another's coordinato
 
 **Cost.** A user with rights on single groups must name them in `--groups`, even if the source has no others: nothing shows that.
 
-**Left.** A user who may describe `*` but not the cluster cannot notice a group that is denied to it by name.
+**Left.** A user who may describe `*` but not the cluster [cannot notice](group-denied-by-name-goes-unnoticed.md) a group that is denied to it by name.
 
 **Test.** `groups_that_may_be_hidden_hold_up_the_promotion_unless_the_mirror_names_its_own`.

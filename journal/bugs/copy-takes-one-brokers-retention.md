@@ -1,0 +1,11 @@
+# A promotion could keep the shortest of the default retentions of Kafka's brokers
+
+Fixed. Found in a review of the design. The promoted topic would have expired records that Kafka kept.
+
+**Cause.** Each of Kafka's brokers describes its own defaults, and the mirror asks them in turn.
+
+**Fix.** `promote` and `verify` ask every broker for `retention.ms`, `retention.bytes` and `cleanup.policy`, and refuse until they agree. Setting the config on the topic does that.
+
+**Cost.** One more request to each broker for every 200 topics.
+
+**Test.** `brokers_whose_default_retentions_differ_are_named`.
