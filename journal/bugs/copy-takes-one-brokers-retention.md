@@ -4,7 +4,7 @@ Fixed. Found in a review of the design. The promoted topic would have expired re
 
 **Cause.** Each of Kafka's brokers describes its own defaults, and the mirror asks them in turn.
 
-**Fix.** `promote` and `verify` ask every broker for `retention.ms`, `retention.bytes` and `cleanup.policy`, and refuse until they agree. Setting the config on the topic does that.
+**Fix.** A survey asks every broker for `retention.ms`, `retention.bytes` and `cleanup.policy`, and `promote` refuses until they agree. Setting the config on the topic does that.
 
 **Cost.** One more request to each broker for every 200 topics.
 

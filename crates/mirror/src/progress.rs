@@ -20,8 +20,8 @@ pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that mat
                             regular expression, such as 'scans|bills'";
 pub const DENIED_GROUPS: &str = "a group that the source denies to the mirror's user by name is neither \
                                  copied nor noticed, since that user lacks Describe on the cluster";
-pub const DENIED_TOPICS: &str = "a topic that matches is neither copied nor noticed if the mirror's user has no \
-                                 right to it, and that user lacks the right to some names that match";
+pub const DENIED_TOPICS: &str = "the source may hide topics that match, since the mirror's user lacks the \
+                                 right to some such names";
 const RECENTLY: Duration = Duration::from_secs(5);
 
 /// What one broker knows of a mirror. It has none of the secrets.

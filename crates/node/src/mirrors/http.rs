@@ -125,10 +125,8 @@ impl Mirrors {
             }
             let configs = source
                 .check_sight_of_topics(&selector)
-                .and_then(|()| super::topics::check_configs(&mut source, cluster, &name))
-                .and_then(
-                    |()| if is_full { source.check_agreed_retention(&catalog) } else { Ok(()) },
-                );
+                .and_then(|()| source.check_agreed_retention(&catalog))
+                .and_then(|()| super::topics::check_configs(&mut source, cluster, &name));
             let settings_problem =
                 match configs.and_then(|()| permits::uncopied(&mut source, cluster, &name)) {
                     Ok(due) => due.map(|_| "some ACLs or quotas have yet to be copied".to_owned()),

@@ -403,7 +403,7 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
             let groups = hawser_model::text::escape_line(&some_of(groups_moved)).to_string();
             lines.push(format!("\nThese groups have members or commits here, and go on from where they are here: {groups}"));
         }
-        lines.extend(blind_spots.iter().map(|it| format!("\nCheck this at the source: {it}.")));
+        lines.extend(blind_spots.iter().map(|it| format!("\nThis could not be checked: {it}.")));
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());
             lines.extend(missing.iter().map(|it| format!("- {}", hawser_model::text::escape_line(it))));

@@ -114,7 +114,7 @@ fn a_hidden_topic_holds_up_the_promotion_if_it_is_named_and_else_is_said_to_be_p
     say(&copy, "mirror delete old")?;
     let created = create_as_reader(&source, &copy, ".* --topics scans|bill.*")?;
     let promoted = say(&copy, "mirror promote old")?;
-    assert!([created, promoted].iter().all(|it| it.contains("a topic that matches is neither")));
+    assert!([created, promoted].iter().all(|it| it.contains("the source may hide topics")));
     copy.finish().and(source.finish())
 }
 
