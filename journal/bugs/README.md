@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)

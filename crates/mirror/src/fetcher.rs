@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Halt, HaltCause, SourceTopicId};
 use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
+use hawser_protocol::batch::SourceSegments;
 
 use crate::calls::{CopiedLog, Led};
 use crate::transactions::{Crossing, OpenTransactions};
@@ -48,6 +49,7 @@ pub struct Task {
     pub is_purged: bool,
     /// See [`hawser_model::metadata::Origin::trimmed`].
     pub was_trimmed: bool,
+    pub segments: SourceSegments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

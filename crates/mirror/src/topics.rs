@@ -3,9 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, MirrorState, Origin, Selection, SourceTopicId, Topic};
 use hawser_model::{NodeId, SettingValue, TopicSetting, TopicSettings};
+use hawser_protocol::batch::SourceSegments;
 use hawser_protocol::kafka::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
 };
@@ -127,15 +129,16 @@ pub fn tasks(
     (source, described): (&Catalog, &[DescribeConfigsResult]),
 ) -> BTreeMap<NodeId, BTreeMap<Key, Task>> {
     let described = described.iter().filter(|it| it.error_code == 0);
-    let compaction = BTreeMap::from_iter(
-        described.map(|it| (it.resource_name.as_str(), is_compacted(&it.configs))),
-    );
+    let described =
+        BTreeMap::from_iter(described.map(|it| {
+            (it.resource_name.as_str(), (is_compacted(&it.configs), segments(&it.configs)))
+        }));
     let mut tasks = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (topic, key @ (id, index), led) in led(cluster, mirror, own) {
         let listed = source.get(&topic.name).filter(|it| it.id == id);
         if let Some((leader, source_epoch)) =
             listed.and_then(|it| *it.leaders.get(index as usize)?)
-            && let Some(&is_compacted) = compaction.get(topic.name.as_str())
+            && let Some(&(is_compacted, segments)) = described.get(topic.name.as_str())
         {
             let task = Task {
                 led,
@@ -143,6 +146,7 @@ pub fn tasks(
                 source_epoch,
                 is_compacted: is_compacted || topic.ever_compacted,
                 is_purged: is_purged(topic),
+                segments,
                 was_trimmed: topic.mirrored().is_some_and(|it| it.trimmed.contains(&index)),
             };
             tasks.entry(leader).or_default().insert(key, task);
@@ -154,6 +158,18 @@ pub fn tasks(
 /// From the source's own configs, since the copy's are out of date after a pause.
 pub fn is_compacted(described: &[DescribeConfigsResourceResult]) -> bool {
     value_of(described, "cleanup.policy").is_some_and(|it| it.contains("compact"))
+}
+
+fn segments(described: &[DescribeConfigsResourceResult]) -> SourceSegments {
+    let number = |name| value_of(described, name).and_then(|it| it.parse().ok()).unwrap_or(0);
+    match value_of(described, "message.timestamp.type") {
+        // Those timestamps are the true ages.
+        Some("LogAppendTime") => SourceSegments::default(),
+        _ => SourceSegments {
+            bytes: number("segment.bytes"),
+            span: Duration::from_millis(number("segment.ms")),
+        },
+    }
 }
 
 fn value_of<'a>(described: &'a [DescribeConfigsResourceResult], name: &str) -> Option<&'a str> {
@@ -237,10 +253,8 @@ pub fn configs(
             _ if !Origin::dictates(name) => {
                 configs.remarks.push(format!("{name} is {value} at the source, and will be {here}"))
             }
-            // Kafka's default would only make compaction coarser. But smaller segments would expire sooner.
-            _ if name == "segment.bytes"
-                && !is_own
-                && value_of(described, "cleanup.policy") == Some("compact") => {}
+            // Kafka's default would only make compaction and retention coarser.
+            _ if name == "segment.bytes" && !is_own => {}
             _ => _ = configs.copied.insert(name.to_owned(), value.to_owned()),
         }
     }
@@ -281,7 +295,6 @@ mod tests {
         let described = [
             ("retention.ms", "-1", 4),
             ("retention.bytes", "-1", 5),
-            ("segment.bytes", "1073741824", 5),
             ("cleanup.policy", "delete", SET_ON_TOPIC),
             ("min.insync.replicas", "1", 5),
             ("remote.storage.enable", "true", SET_ON_TOPIC),
@@ -290,10 +303,7 @@ mod tests {
         let Configs { copied, remarks } =
             configs(&Cluster::default(), "scans", &described.map(row));
 
-        assert_eq!(
-            Vec::from_iter(copied.keys()),
-            ["cleanup.policy", "retention.ms", "segment.bytes"]
-        );
+        assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
         assert_eq!(
             remarks[1..],
             ["remote.storage.enable is true at the source, and will be false"]

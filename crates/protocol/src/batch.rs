@@ -21,7 +21,7 @@ mod keyless;
 mod layout;
 mod record;
 
-pub use ages::{Ages, Dating};
+pub use ages::{Ages, Dating, SourceSegments};
 pub use allowance::Allowance;
 pub use build::Builder;
 pub use compression::Compression;

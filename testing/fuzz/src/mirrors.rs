@@ -105,6 +105,7 @@ fn answer(input: &[u8]) {
                 is_compacted,
                 is_purged: false,
                 was_trimmed: true,
+                segments: Default::default(),
             },
         )]
         .into(),

@@ -192,7 +192,7 @@ impl Fetcher {
                     source_start,
                     passes_deletion: false,
                     has_holes: false,
-                    dating: Dating::ByTimestamp,
+                    dating: Dating::Told(Ages::default()),
                 });
                 run.source_start = source_start;
             }
@@ -286,7 +286,7 @@ impl Fetcher {
                 self.advanced.insert(key);
                 let dating = match is_hawser(source) {
                     true => Dating::Told(ages),
-                    false => Dating::ByTimestamp,
+                    false => Dating::by_timestamp(it.task.segments, &batches, end),
                 };
                 let run = Run {
                     led: it.task.led,

@@ -14,10 +14,18 @@ use crate::varint;
 
 #[derive(Debug)]
 pub enum Dating {
-    /// Kafka expires records by their timestamps alone.
-    ByTimestamp,
+    /// Kafka expires a whole segment by its greatest timestamp. So a batch counts as only as old as the end of a segment
+    /// that began with it would be, if the timestamps rose evenly over the `bytes_ahead`, up to the present.
+    ByTimestamp { segments: SourceSegments, bytes_ahead: u64 },
     /// Hawser counts from when they were appended.
     Told(Ages),
+}
+
+/// How far one of the source's segments may reach, in bytes and in timestamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SourceSegments {
+    pub bytes: u64,
+    pub span: Duration,
 }
 
 /// Ascending offsets, each with the age in seconds of the batches that end by it. Any later batch is new, so a
@@ -26,14 +34,28 @@ pub enum Dating {
 pub struct Ages(Vec<(Offset, u64)>);
 
 impl Dating {
+    /// For batches of a source whose log goes on like them, up to its `end`.
+    pub fn by_timestamp(segments: SourceSegments, batches: &[Batch], end: Offset) -> Self {
+        let bytes: u64 = batches.iter().map(|it| it.size() as u64).sum();
+        let bytes_ahead = batches.first().zip(batches.last()).map_or(0, |(first, last)| {
+            let (base, copied_end) = (first.header.base, last.header.end());
+            bytes.saturating_mul(end.max(copied_end) - base) / (copied_end - base).max(1)
+        });
+        Self::ByTimestamp { segments, bytes_ahead }
+    }
+
     /// `None` for a batch that is as old as the one before it.
     pub fn age_of(&self, batch: &Batch, now: ClusterNow) -> Option<Duration> {
         let date = batch.header.contents.max_timestamp;
         match self {
             Self::Told(ages) => Some(ages.age_of(&batch.header)),
-            Self::ByTimestamp if batch.is_empty() || batch.is_substitute() => None,
-            Self::ByTimestamp if date > Timestamp::default() => Some(now.earliest_wall - date),
-            Self::ByTimestamp => Some(Duration::ZERO),
+            Self::ByTimestamp { .. } if batch.is_empty() || batch.is_substitute() => None,
+            &Self::ByTimestamp { segments, bytes_ahead } if date > Timestamp::default() => {
+                let age = now.earliest_wall - date;
+                let share = (segments.bytes as f64 / bytes_ahead.max(1) as f64).min(1.0);
+                Some(age.saturating_sub(age.mul_f64(share).min(segments.span)))
+            }
+            Self::ByTimestamp { .. } => Some(Duration::ZERO),
         }
     }
 }

@@ -322,17 +322,19 @@ fn a_mirror_logs_in_to_kafka_and_needs_only_the_rights_that_the_runbook_lists() 
     new.finish()
 }
 
-#[test]
-fn records_from_kafka_expire_when_they_would_have_there() -> Result<()> {
+/// Moves a record of each of these ages in days, in a topic that keeps them for a week, and waits for the first to expire.
+fn move_and_expire_the_first(ages: [i64; 4], key_bytes: usize) -> Result<()> {
     const DAY_MS: i64 = 86_400_000;
     // Kafka does not come to delete what is overdue.
     let old = Subject::kafka_with(1, &["log.initial.task.delay.ms=3600000"])?;
-    let new = Subject::hawser(1)?;
+    let shape = hawser_harness::Cluster::builder().brokers(1).controllers(1);
+    let new = Subject::Hawser(shape.set("topic.segment.bytes", 1 << 20).start()?.into());
     old.admin().create_topic("scans", 1)?;
     let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as i64;
-    for (number, days) in [20, 2, 20, 0].into_iter().enumerate() {
+    for (number, days) in ages.into_iter().enumerate() {
         let (time, value) = (Timestamp::new(now - days * DAY_MS), scan(number));
-        let batch = Builder::new().record(time, None, Some(value.as_bytes())).finish();
+        let key = Some(vec![b'k'; key_bytes]).filter(|it| !it.is_empty());
+        let batch = Builder::new().record(time, key.as_deref(), Some(value.as_bytes())).finish();
         old.admin().connect(1)?.call(9, &produce_request("scans", [(0, &batch)]))?;
     }
     mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
@@ -342,6 +344,17 @@ fn records_from_kafka_expire_when_they_would_have_there() -> Result<()> {
     mirror(&new, "promote old --wait 3m")?;
     retry(|| Ledger::read(&new, "scans")?.check_holds_exactly(1..4))?;
     new.finish()
+}
+
+#[test]
+fn records_from_kafka_expire_when_they_would_have_there() -> Result<()> {
+    move_and_expire_the_first([20, 2, 20, 0], 0)
+}
+
+/// The second is past the retention, and shares Kafka's segment with the later ones.
+#[test]
+fn a_backfill_that_kafkas_segment_keeps_outlasts_the_promotion() -> Result<()> {
+    move_and_expire_the_first([20, 8, 3, 2], 900_000)
 }
 
 #[test]

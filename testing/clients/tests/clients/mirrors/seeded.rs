@@ -21,8 +21,12 @@ use super::{COMPACTED, QUICK, mirror};
 
 const BROKERS: u16 = 3;
 const STEPS: u32 = 40;
-const SMALL: [&str; 2] =
-    ["offsets.topic.num.partitions=6", "transaction.state.log.num.partitions=6"];
+const KAFKA: [&str; 4] = [
+    "offsets.topic.num.partitions=6",
+    "transaction.state.log.num.partitions=6",
+    "log.initial.task.delay.ms=0",
+    "log.flush.start.offset.checkpoint.interval.ms=300",
+];
 const TOPIC_RESOURCE: i8 = 2;
 
 /// One seed's story. Its topics, groups and mirror have names of their own, so that seeds can share a Kafka.
@@ -67,6 +71,26 @@ fn await_health(site: &Subject) -> Result<()> {
             Ok(())
         })
     })
+}
+
+/// Kafka stores its log start offsets only now and then. If all its brokers crash sooner, deleted records come back,
+/// which rightly holds up a promotion.
+fn await_stored_log_starts(site: &Subject) -> Result<()> {
+    let Subject::Kafka(_, folder) = site else { return Ok(()) };
+    // The first checkpoint may have begun earlier.
+    for _ in 0..2 {
+        let since = std::time::SystemTime::now();
+        for (broker, disk) in (1..=BROKERS).flat_map(|it| [(it, 0), (it, 1)]) {
+            let file = folder
+                .path()
+                .join(format!("node-{broker}/disk-{disk}/log-start-offset-checkpoint"));
+            retry(|| {
+                ensure!(file.metadata()?.modified()? > since, "{file:?} is not written");
+                Ok(())
+            })?;
+        }
+    }
+    Ok(())
 }
 
 impl Story {
@@ -204,7 +228,7 @@ impl Story {
             }
             2 => {
                 eprintln!("site {site} crashes");
-                sites[site].blackout()?
+                await_stored_log_starts(sites[site]).and_then(|()| sites[site].blackout())?
             }
             3 => return self.add_topic(sites[0]),
             _ => return self.act(sites[0], Some(sites[1])),
@@ -242,7 +266,7 @@ fn a_client_sees_the_same_at_both_sites_after_each_promotion() -> Result<()> {
 
 #[test]
 fn a_client_sees_what_it_saw_in_kafka_after_the_promotion() -> Result<()> {
-    let mut old = Subject::kafka_with(BROKERS, &[&QUICK, &SMALL[..]].concat())?;
+    let mut old = Subject::kafka_with(BROKERS, &[&QUICK, &KAFKA[..]].concat())?;
     for_each_seed(|seed| {
         let mut new = Subject::hawser(BROKERS)?;
         Story::begin(seed, &old, &new)?.move_over([&mut old, &mut new])?;
