@@ -16,6 +16,11 @@ The rejected options below were rejected by argument.
 | What has the second site got? | Every record below the fork is compared, and the promotion keeps digests of the last | A restored site uses its leader epochs again, and may write its last records again |
 | Whose is a right? | The cluster's, if it was here first or serves a promoted topic. But the source rules over one that serves only copies | "Only what it added" alone would let the first wave of a migration keep every later revocation from being followed |
 
+## The seeded test
+
+Its first runs from Kafka failed on seeds 2007 and 2029: after a crash of all brokers, Kafka served records again that it had deleted, since it stores log start offsets once a minute. The mirror rightly refused.
+The test now lets Kafka store them before such a crash.
+
 ## Not built
 
 1. **The seeded test** has no logins, so it leaves rights and quotas to other tests. Its clients rest while a fault begins; the torture runs' do not.

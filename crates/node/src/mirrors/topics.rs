@@ -126,7 +126,7 @@ fn keep_unconfirmed_configs(
                 None => ends.contains_key(&id),
             }
         });
-        if !is_confirmed {
+        if !is_confirmed && topics::would_keep_less(cluster, copy, &wanted.configs) {
             wanted.configs.clone_from(&copy.settings.overrides);
             wanted.configs.retain(|name, _| Origin::dictates(name));
         }

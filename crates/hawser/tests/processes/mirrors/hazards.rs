@@ -246,3 +246,19 @@ fn a_copy_keeps_its_offsets_and_configs_when_its_source_goes_back_to_a_backup() 
     assert_eq!([position(&copy, "billing")?, position(&copy, "audit")?], ["15", "15"]);
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_longer_retention_reaches_the_copy_while_a_partition_is_offline() -> Result<()> {
+    let source = Cluster::builder().controllers(1).start()?;
+    say(&source, "topic create scans --partitions 3 --replication-factor 1")?;
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror delete old").and_then(|_| source.kill(3))?;
+    say(&source, "topic settings scans --set retention.ms=77777777777")?;
+
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+
+    wait_until("the retention", || {
+        say(&copy, "topic settings scans").is_ok_and(|it| it.contains("77777777777"))
+    })?;
+    copy.finish().and(source.finish())
+}

@@ -112,3 +112,26 @@ fn one_that_stays_for_other_topics_is_not_called_undone() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "the backup's right is back")]
+fn a_revoked_right_stays_away_from_a_copy_whose_source_is_restored() {
+    let (mut source, copy) = pair_with_writers().unwrap();
+    let (backup, home) = (tempfile::tempdir().unwrap(), source.cluster.dir().to_owned());
+    let copy_disks = |site: &mut Locked, from, to| {
+        site.cluster
+            .down()
+            .and_then(|()| super::hazards::copy_nodes(&site.cluster, from, to))
+            .unwrap();
+        site.cluster.up().unwrap();
+    };
+    copy_disks(&mut source, &home, backup.path());
+    administer(&source, "acl remove thief write --topic scans").unwrap();
+    feed(&mut source.hawser("admin", "produce scans"), "scan\n").unwrap();
+    administer(&copy, "mirror status scans --wait 60s").unwrap();
+
+    copy_disks(&mut source, backup.path(), &home);
+
+    let is_back = || administer(&copy, "acl list").is_ok_and(|it| it.contains("thief"));
+    assert!(hawser_harness::wait_until("it", is_back).is_err(), "the backup's right is back");
+}
