@@ -21,9 +21,9 @@ use hawser_protocol::kafka::produce::{self, Checks};
 use hawser_protocol::kafka::{Malformed, Request, RequestBody};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
-use self::intakes::IntakeLanes;
+use self::intakes::{IntakeLanes, Room};
 use super::screen::Screen;
 use crate::metrics::Metrics;
 use crate::threads;
@@ -84,17 +84,17 @@ impl Decoder {
         })
     }
 
-    /// Gives each batch its topic's codec, and compares its records with the topic's limits. The permit is for
-    /// the memory by which they have grown, and must be kept until the write is admitted.
+    /// Gives each batch its topic's codec, and compares its records with the topic's limits. The room
+    /// must be kept until the write is admitted.
     pub async fn take_in(
         &self,
         write: &mut produce::Request,
         account: &mut Account,
-    ) -> Option<OwnedSemaphorePermit> {
+    ) -> Option<Room> {
         let is_concerned =
             |it: &Intakes| write.partitions.iter().any(|to| it.contains_key(&to.topic));
         let intakes = Some(&*self.intakes.read()).filter(|it| is_concerned(it)).cloned()?;
-        Box::pin(self.for_intakes.take_in(intakes, write, account)).await
+        Some(Box::pin(self.for_intakes.take_in(intakes, write, account)).await)
     }
 
     /// `account` is the connection's, and counts only its turns in the pool.
