@@ -106,6 +106,22 @@ fn a_partition_is_reassigned_only_after_its_owner_has_revoked_it() {
 }
 
 #[test]
+fn a_partition_that_its_owner_is_just_taking_up_is_given_to_nobody_else() {
+    let mut stage = stage_with(2);
+    let (mut giver, mut taker) = (Member::new("giver"), Member::new("taker"));
+    stage.call_in(&mut giver).unwrap();
+    stage.call_in(&mut taker).unwrap();
+
+    let mut earlier = Member { owned: BTreeSet::new(), ..giver.clone() };
+    let acknowledgement = earlier.request().with_rebalance_timeout_ms(-1);
+    stage.send(&mut earlier, &acknowledgement).unwrap();
+    stage.call_in(&mut taker).unwrap();
+
+    assert!(giver.owned.is_disjoint(&taker.owned), "a partition has two owners");
+    assert_eq!(stage.settle(&mut [giver, taker]), [1, 1]);
+}
+
+#[test]
 fn a_member_that_does_not_revoke_is_removed() {
     let mut stage = stage_with(2);
     let (mut hoarder, mut taker) = (Member::new("hoarder"), Member::new("taker"));

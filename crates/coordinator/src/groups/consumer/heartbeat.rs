@@ -322,8 +322,12 @@ impl Consumer {
             self.follow_topics(scope);
         }
         let member = self.members.get_mut(id).expect("it was just identified");
-        let moved =
-            member.profile.reconcile(self.revision.epoch, beat.owned.as_ref(), &mut self.held);
+        let moved = match &beat.owned {
+            Some(owned) if !beat.is_full() => {
+                member.acknowledge(self.revision.epoch, owned, &mut self.held)
+            }
+            owned => member.profile.reconcile(self.revision.epoch, owned.as_ref(), &mut self.held),
+        };
         member.profile.note_claim(beat.request.member_epoch);
         if moved {
             member.watch_revocation(scope);

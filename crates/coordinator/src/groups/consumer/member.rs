@@ -34,6 +34,7 @@ pub struct Member {
     /// When the member is removed if it has not revoked its partitions, or, for a classic member,
     /// has not rejoined.
     revoke_by: Option<Instant>,
+    was_given_time: bool,
 }
 
 /// The part of a member's state that is written to the log.
@@ -72,7 +73,7 @@ pub struct ClassicMember {
 
 impl Member {
     pub fn new(profile: Profile) -> Self {
-        Self { profile, expires_at: Instant::default(), revoke_by: None }
+        Self { profile, expires_at: Instant::default(), revoke_by: None, was_given_time: false }
     }
 
     pub fn due_at(&self) -> Instant {
@@ -91,6 +92,30 @@ impl Member {
 
     pub fn end_session_at(&mut self, time: Instant) {
         self.expires_at = time;
+    }
+
+    /// Like [`Profile::reconcile`], for a member that acknowledges an assignment. That may be the one before
+    /// last, so it may be taking up a partition that it does not list. Then it is given until its next
+    /// heartbeat, and that partition is not taken for free.
+    pub fn acknowledge(
+        &mut self,
+        group_epoch: i32,
+        owned: &BTreeSet<PartitionId>,
+        held: &mut Set<PartitionId>,
+    ) -> bool {
+        let profile = &mut self.profile;
+        let is_behind =
+            profile.assigned().any(|it| !profile.target.contains(&it) && !owned.contains(&it));
+        self.was_given_time = is_behind && !self.was_given_time;
+        if !self.was_given_time {
+            return profile.reconcile(group_epoch, Some(owned), held);
+        }
+        let has_revoked =
+            profile.is_revoking() && profile.revoking.keys().all(|it| !owned.contains(it));
+        if has_revoked {
+            profile.release(held);
+        }
+        has_revoked
     }
 
     pub fn watch_revocation(&mut self, scope: &mut Scope) {
