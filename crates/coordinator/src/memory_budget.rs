@@ -55,6 +55,10 @@ pub struct Charge {
 }
 
 impl MemoryBudget {
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
     /// Changes what one group or transactional id is charged, and to which user.
     pub fn recharge(&mut self, account: &mut Account, user: Option<&Name>, bytes: usize) {
         if account.bytes == bytes && account.user.as_ref() == user {

@@ -173,12 +173,15 @@ impl Machine for Transactions {
                 self.make_room_while_loading();
                 self.dormant.remove(&mut self.shared.memory_budget, &id);
             }
-            match state {
+            let replaced = match state {
                 Some(state) => {
-                    self.ids.insert(id.clone(), Transaction::new(id, state, LateCalls::default()))
+                    let mut loaded = Transaction::new(id.clone(), state, LateCalls::default());
+                    loaded.charge(&mut self.shared);
+                    self.ids.insert(id, loaded)
                 }
                 None => self.ids.remove(&id),
             };
+            replaced.into_iter().for_each(|mut it| it.release(&mut self.shared));
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! None becomes dormant while the live ids are few. Beyond that a sweep goes round them, and takes those that
+//! None becomes dormant while the live ids take little memory. Beyond that a sweep goes round them, and takes those that
 //! have been idle for a whole round. One that wakes trusts no earlier connection, as after a load.
 
 use std::ops::Bound::{Included, Unbounded};
@@ -14,11 +14,10 @@ use super::dormant::Row;
 use super::late_calls::LateCalls;
 use super::transaction::Transaction;
 use super::{Transactions, record};
-use crate::memory_budget::TRANSACTION_BYTES;
 use crate::{Context, Entry, Name};
 
 /// A quarter of the default budget.
-const MOST_LIVE_IDS: usize = 64 << 10;
+const MOST_LIVE_BYTES: usize = 32 << 20;
 const IDS_PER_SLICE: usize = 256;
 const PAGE_WORK: usize = 32 << 10;
 const ANY_TIME: Option<Timestamp> = Some(Timestamp::new(i64::MAX));
@@ -38,7 +37,7 @@ pub struct Sweep {
 impl Transactions {
     /// Call it before an id becomes live.
     pub(super) fn make_room(&mut self, context: &mut Context) {
-        if self.ids.len() > most_live_ids(context) {
+        if self.live_bytes() > most_live_bytes(context) {
             if self.sweep_slice(self.sweep.idle_since, Some(context.now.instant)) {
                 self.sweep.idle_since = self.sweep.began_at.replace(context.now.latest);
             }
@@ -48,15 +47,19 @@ impl Transactions {
 
     /// No connection is trusted yet, so any idle id may be taken.
     pub(super) fn make_room_while_loading(&mut self) {
-        if self.ids.len() > MOST_LIVE_IDS {
+        if self.live_bytes() > MOST_LIVE_BYTES {
             self.sweep_slice(ANY_TIME, None);
         }
     }
 
     pub(super) fn make_room_after_loading(&mut self, context: &mut Context) {
         self.sweep = Sweep { loaded_at: context.now.instant, ..Sweep::default() };
-        while self.ids.len() > most_live_ids(context) && !self.sweep_slice(ANY_TIME, None) {}
+        while self.live_bytes() > most_live_bytes(context) && !self.sweep_slice(ANY_TIME, None) {}
         self.schedule_expiry(context);
+    }
+
+    fn live_bytes(&self) -> usize {
+        self.shared.memory_budget.used_bytes() - self.dormant.charged_bytes()
     }
 
     /// Returns whether that has ended a round.
@@ -119,6 +122,6 @@ impl Transactions {
     }
 }
 
-fn most_live_ids(context: &Context) -> usize {
-    MOST_LIVE_IDS.min(context.settings.memory_bytes / 4 / TRANSACTION_BYTES)
+fn most_live_bytes(context: &Context) -> usize {
+    MOST_LIVE_BYTES.min(context.settings.memory_bytes / 4)
 }

@@ -20,7 +20,8 @@ use crate::{Name, partition_for};
 /// Counted before compression, and roughly.
 const PAGE_BYTES: usize = 8 << 10;
 const ROW_BYTES: usize = 96;
-const LISTED_PARTITION_BYTES: usize = 16;
+/// Far less than it takes, since neighbours list the same partitions, which compress only within a page.
+const LISTED_PARTITION_BYTES: usize = 1;
 /// What a page takes beside its rows and their digests.
 const PAGE_OVERHEAD_BYTES: usize = 320;
 const ACCOUNT_BYTES: usize = 64;
@@ -31,6 +32,7 @@ pub struct Dormant {
     pages: BTreeMap<Name, Page>,
     /// The same, by the last update of their oldest ids.
     by_age: BTreeSet<(Timestamp, Name)>,
+    charged_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -148,6 +150,10 @@ impl Dormant {
         }
     }
 
+    pub fn charged_bytes(&self) -> usize {
+        self.charged_bytes
+    }
+
     pub fn get(&self, id: &str) -> Option<Row> {
         self.page_that_may_have(id)?.1.rows().into_iter().find(|it| *it.id == *id)
     }
@@ -209,7 +215,9 @@ impl Dormant {
     fn open(&mut self, budget: &mut MemoryBudget, key: &Name) -> Vec<Row> {
         let mut page = self.pages.remove(key).expect("the key is a page's");
         self.by_age.remove(&(page.oldest, key.clone()));
+        let before = budget.used_bytes();
         page.accounts.iter_mut().for_each(|it| budget.recharge(it, None, 0));
+        self.charged_bytes -= before - budget.used_bytes();
         page.rows()
     }
 
@@ -237,8 +245,10 @@ impl Dormant {
         let digest_bytes = size_of_val(&*page.id_digests) + size_of_val(&*page.producer_digests);
         let bytes = PAGE_OVERHEAD_BYTES + key.len() + page.rows.len() + digest_bytes;
         let accounts = shares.into_iter().map(|(owner, share)| {
-            let mut account = Account::default();
-            budget.recharge(&mut account, owner, ACCOUNT_BYTES + bytes * share / plain_bytes);
+            let (mut account, bytes) =
+                (Account::default(), ACCOUNT_BYTES + bytes * share / plain_bytes);
+            budget.recharge(&mut account, owner, bytes);
+            self.charged_bytes += bytes;
             account
         });
         page.accounts = accounts.collect();

@@ -279,11 +279,8 @@ impl Transaction {
     pub fn schedule(&mut self, context: &mut Context, shared: &mut Shared) {
         // The cluster time may have gone back.
         self.state.updated_at = self.state.updated_at.min(context.now.latest);
+        self.charge(shared);
         let (id, state, now) = (&self.id, &self.state, context.now);
-        let bytes = memory_size(id) + state.listed_partitions() * TRANSACTION_PARTITION_BYTES;
-        shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
-        let listed = of_listed(id.len());
-        shared.listing_budget.recharge(&mut self.listing_account, state.owner.as_ref(), listed);
         let timed_since = self.timed_since.take();
         let wait = match &state.phase {
             Phase::Open { since, .. } => {
@@ -304,6 +301,14 @@ impl Transaction {
         shared.window.withdraw(id, &mut self.flight);
         self.due_at = now.instant + wait;
         shared.alarms.ring_by(id, self.due_at);
+    }
+
+    pub fn charge(&mut self, shared: &mut Shared) {
+        let (id, state) = (&self.id, &self.state);
+        let bytes = memory_size(id) + state.listed_partitions() * TRANSACTION_PARTITION_BYTES;
+        shared.memory_budget.recharge(&mut self.account, state.owner.as_ref(), bytes);
+        let listed = of_listed(id.len());
+        shared.listing_budget.recharge(&mut self.listing_account, state.owner.as_ref(), listed);
     }
 
     pub fn release(&mut self, shared: &mut Shared) {

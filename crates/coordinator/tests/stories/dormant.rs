@@ -32,10 +32,11 @@ fn call(
 
 /// Commits one transaction under each of these ids, as Flink does.
 fn checkpoint(stage: &mut Stage<Transactions>, ids: Range<usize>) -> Vec<ProducerIdentity> {
-    let scans = at(stage.topic("scans", 1), 0);
+    let scans = stage.topic("scans", 1);
+    let all = Vec::from_iter(stage.cluster.topic(scans).unwrap().partitions().map(|it| it.0));
     let commit = |id| {
         let producer = call(stage, id, Call::Init { timeout: SECOND, former: None }).unwrap();
-        call(stage, id, Call::Add { producer, partitions: vec![scans] }).unwrap();
+        call(stage, id, Call::Add { producer, partitions: all.clone() }).unwrap();
         call(stage, id, end(producer, Commit, V1)).unwrap();
         let receipt = stage.deliveries.pop().unwrap();
         stage.act(|ids, context| ids.delivered(context, &receipt));
@@ -75,6 +76,14 @@ fn a_coordinator_keeps_many_more_idle_ids_than_live_ones_and_knows_how_each_ende
         }
         stage.fail_over();
     }
+}
+
+#[test]
+fn ids_whose_transactions_had_many_partitions_take_little_more() {
+    let (mut stage, _) = with_ids(0);
+    stage.topic("scans", 256);
+    checkpoint(&mut stage, 0..600);
+    assert_eq!(count_listed(&mut stage), 600);
 }
 
 #[test]
