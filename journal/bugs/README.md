@@ -179,6 +179,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
 - [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)
@@ -665,7 +666,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
-- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
 - [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
 - [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
@@ -682,6 +682,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
+- [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
+- [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
 - [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
 - [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)

@@ -7,13 +7,15 @@ Fixed. An outage in plain use, which lost nothing. Found by the tester of client
 
 **Cause.** An idle id was charged 512 bytes of `broker.coordinator.memory_bytes` until it expired, and about as much toward the size of a listing.
 
-**Fix.** Beyond 65,536 ids in a coordinator, those that have long been idle become *dormant*: they are kept in compressed pages, and charged what those take. A call wakes one. They are listed, described, fenced by a loss and expired like the others.
+**Fix.** Once a coordinator's ids take 32 MiB, those that have long been idle become *dormant*: they are kept in compressed pages, and charged what those take. A call wakes one. They are listed, described, fenced by a loss and expired like the others.
 
 Rejected:
 
 - Expiring ids early. A producer that is only slow would lose its id, and a restored Flink job its commit.
 - Keeping them on disk. Each new id, listing and expiry would wait for reads, and an index in memory would still take half as much.
 
-**Cost.** Memory is still finite, as Kafka's heap is. A coordinator with millions of ids takes longer to load. A listing of over 512 MiB is refused, and needs a filter. A dormant id's old connections are treated as after a change of coordinator.
+**Result.** One coordinator took 3,437,707 ids with names like Flink's, none of which had a transaction, and its broker held 298 MB. That is about 90 new ids a second for a cluster.
+
+**Cost.** Memory is still finite, as Kafka's heap is, and only the log says when it is full. That coordinator took 28 s to load, in a development build on a busy machine. A listing of over 512 MiB is refused, and needs a filter. A dormant id's old connections are treated as after a change of coordinator.
 
 **Tests.** The stories in `crates/coordinator/tests/stories/dormant.rs`, and [`idle_transactional_ids_fill_a_coordinator`](../../testing/known-bugs/scripts/idle_transactional_ids_fill_a_coordinator.py).

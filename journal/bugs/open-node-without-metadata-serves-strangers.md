@@ -13,4 +13,4 @@ A node with no copy at all, and no logins in its settings, still serves stranger
 
 **Cost.** At its start, a broker without logins decodes its copies, and its `/metrics` waits until a disk with one is open.
 
-**Tests.** `acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet` and `no_stranger_is_served_while_a_disk_may_yet_show_acls`.
+**Tests.** `acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet` and `no_stranger_is_served_while_a_disk_may_yet_show_acls`. `acls_bind_strangers_at_an_open_node_that_has_only_empty_disks` is expected to fail.

@@ -81,6 +81,18 @@ fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() -> Result<()> 
 }
 
 #[test]
+#[should_panic(expected = "a stranger is served")]
+fn acls_bind_strangers_at_an_open_node_that_has_only_empty_disks() {
+    let secret = tempfile::NamedTempFile::new().unwrap();
+    let mut cluster = with_acls_and_no_logins(&secret).unwrap();
+    cluster.kill_together(&[1, 1001]).unwrap();
+    cluster.wipe(1).and_then(|()| cluster.spawn(1)).unwrap();
+    wait_until("its HTTP port", || cluster.node(1).get("/health").is_ok()).unwrap();
+    let is_served = |_| status(cluster.node(1), "GET /metrics", &["host: localhost"]) == 200;
+    assert!(!(0..20).any(is_served), "a stranger is served");
+}
+
+#[test]
 fn acls_bind_strangers_at_a_node_whose_own_settings_ask_for_no_login() -> Result<()> {
     let secret = tempfile::NamedTempFile::new()?;
     let cluster = with_acls_and_no_logins(&secret)?;
