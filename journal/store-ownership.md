@@ -9,11 +9,12 @@ can tell them apart. Each broker renews an empty object, its *sign*, every 10 s.
 |---|---|
 | Is this the store that the cluster shares? | Most brokers' signs have this broker's checksum, so they were made after it started. A broker that is down counts by its URL |
 | May this cluster delete? | Among those brokers, the heirs of their last signs outnumber those that may be copies |
-| Whose doing is this manifest? | A process whose cluster may not delete leaves a mark before its first write, and each head names its process |
+| Whose doing is this manifest? | A process whose cluster may not delete leaves a mark before its first write, and each head names its process. The marks go once those disks are cleared |
 
 | a broker is no heir if | which catches |
 |---|---|
 | The file with its last serial has another inode, birth time, path or host | Copies of files, and images that are mounted elsewhere |
+| Its disks are empty, and its cluster was in the store before | Copies with emptied or new brokers. It has no vote |
 | The store has a later serial than its disks | Backups and older images |
 | Its predecessor signs again. It deletes nothing in its first 15 s | Fresh images of a running broker |
 | Another process has gone on from the same disks, and its cluster did not clear it. Then neither is an heir | An image that ran before its original did |
@@ -37,6 +38,7 @@ These were compared by reasoning.
 
 - The first design took an earlier release's disks for originals unless they looked copied, and so gave them no vote either. That caused
   [a loss](bugs/rehearsal-with-the-old-release-owns-the-store.md) and [a stall](bugs/changed-disks-stop-the-deletion-of-objects.md). They now need proof, and then count fully.
+- A broker with a new id passed for an original, so a copy only had to replace its brokers.
 - It took whichever was behind for the copy. That shows only that there are two.
 
 ## What is left

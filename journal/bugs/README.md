@@ -6,6 +6,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: lost data
 
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
+- [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
@@ -180,6 +181,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: wrong answers
 
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
+- [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
 - [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)

@@ -35,6 +35,8 @@ pub struct Affected {
     pub writes: bool,
     /// A controller's time is provisional until half of the brokers have stored its term.
     pub term: bool,
+    /// The last topic that has gained a partition.
+    pub grown: Option<hawser_model::TopicId>,
 }
 
 impl Affected {
@@ -91,6 +93,13 @@ impl Affected {
             Record::Partition(id, new) => {
                 let both = cluster.partition(*id).into_iter().chain([new]);
                 self.add(own, both.map(|partition| (*id, partition)));
+                // The other partitions' manifests tell a restore how many there are.
+                if cluster.partition(*id).is_none()
+                    && self.grown.replace(id.topic) != Some(id.topic)
+                    && let Some(topic) = cluster.topic(id.topic).filter(|it| it.is_tiered())
+                {
+                    self.add(own, topic.partitions().filter(|(_, it)| it.tiered.is_some()));
+                }
             }
         }
     }

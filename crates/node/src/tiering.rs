@@ -28,7 +28,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::bucket::Bucket;
 use self::roll::{Roll, Signs, use_mark};
-use self::signer::Signer;
+use self::signer::{Begun, Signer};
 use crate::config::{Config, Role, TieringSettings};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -60,8 +60,7 @@ struct Running {
     boot: Nonce,
     /// The checksum of `tiering.url`.
     url: u64,
-    /// See [`Signer::deletes_from`].
-    deletes_from: Arc<OnceLock<tokio::time::Instant>>,
+    begun: Arc<OnceLock<Begun>>,
     roll: watch::Sender<Option<Roll>>,
     /// The index in the metadata log as of which `roll` is.
     learned: AtomicU64,
@@ -85,11 +84,14 @@ impl Running {
         }
     }
 
+    fn begun(&self) -> Result<&Begun, Failure> {
+        self.begun.get().ok_or(Failure::Unavailable("it shows no sign of this broker".into()))
+    }
+
     /// A roll call that lets this process delete. See [`signer`].
     async fn call_owners(&self) -> Result<(Roll, Signs), Failure> {
         let found = self.call_roll(true).await?;
-        let from = self.deletes_from.get();
-        let &from = from.ok_or(Failure::Unavailable("it shows no sign of this broker".into()))?;
+        let from = self.begun()?.deletes_from;
         if found.1.asked_at >= from.into_std() {
             return Ok(found);
         }
@@ -133,7 +135,7 @@ impl Tiering {
         let (signer, (roll, rolls)) =
             (Signer::new(config, boot, bucket.clone()), watch::channel(None));
         let (url, learned) = (signer.url(), AtomicU64::default());
-        let deletes_from = signer.deletes_from.clone();
+        let begun = signer.begun.clone();
         thread.spawn(signer.run(rolls));
         let running = Running {
             inputs: inputs.clone(),
@@ -141,7 +143,7 @@ impl Tiering {
             thread,
             boot,
             url,
-            deletes_from,
+            begun,
             roll,
             learned,
         };
@@ -191,12 +193,15 @@ impl Tiering {
                 true => running.call_owners().await?,
                 false => running.call_roll(false).await?,
             };
-            let (used, copied) = (use_mark(roll.cluster), copy_mark(roll.cluster, running.boot));
+            let used = use_mark(roll.cluster);
             if !signs.has(&used) {
                 running.ensure_has_any(&folders).await?;
             }
-            if !deletes && roll.may_be_copy(&signs) && !signs.has(&copied) {
-                running.bucket.mark(copied).await?;
+            if !deletes && roll.may_be_copy(&signs) {
+                let copied = copy_mark(roll.cluster, running.boot, running.begun()?.line);
+                if !signs.has(&copied) {
+                    running.bucket.mark(copied).await?;
+                }
             }
             let reply = tiering.ask(command).await?;
             running.call_roll(false).await?;

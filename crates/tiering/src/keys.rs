@@ -31,9 +31,10 @@ pub fn fork_mark(cluster: MetadataLogId) -> String {
     signs_folder(cluster) + "forked"
 }
 
-/// The same, and also that what this process writes may not be the original cluster's doing.
-pub fn copy_mark(cluster: MetadataLogId, boot: Nonce) -> String {
-    format!("{}.{boot}", fork_mark(cluster))
+/// The same, and also that what this process writes may not be the original cluster's doing. The marks of one
+/// `line` of processes are removed together.
+pub fn copy_mark(cluster: MetadataLogId, boot: Nonce, line: Nonce) -> String {
+    format!("{}.{boot}.{line}", fork_mark(cluster))
 }
 
 pub fn partition_folder(folder: TopicFolder, partition: u32) -> String {

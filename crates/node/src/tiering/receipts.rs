@@ -29,10 +29,10 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(3);
 /// What a broker knows of the process that signed under its id before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {
-    /// There was none, or the operator has said that none runs.
+    /// Its cluster is new to the store, or the operator has said that it is alone.
     #[default]
     New,
-    /// Its disks are empty, and that process may still run elsewhere.
+    /// Its disks are empty, so it cannot tell whether its cluster is a copy.
     Blank,
     /// It goes on from that process, or its cluster does.
     Heir,
@@ -74,6 +74,8 @@ pub struct LastSign {
     pub serial: u64,
     pub boot: Nonce,
     pub standing: Standing,
+    /// The first of the processes that have had these disks since they were last an heir's.
+    pub line: Nonce,
 }
 
 pub struct Remembered {
@@ -83,6 +85,8 @@ pub struct Remembered {
     pub last: Option<LastSign>,
     /// Whether they have neither file. An operator deletes only the receipt.
     pub is_blank: bool,
+    /// The [`LastSign::line`] that this process continues, if any.
+    pub line: Option<Nonce>,
     /// When the oldest receipt was born, if an earlier release has left them.
     pub born: Option<SystemTime>,
 }
@@ -132,6 +136,8 @@ impl Receipts {
         let mut found =
             Some(self.on_each(READ_PATIENCE, Disk::read).await).filter(|it| !it.is_empty())?;
         let is_blank = found.iter().all(|it| it.receipt.is_empty() && it.last.is_none());
+        let newest = found.iter().filter_map(|it| Some(it.last?.0)).max_by_key(|it| it.serial);
+        let line = newest.filter(|it| it.standing != Standing::Heir).map(|it| it.line);
         found.retain(|it| it.receipt.starts_with(&self.cluster.to_string()));
         let signs = || found.iter().filter_map(|it| it.last);
         let mut last = signs().map(|(it, _)| it).max_by_key(|it| it.serial).unwrap_or_default();
@@ -140,6 +146,7 @@ impl Receipts {
         }
         Some(Remembered {
             is_blank,
+            line,
             has_signed: found.iter().any(|it| it.receipt == self.receipt),
             last: (!found.is_empty()).then_some(last),
             born: found.iter().filter(|it| it.last.is_none()).filter_map(|it| it.born).min(),
@@ -197,14 +204,15 @@ impl Disk {
     fn read_last(&self) -> io::Result<Option<(LastSign, bool)>> {
         let (path, number) = (self.path.join(LAST_SIGN), |it| u64::from_str_radix(it, 16).ok());
         let text = text_of(&path)?;
-        if let [serial, boot, standing, file, ref place @ ..] =
+        if let [serial, boot, standing, file, ref rest @ ..] =
             Vec::from_iter(text.split_whitespace())[..]
             && let (Some(serial), Some(boot)) = (number(serial), number(boot).map(Nonce::new))
             && let Some(standing) = Standing::parse(standing)
         {
-            let is_copy =
-                file != identity(&fs::metadata(&path)?) || place.iter().any(|&it| it != self.place);
-            return Ok(Some((LastSign { serial, boot, standing }, is_copy)));
+            let is_copy = file != identity(&fs::metadata(&path)?)
+                || rest.first().is_some_and(|&it| it != self.place);
+            let line = rest.get(1).and_then(|&it| number(it)).map_or(boot, Nonce::new);
+            return Ok(Some((LastSign { serial, boot, standing, line }, is_copy)));
         }
         Ok(None)
     }
@@ -216,10 +224,11 @@ impl Disk {
 
     /// The file's size never changes, so a crash leaves it whole.
     fn note(&self, last: LastSign, may_create: bool) -> io::Result<()> {
-        let (LastSign { serial, boot, standing }, file) = (last, self.open(LAST_SIGN, may_create)?);
-        let line =
-            format!("{serial:x} {boot} {standing} {} {}", identity(&file.metadata()?), self.place);
-        overwrite(file, &format!("{line:99}\n"))
+        let LastSign { serial, boot, standing, line } = last;
+        let (file, place) = (self.open(LAST_SIGN, may_create)?, &self.place);
+        let text =
+            format!("{serial:x} {boot} {standing} {} {place} {line}", identity(&file.metadata()?));
+        overwrite(file, &format!("{text:127}\n"))
     }
 
     fn open(&self, name: &str, may_create: bool) -> io::Result<fs::File> {

@@ -131,24 +131,21 @@ impl Roll {
             .map(drop)
     }
 
-    /// Whether this cluster may delete objects. An error if too few brokers have answered to tell, or this one has not.
+    /// Whether this cluster may delete objects. An error if too few brokers have answered to tell.
     pub fn is_owner(&self, signs: &Signs) -> Result<bool, Failure> {
         let roll = self.checksum();
         let present = self.majority(signs, |_, it| it.roll == roll)?;
         let count = |standing| present.iter().filter(|&&it| it == standing).count();
         let against = count(Standing::Copy) + count(Standing::Behind) + count(Standing::Rival);
-        // Brokers of an earlier release count as new ones, whether or not they are copies.
-        if count(Standing::New) == present.len() {
-            let own = signs.standing_of(self.own).map(Standing::is_original);
-            return own.ok_or(Failure::Unavailable("it shows no sign of this broker".into()));
-        }
-        Ok(against < count(Standing::Heir))
+        Ok(against < count(Standing::Heir) || against == 0 && count(Standing::New) > 0)
     }
 
-    /// If too few brokers have answered, this one's own disks decide.
+    /// If too few brokers have answered, this one's own disks decide. A rival makes no copy of an heir, or a
+    /// restore of the original's history would lack all that the heir's process has uploaded.
     pub fn may_be_copy(&self, signs: &Signs) -> bool {
-        let is_original = |_| signs.standing_of(self.own).is_some_and(Standing::is_original);
-        !self.is_owner(signs).unwrap_or_else(is_original)
+        let own = signs.standing_of(self.own);
+        own != Some(Standing::Heir)
+            && !self.is_owner(signs).unwrap_or(own.is_some_and(Standing::is_original))
     }
 
     pub fn ensure_owner(&self, signs: &Signs) -> Result<(), Failure> {
@@ -175,7 +172,8 @@ impl Roll {
                 it.broker == member.id && it.boot != member.boot && it.standing == Standing::Rival
             });
             let standing = standing.map(|it| if has_rival { Standing::Rival } else { it });
-            let standing = standing.or((!member.renews).then_some(Standing::New));
+            // A broker of an earlier release does not know whether it is a copy.
+            let standing = standing.or((!member.renews).then_some(Standing::Blank));
             match standing.filter(|_| signs.has(&first_sign(self.cluster, member.id))) {
                 Some(standing) => present.push(standing),
                 None => absent.push(member.id.to_string()),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hawser_model::{NodeId, Nonce};
 use hawser_storage::checksum::long_checksum;
-use hawser_tiering::{Failure, Request, copy_mark, fork_mark};
+use hawser_tiering::{Failure, Request, fork_mark};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -37,8 +37,16 @@ pub struct Signer {
     host: String,
     disks: Vec<PathBuf>,
     bucket: Arc<Bucket>,
-    /// From when this process may delete. Unset until it has looked for the signs of an earlier one.
-    pub deletes_from: Arc<OnceLock<Instant>>,
+    /// Unset until this process has looked for the signs of an earlier one.
+    pub begun: Arc<OnceLock<Begun>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Begun {
+    /// From when this process may delete.
+    pub deletes_from: Instant,
+    /// See [`LastSign::line`].
+    pub line: Nonce,
 }
 
 struct State {
@@ -54,7 +62,7 @@ impl Signer {
     pub fn new(config: &Config, boot: Nonce, bucket: Arc<Bucket>) -> Self {
         let url = config.tiering.url.clone().unwrap_or_default();
         let (host, disks) = (config.advertised_peer().host.clone(), config.disks.clone());
-        Self { own: config.id, boot, url, host, disks, bucket, deletes_from: Arc::default() }
+        Self { own: config.id, boot, url, host, disks, bucket, begun: Arc::default() }
     }
 
     /// See [`Sign::url`].
@@ -92,7 +100,7 @@ impl Signer {
     /// Leaves the first sign if need be, and finds out how this broker stands.
     async fn begin(&self, roll: &Roll) -> Option<State> {
         let receipts = Receipts::new(&self.disks, self.host.clone(), roll.cluster, &self.url);
-        let Remembered { has_signed, last, is_blank, born } = receipts.read().await?;
+        let Remembered { has_signed, last, is_blank, line, born } = receipts.read().await?;
         let (first, signs) = (first_sign(roll.cluster, self.own), roll.call(&self.bucket).await);
         if has_signed {
             self.bucket.anchor.get_or_init(|| first.clone());
@@ -102,7 +110,7 @@ impl Signer {
         let (was_here, stored) = (signs.has(&first), newest.map_or(0, |it| it.serial));
         let before = last.unwrap_or(LastSign { serial: stored, ..LastSign::default() });
         let mut standing = match born.filter(|_| before.serial == 0) {
-            _ if is_blank && was_here => Standing::Blank,
+            _ if is_blank && (was_here || self.is_settled(roll, &signs).await?) => Standing::Blank,
             Some(born) if was_here => {
                 let signed = self.bucket.age_of(&first).await.ok()?;
                 let age = born.elapsed().unwrap_or_default() + BIRTH_SLACK + signed / DRIFT_PARTS;
@@ -117,7 +125,7 @@ impl Signer {
         }
 
         if !was_here {
-            if is_blank {
+            if is_blank && standing == Standing::New {
                 receipts.prepare().await;
             }
             self.bucket.mark(first.clone()).await.ok()?;
@@ -127,11 +135,18 @@ impl Signer {
         }
         self.bucket.anchor.get_or_init(|| first);
         let wait = if last.is_some() && stored > 0 { WATCH_FOR_ORIGINAL } else { Duration::ZERO };
-        self.deletes_from.get_or_init(|| Instant::now() + wait);
-        let last = LastSign { boot: self.boot, standing, ..before };
+        let line = line.unwrap_or(self.boot);
+        self.begun.get_or_init(|| Begun { deletes_from: Instant::now() + wait, line });
+        let last = LastSign { boot: self.boot, standing, line, ..before };
         receipts.create(last).await;
         let before = (before.boot, before.serial.max(stored));
         Some(State { receipts, before, last, has_double: false })
+    }
+
+    /// Whether the cluster was in this store before a new broker came.
+    async fn is_settled(&self, roll: &Roll, signs: &Signs) -> Option<bool> {
+        let topics = self.bucket.folders(format!("{}/", roll.cluster)).await.ok()?;
+        Some(!topics.is_empty() || signs.renewed.iter().any(|it| it.standing != Standing::New))
     }
 
     async fn renew(&self, roll: &Roll, state: &mut State) -> Result<Standing, Failure> {
@@ -150,7 +165,11 @@ impl Signer {
         match roll.is_owner(&signs).ok().filter(|_| signs.standing_of(self.boot).is_some()) {
             Some(true) if !*has_double => {
                 last.standing = Standing::Heir;
-                stale.extend(Some(copy_mark(roll.cluster, self.boot)).filter(|it| signs.has(it)));
+                // What was written from these disks in the meantime was the original's doing after all.
+                let (mark, line) = (fork_mark(roll.cluster), format!(".{}", last.line));
+                let marks =
+                    signs.keys.iter().filter(|it| it.starts_with(&mark) && it.ends_with(&line));
+                stale.extend(marks.cloned());
             }
             Some(false) if last.standing == Standing::Behind => last.standing = Standing::Rival,
             _ => {}
@@ -160,7 +179,7 @@ impl Signer {
             last.serial = serial;
         }
 
-        let LastSign { serial, boot, standing } = *last;
+        let LastSign { serial, boot, standing, .. } = *last;
         let new = Sign {
             broker: self.own,
             serial,
@@ -173,7 +192,8 @@ impl Signer {
         let old = signs.renewed.iter().filter(|it| it.broker == self.own && **it != new);
         let old = old.filter(|it| match standing {
             _ if it.boot == boot => true,
-            Standing::Heir => it.standing != Standing::Rival,
+            // A copy needs its own signs to find out what it is.
+            Standing::Heir => it.standing.is_original(),
             // Only its own successor or the operator's word withdraws a rival's sign.
             Standing::Copy if it.standing == Standing::Rival => false,
             _ => !it.standing.is_original(),

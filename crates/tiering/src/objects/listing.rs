@@ -16,8 +16,7 @@ use hawser_model::{MetadataLogId, Nonce};
 use crate::command::{Failure, FolderSummary};
 use crate::condition::unless_lost;
 use crate::keys::{
-    copy_mark, fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder,
-    unstaged,
+    fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder, unstaged,
 };
 use crate::object::Head;
 use crate::objects::Objects;
@@ -112,7 +111,7 @@ pub async fn all_names(
     Ok(all)
 }
 
-/// A cluster's [`fork_mark`] and its [`copy_mark`]s.
+/// A cluster's [`fork_mark`] and its [`crate::copy_mark`]s.
 pub struct Forks {
     cluster: MetadataLogId,
     marks: Vec<String>,
@@ -131,7 +130,8 @@ impl Forks {
     }
 
     pub fn is_copy(&self, writer: Nonce) -> bool {
-        self.marks.contains(&copy_mark(self.cluster, writer))
+        let start = format!("{}.{writer}", fork_mark(self.cluster));
+        self.marks.iter().any(|it| it.starts_with(&start))
     }
 }
 

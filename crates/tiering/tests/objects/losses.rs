@@ -143,7 +143,7 @@ fn a_missing_object_counts_as_swept_only_as_far_as_a_later_manifest_starts() {
 fn become_copy(rig: &mut Rig) {
     let boot = Nonce::new(77);
     rig.tiering = Tiering::new(rig.limits, boot);
-    rig.store.objects.insert(copy_mark(FOLDER.cluster, boot), Default::default());
+    rig.store.objects.insert(copy_mark(FOLDER.cluster, boot, boot), Default::default());
 }
 
 #[test]

@@ -127,8 +127,9 @@ fn go_on(arguments: &Arguments, all: &[StoredTopic], mut restore: Restore) -> Re
     let is_meant = stored.is_some()
         || arguments.topic.iter().any(|it| it == topic || *it == mirror.source_cluster);
     ensure!(
-        is_meant && histories::allows(&mirror.source, history),
-        "the topic '{topic}' is being restored from {} by another plan; to change that, delete the topic",
+        is_meant && histories::allows(target, stored, &mirror.source, history),
+        "the topic '{topic}' is being restored from {} by another plan; to change that, delete the topic, and to \
+         go on with it, give that folder and no --history",
         mirror.source_cluster
     );
     if mirror.state == MirrorState::Promoted {

@@ -38,6 +38,14 @@ fn put_image(cluster: &Cluster, image: &Path) -> Result<()> {
     copy(image, cluster.dir()).map(drop)
 }
 
+fn move_to_copies(cluster: &mut Cluster) -> Result<()> {
+    let backup = tempfile::tempdir()?;
+    back_up(cluster, backup.path())?;
+    cluster.wipe(1)?;
+    copy(backup.path(), cluster.dir())?;
+    cluster.up()
+}
+
 /// Leaves a stopped cluster as f8a60b92 would, had that run on these brokers' disks after they were copied.
 fn as_of_the_earlier_release(cluster: &Cluster, store: &Path, copied: &[u32]) -> Result<()> {
     let (first, renewed): (Vec<_>, Vec<_>) =
@@ -205,20 +213,124 @@ fn a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped() 
 
 #[test]
 fn a_restore_does_not_take_what_a_copy_did_for_the_originals_history() -> Result<()> {
-    let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let store = tempfile::tempdir()?;
     let mut rehearsal = with_two_objects(store.path())?;
-    back_up(&rehearsal, backup.path())?;
-    rehearsal.wipe(1)?;
-    copy(backup.path(), rehearsal.dir())?;
-    rehearsal.up()?;
+    move_to_copies(&mut rehearsal)?;
     delete_records(&rehearsal, "scans", 2)?;
     wait_until("its manifest", || whole_objects(store.path()) == 3)?;
+    say(&rehearsal, "topic grow scans --partitions 3")?;
+    wait_until("another", || whole_objects(store.path()) >= 4)?;
     rehearsal.finish()?;
 
     let new = start(store.path())?;
     let complaint = crate::complaint_of(&mut command(&new, "restore scans"));
     assert!(complaint.contains("--history original"), "{complaint}");
-    say(&new, "restore scans --history original")?;
+    // This one cannot print its result, and so keeps its plan.
+    let mut first = command(&new, "restore scans --as other --history original");
+    assert!(!first.stdout(fs::File::create("/dev/full")?).output()?.status.success());
+    let complaint =
+        crate::complaint_of(&mut command(&new, "restore scans --as other --history newest"));
+    assert!(complaint.contains("by another plan"), "{complaint}");
+    say(&new, "restore scans --as other --history original")?;
+
+    let told = ask(&new, "restore scans --history original")?;
+    assert_eq!(told["partitions"], serde_json::json!([{ "start": 0, "end": 2 }]));
     assert_eq!(say(&new, "consume scans --until end")?, "1\n2\n");
     new.finish()
+}
+
+#[test]
+fn what_an_original_uploads_beside_a_later_clone_is_still_the_originals_history() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let old = with_two_objects(store.path())?;
+    let sign =
+        hawser_harness::wait_for("the sign", PATIENCE, || signs(store.path(), "heir").pop())?;
+    fs::write(sign.with_file_name("1.9.abc.0.0.rival"), "")?;
+    feed(&mut command(&old, "produce scans"), "3\n")?;
+    wait_for_objects(&old, "scans", 3)?;
+    assert!(!purges(&old, store.path())?);
+    old.finish()?;
+
+    let new = start(store.path())?;
+    say(&new, "restore scans --history original")?;
+    assert_eq!(say(&new, "consume scans --until end")?, "1\n2\n3\n");
+    new.finish()
+}
+
+#[test]
+fn a_moved_cluster_has_one_history_once_it_is_told_that_it_is_alone() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let mut old = with_two_objects(store.path())?;
+    move_to_copies(&mut old)?;
+    feed(&mut command(&old, "produce scans"), "3\n")?;
+    wait_for_objects(&old, "scans", 3)?;
+    old.down().and_then(|()| old.up())?;
+    upload_numbers(&old, "bills", 1)?;
+    old.down()?;
+    let earlier = signs(store.path(), "heir");
+    declare_alone(&old)?;
+    old.up()?;
+    wait_until("its sign as an heir", || {
+        let now = signs(store.path(), "heir");
+        !now.is_empty()
+            && !now.iter().any(|it| earlier.contains(it))
+            && signs(store.path(), "new").is_empty()
+    })?;
+    old.finish()?;
+
+    let new = start(store.path())?;
+    say(&new, "restore scans")?;
+    assert_eq!(say(&new, "consume scans --until end")?, "1\n2\n3\n");
+    new.finish()
+}
+
+#[test]
+fn a_copy_whose_brokers_are_replaced_by_new_ones_deletes_no_object() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let mut cluster = three_brokers(store.path())?;
+    wait_until("the signs", || signs(store.path(), "heir").len() >= 3)?;
+    // These two come back as brokers that the store has never seen.
+    for broker in [2, 3] {
+        cluster.terminate(broker)?;
+        retry_for(PATIENCE, || say(&cluster, &format!("remove-broker {broker}")))?;
+        cluster.wipe(broker)?;
+        let all = objects(&store.path().join("brokers")).into_iter();
+        all.filter(|it| it.file_prefix().is_some_and(|it| *it == *broker.to_string()))
+            .try_for_each(fs::remove_file)?;
+    }
+    say(&cluster, &format!("topic create scans -p 1 --replication-factor 1 {TIERED}"))?;
+    feed(&mut command(&cluster, "produce scans"), "1\n")?;
+    wait_for_objects(&cluster, "scans", 1)?;
+    let (backup, disk) = (tempfile::tempdir()?, cluster.node(1).disks[0].clone());
+    cluster.down()?;
+    copy(&disk, backup.path())?;
+    cluster.wipe(1)?;
+    copy(backup.path(), &disk)?;
+    cluster.up()?;
+    say(&cluster, "move scans 0 --to 2")?;
+    cluster.terminate(1)?;
+    retry_for(PATIENCE, || say(&cluster, "remove-broker 1"))?;
+
+    assert!(!purges(&cluster, store.path())?);
+    cluster.finish()
+}
+
+#[test]
+fn an_original_leaves_the_signs_by_which_its_copy_knows_itself() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = start(store.path())?;
+    let own = || {
+        hawser_harness::wait_for("a sign", PATIENCE, || {
+            signs(store.path(), "heir").into_iter().max()
+        })
+    };
+    let of_copy = own()?.with_file_name(format!("1.9.{0:016x}.{0:016x}.{0:016x}.copy", 7));
+    fs::write(&of_copy, "")?;
+    for _ in ["a renewal that may have been under way", "the next"] {
+        let sign = own()?;
+        wait_until("a renewal", || !sign.exists())?;
+    }
+    cluster.finish()?;
+    assert!(of_copy.exists());
+    Ok(())
 }

@@ -16,10 +16,21 @@ fn id_of(manifest: ManifestName) -> String {
     format!("{:016x}", manifest.checksum)
 }
 
-/// Whether a plan has every history that the operator has named.
-pub fn allows(plan: &Source, given: &[String]) -> bool {
+/// Whether a plan has every history that the operator has named, or chosen by a word.
+pub fn allows(
+    target: &Target,
+    topic: Option<&StoredTopic>,
+    plan: &Source,
+    given: &[String],
+) -> bool {
     let has = |id: &String| plan.histories.values().flatten().any(|&it| id_of(it) == *id);
-    given.iter().all(|id| id == NEWEST || id == ORIGINAL || has(id))
+    let is_word = |id: &String| id == NEWEST || id == ORIGINAL;
+    match topic.filter(|_| given.iter().any(is_word)) {
+        Some(it) => {
+            choose(target, &mut it.clone(), given).is_ok_and(|it| it.histories == plan.histories)
+        }
+        None => given.iter().all(|id| is_word(id) || has(id)),
+    }
 }
 
 /// Returns the plan, with the losses that are known already. The listing may describe the topic by another history, so
@@ -30,13 +41,16 @@ pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Res
     let [takes_newest, takes_original] = [NEWEST, ORIGINAL].map(|it| given.contains(&it.into()));
     // The histories of partitions to which only a copy of the cluster has uploaded.
     let mut of_copies = Vec::new();
+    let mut left_out = Vec::new();
     let (mut plan, mut chosen, mut undecided) = (Source::default(), Vec::new(), Vec::new());
     while plan.histories.len() < topic.partitions as usize {
         let index = plan.histories.len() as u32;
         let path = api::filled(api::STORED_HISTORIES, &[&cluster, &id, &index]);
         let (mut all, unreadable): (Vec<StoredHistory>, Vec<_>) =
             target.get(&port, &path, PATIENCE)?;
-        all.retain(|it| !takes_original || !it.is_of_copy || given.contains(&id_of(it.manifest)));
+        left_out.extend(all.extract_if(.., |it| {
+            takes_original && it.is_of_copy && !given.contains(&id_of(it.manifest))
+        }));
         let named = Vec::from_iter(all.iter().filter(|it| given.contains(&id_of(it.manifest))));
         ensure!(named.len() < 2, "give only one history of partition {index}");
         unknown.retain(|id| named.iter().all(|it| id_of(it.manifest) != **id));
@@ -64,14 +78,28 @@ pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Res
     if chosen.iter().chain(&undecided).any(|it| !it.is_of_copy) {
         undecided.extend(of_copies);
     }
+    ensure!(
+        !takes_original || !chosen.is_empty(),
+        "only copies of its cluster have uploaded this topic"
+    );
     ensure!(unknown.is_empty(), "the topic has no history {}", show::list(unknown));
     ensure!(
         undecided.is_empty(),
         "the store has histories that contradict each other, as it does once a cluster has run on backups or \
-         copies of its disks. Give --history ID for each partition, --history {NEWEST} if all have records, or \
+         copies of its disks. One that was only moved counts as a copy too, and its newest history is then right. \
+         Give --history ID for each partition, --history {NEWEST} if all have records, or \
          --history {ORIGINAL} to leave out those of copies. With --as, each can be restored under a name of its own:\n{}",
         table(&undecided)
     );
+    if !left_out.is_empty() {
+        eprintln!("These histories are left out:\n{}", table(&left_out));
+    }
+    // Only another history may have added the last partitions.
+    let damaged = plan.losses.iter().map(|it| it.partition + 1);
+    if let Some(count) = chosen.iter().map(|it| it.partitions).max() {
+        topic.partitions = damaged.fold(count, u32::max);
+        plan.histories.retain(|&index, _| index < topic.partitions);
+    }
     // A partition that has had another's configs, and has replaced them, knows of a later change.
     let is_replaced =
         |it: &StoredHistory| chosen.iter().any(|to| to.other_configs.contains(&it.configs));
