@@ -30,7 +30,7 @@ pub enum Caller {
     Http(u64),
 }
 
-/// What must show that a client still waits for an answer.
+/// What a probe must show of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     /// No news has come that it has closed its connection. This takes no time.
@@ -38,6 +38,9 @@ pub enum Proof {
     /// Its machine has also acknowledged the answer's first byte. That takes a round trip, and often
     /// 40 ms more. It is fresh only the first time for each request.
     Acknowledged,
+    /// The connection is closed as by [`Effect::Close`], and the client has then closed its own end. So it
+    /// will send nothing more there. The probe ends within a bounded time in any case.
+    Closed,
 }
 
 /// Identifies one disk session within this process. A disk that is reopened gets a new slot.

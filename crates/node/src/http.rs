@@ -175,13 +175,22 @@ async fn ask(
     }
 }
 
+/// For a change that no controller judges. It may have lain in its socket long after it was given up.
+async fn ensure_awaited(line: &Line) -> Result<(), Refusal> {
+    let why = "the connection seems to have been closed, so nothing was done";
+    let waits = line.has_waiting_client(hawser_broker::Proof::Acknowledged).await;
+    waits.then_some(()).ok_or((StatusCode::REQUEST_TIMEOUT, why.to_owned()))
+}
+
 async fn open_disk(
     State(node): Node,
     addressee: Addressee,
     Extension(author): Extension<Author>,
+    Extension(line): Extension<Line>,
     Json(disk): Json<DiskToOpen>,
 ) -> Result<Json<()>, Refusal> {
     node.ensure_is(addressee)?;
+    ensure_awaited(&line).await?;
     author.asks_to(format_args!("open the disk {:?}", disk.path));
     if !disk.path.is_absolute() {
         return Err(refuse("give the folder's absolute path on the broker's machine"));

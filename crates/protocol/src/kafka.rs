@@ -24,8 +24,8 @@ pub use api::{RequestBody, Response, SERVED, must_await};
 pub use codec::{Header, MAX_ITEMS, MAX_STRING_BYTES, Malformed, Unencodable};
 pub use config_rows::ConfigRows;
 pub use frame::{
-    Request, WRITE_HEADING_BYTES, request_heading, request_size, split_request, without_only_batch,
-    write_timeout,
+    Request, WRITE_HEADING_BYTES, begins_with_silent_write, request_heading, request_size,
+    split_request, without_only_batch, write_timeout,
 };
 pub use kafka_protocol::error::ResponseError as ErrorCode;
 pub use kafka_protocol::messages;

@@ -1,10 +1,10 @@
-"""aiokafka's transactional producer, behind the command line of testing/clients/README.md."""
+"""aiokafka's transactional producer and its consumer, behind the command line of testing/clients/README.md."""
 
 import asyncio
 import os
 import sys
 
-from aiokafka import AIOKafkaProducer, TopicPartition
+from aiokafka import AIOKafkaConsumer, AIOKafkaProducer, TopicPartition
 
 
 async def produce(bootstrap: str, topic: str, codec: str, transactional_id: str) -> None:
@@ -32,4 +32,16 @@ async def produce(bootstrap: str, topic: str, codec: str, transactional_id: str)
                 sends[line] = await producer.send(topic, key=line.encode(), value=line.encode())
 
 
-asyncio.run({"produce": produce}[sys.argv[1]](*sys.argv[2:]))
+async def consume(bootstrap: str, topic: str, group: str, _protocol: str) -> None:
+    consumer = AIOKafkaConsumer(
+        topic, bootstrap_servers=bootstrap, group_id=group, auto_offset_reset="earliest", isolation_level="read_committed"
+    )
+    reading_input = asyncio.create_task(asyncio.to_thread(sys.stdin.read))
+    async with consumer:
+        while not reading_input.done():
+            for records in (await consumer.getmany(timeout_ms=100)).values():
+                for record in records:
+                    print(record.partition, record.offset, record.value.decode(), flush=True)
+
+
+asyncio.run({"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:]))

@@ -88,7 +88,12 @@ fn run(
         result.with_context(|| format!("{name} hangs before transaction {number}"))??;
     }
     producer.finish()?;
+    check(cluster, client, name, transactions)
+}
 
+/// Fails unless the topic and the group have just what was committed of the first `transactions`.
+pub fn check(cluster: &Subject, client: Client, name: &str, transactions: usize) -> Result<()> {
+    let admin = cluster.admin();
     let committed = (0..transactions).filter(|&it| is_committed(it));
     admin.wait_until_no_transaction_is_open(name)?;
     Ledger::read(cluster, name)?.check_holds_exactly(committed.clone().flat_map(scans))?;
@@ -100,7 +105,7 @@ fn run(
     })
 }
 
-fn is_committed(transaction: usize) -> bool {
+pub fn is_committed(transaction: usize) -> bool {
     transaction % 3 != 1
 }
 
@@ -109,11 +114,11 @@ fn has_offset(client: Client, transaction: usize) -> bool {
     transaction % 2 == 1 && !matches!(client, Client::FranzGo | Client::Sarama)
 }
 
-fn scans(transaction: usize) -> Range<usize> {
+pub fn scans(transaction: usize) -> Range<usize> {
     transaction * RECORDS_PER_TRANSACTION..(transaction + 1) * RECORDS_PER_TRANSACTION
 }
 
-fn script(client: Client, transaction: usize) -> String {
+pub fn script(client: Client, transaction: usize) -> String {
     let values = Vec::from_iter(scans(transaction).map(scan));
     let mut lines = match client {
         // This is the `send` that loses and doubles records if it is retried.

@@ -86,22 +86,22 @@ impl Admin {
 
     /// Has each partition led by its second replica, and then by its first again.
     pub fn lead_elsewhere_and_back(&self, topic: &str) -> Result<()> {
-        for _ in 0..2 {
-            let partitions = retry(|| self.partitions(topic))?;
-            let mut targets = Vec::from_iter(partitions.into_iter().map(|it| it.replica_nodes));
-            targets.iter_mut().for_each(|it| it.swap(0, 1));
-            self.reassign(topic, &targets)?;
-            retry(|| {
-                self.ask_any(1, &ElectLeadersRequest::default().with_topic_partitions(None))?;
-                let now = self.partitions(topic)?;
-                ensure!(
-                    now.iter().zip(&targets).all(|(it, due)| it.leader_id == due[0]),
-                    "{now:?}"
-                );
-                Ok(())
-            })?;
-        }
-        Ok(())
+        self.lead_elsewhere(topic)?;
+        self.lead_elsewhere(topic)
+    }
+
+    /// Swaps each partition's first two replicas, and has the new first one lead.
+    pub fn lead_elsewhere(&self, topic: &str) -> Result<()> {
+        let partitions = retry(|| self.partitions(topic))?;
+        let mut targets = Vec::from_iter(partitions.into_iter().map(|it| it.replica_nodes));
+        targets.iter_mut().for_each(|it| it.swap(0, 1));
+        self.reassign(topic, &targets)?;
+        retry(|| {
+            self.ask_any(1, &ElectLeadersRequest::default().with_topic_partitions(None))?;
+            let now = self.partitions(topic)?;
+            ensure!(now.iter().zip(&targets).all(|(it, due)| it.leader_id == due[0]), "{now:?}");
+            Ok(())
+        })
     }
 
     fn reassign(&self, topic: &str, targets: &[Vec<BrokerId>]) -> Result<()> {

@@ -16,7 +16,7 @@ pub enum Client {
     Sarama,
     KafkaPython,
     KafkaJs,
-    /// Only as a transactional producer.
+    /// It produces only in transactions.
     Aiokafka,
 }
 

@@ -48,6 +48,11 @@ impl Ledger {
         self.0.len()
     }
 
+    /// The offset after the last scan of a partition.
+    pub fn end_of(&self, partition: u32) -> u64 {
+        self.0.keys().rfind(|it| it.partition == partition).map_or(0, |it| it.offset + 1)
+    }
+
     /// Each of these scans once and no other, in their order within each partition.
     pub fn check_holds_exactly(&self, scans: impl IntoIterator<Item = usize>) -> Result<()> {
         let mut missing: BTreeSet<usize> = scans.into_iter().collect();

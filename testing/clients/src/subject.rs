@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_harness::{Cluster, Kafka, KafkaShape, Node};
@@ -60,6 +61,13 @@ impl Subject {
             Self::Kafka(kafka, _) => kafka.kill(id),
         }
         Ok(())
+    }
+
+    pub fn pause_for(&self, id: u32, time: Duration) -> Result<()> {
+        let cluster = self.as_hawser()?;
+        cluster.pause(id)?;
+        std::thread::sleep(time);
+        cluster.resume(id)
     }
 
     pub fn restart(&mut self, id: u32) -> Result<()> {

@@ -114,6 +114,10 @@ impl Subjects {
         }
     }
 
+    fn any_member(&self) -> Subject {
+        !self.group
+    }
+
     /// No partition stands for the whole group.
     pub fn partitions(group: &str, partitions: impl IntoIterator<Item = PartitionId>) -> Self {
         let group = hash(group);
@@ -160,6 +164,9 @@ impl LateCommits {
         if let Some(group) = self.changes(of.group).filter(|_| of.member.is_none()) {
             let back = doubt(group.last_by_another_than(own)).min(Doubt::Overtaken);
             add(doubt(group.last_rewind), back, Doubt::Replaced);
+            let by_members =
+                self.changes(of.any_member()).and_then(|it| it.last_by_another_than(own));
+            add(doubt(by_members), Doubt::None, Doubt::Overtaken);
         }
         let partitions = of.partitions.iter().map(|&it| (it, of_others));
         for (subject, most) in partitions.chain(of.member.map(|it| (it, Doubt::Replaced))) {
@@ -219,6 +226,9 @@ impl LateCommits {
         let last = Change { at: now, connection: ConnectionId(source.connection) };
         let own = of.member.as_ref().map_or(&of.partitions[..], std::slice::from_ref);
         own.iter().for_each(|&subject| self.note_one(subject, last, is_rewind));
+        if of.member.is_some() {
+            self.note_one(of.any_member(), last, false);
+        }
         self.note_one(of.group, last, is_rewind && own.is_empty());
     }
 

@@ -29,8 +29,7 @@ use hawser_protocol::batch::{Outcome, Stamp};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Marker;
 
-use crate::event::{ConnectionId, Effect};
-use crate::outbox::Outbox;
+use crate::event::ConnectionId;
 use crate::replicas::Leading;
 
 /// With this many barriers, all are replaced by one for everybody.
@@ -132,16 +131,15 @@ impl LateWrites {
     /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition. If as many commits
     /// of offsets were answered on one connection, no other is on its way there.
     ///
-    /// An abort is answered only once its markers are committed. So its producer learns of a closure
-    /// here before it can send anything that would cross it.
+    /// Returns the connections that must be closed before the abort is answered.
     pub fn note_marker(
         &mut self,
-        out: &mut Outbox,
         leading: Leading,
         Marker { producer, outcome, serial }: Marker,
         offset_adds: Option<u32>,
         now: Instant,
-    ) {
+    ) -> Vec<ConnectionId> {
+        let mut suspects = Vec::new();
         let tally = self.trusted(leading, producer.id).map(|it| std::mem::take(&mut it.tally));
         if outcome == Outcome::Abort {
             let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
@@ -149,15 +147,15 @@ impl LateWrites {
             barrier.at = Some(now);
             let trusted = barrier.trusted.take_if(|_| tally != complete);
             let trusted = trusted.filter(|it| it.closes_at_abort).map(|it| it.connection);
-            for suspect in [trusted, barrier.refused.take()].into_iter().flatten() {
-                if self.connections.get(&suspect) != Some(&Activity::Aborting) {
-                    out.push(Effect::Close(suspect));
-                }
-            }
+            suspects.extend(trusted.into_iter().chain(barrier.refused.take()));
+            suspects.dedup();
+            suspects
+                .retain(|it| self.connections.get(it).is_some_and(|it| *it != Activity::Aborting));
         }
         if self.barriers.contains_key(&(leading.replica_id, producer.id)) {
             self.barrier(leading, producer, now).last_marker = Some(serial);
         }
+        suspects
     }
 
     /// The client is being told that all the offsets of its last admitted write are stored.

@@ -4,15 +4,16 @@
 //!
 //! A partition appends each transaction's marker once. A repeated marker is acknowledged but not
 //! appended, so it cannot end the producer's next transaction. An acknowledgement means that the
-//! marker is committed, and that any group offsets that it commits are visible.
+//! marker is committed, and that any group offsets that it commits are visible. Its producer has also
+//! seen any closure that an abort brings, so its next write cannot cross that.
 //! A partition takes no coordinator's marker for a producer whose transaction is in doubt there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_coordinator::{Entry, Groups};
 use hawser_model::metadata::Topic;
-use hawser_model::{NodeId, PartitionId};
+use hawser_model::{NodeId, PartitionId, ProducerId};
 use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 use slab::Slab;
@@ -21,6 +22,7 @@ use super::late_writes::LateWrites;
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
+use crate::event::{Caller, ConnectionId, Effect, Proof, RequestId};
 use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::Leading;
@@ -43,6 +45,8 @@ pub struct Markers {
     received: Slab<Received>,
     /// The markers in `received` that wait to commit.
     undecided: usize,
+    /// The producers whose deliveries in `received` have closed a connection.
+    closing: BTreeSet<ProducerId>,
     pub late_writes: LateWrites,
 }
 
@@ -51,7 +55,9 @@ struct Received {
     delivery: Delivery,
     /// For each of the delivery's partitions, whether its marker is committed.
     is_committed: Vec<bool>,
+    /// The markers and closures that it waits for.
     undecided: usize,
+    has_closed: bool,
 }
 
 /// Sends a coordinator's marker to the leaders of its partitions.
@@ -87,6 +93,9 @@ impl Markers {
         from: NodeId,
         mut delivery: Delivery,
     ) {
+        if self.closing.contains(&delivery.marker.producer.id) {
+            return;
+        }
         let is_narrow = delivery.partitions.len() <= NARROW_PARTITIONS;
         let most = if is_narrow { MOST_UNDECIDED_FOR_NARROW } else { MOST_UNDECIDED };
         delivery.partitions.truncate(most.saturating_sub(self.undecided));
@@ -100,6 +109,7 @@ impl Markers {
         self.undecided += delivery.partitions.len();
         let (key, marker, undecided) =
             (self.received.vacant_key(), delivery.marker, delivery.partitions.len());
+        let mut suspects = BTreeSet::new();
         for (place, &partition) in delivery.partitions.iter().enumerate() {
             let waiter = CoordinatorTask::NoteMarker { key, place }.into();
             // The coordinator sends the marker again, by which time the archive has been read.
@@ -115,29 +125,42 @@ impl Markers {
                 }
                 _ => {
                     let offset_adds = delivery.offset_adds.get(&partition).copied();
-                    self.append(env, replicas, groups, partition, (marker, offset_adds), waiter);
+                    let marker = (marker, offset_adds);
+                    suspects.extend(self.write(env, replicas, groups, partition, marker, waiter));
                 }
             }
+        }
+        for &connection in &suspects {
+            self.closing.insert(producer.id);
+            let caller = Caller::Kafka(RequestId { connection, serial: 0 });
+            env.out.probe(caller, Proof::Closed, CoordinatorTask::NoteMarker { key, place: 0 });
         }
         self.received.insert(Received {
             from,
             delivery,
             is_committed: vec![false; undecided],
-            undecided,
+            undecided: undecided + suspects.len(),
+            has_closed: !suspects.is_empty(),
         });
         self.acknowledge_if_decided(env.out, key);
     }
 
     pub fn note(&mut self, out: &mut Outbox, key: usize, place: usize, outcome: Outcome) {
-        self.received[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
+        if !matches!(outcome, Outcome::Probed(_)) {
+            self.received[key].is_committed[place] = matches!(outcome, Outcome::Committed(Ok(())));
+            self.undecided -= 1;
+        }
         self.received[key].undecided -= 1;
-        self.undecided -= 1;
         self.acknowledge_if_decided(out, key);
     }
 
     fn acknowledge_if_decided(&mut self, out: &mut Outbox, key: usize) {
         if self.received[key].undecided == 0 {
-            let Received { from, mut delivery, is_committed, .. } = self.received.remove(key);
+            let Received { from, mut delivery, is_committed, has_closed, .. } =
+                self.received.remove(key);
+            if has_closed {
+                self.closing.remove(&delivery.marker.producer.id);
+            }
             let mut is_committed = is_committed.into_iter();
             delivery.partitions.retain(|_| is_committed.next() == Some(true));
             out.send(from, Message::MarkerWritten(delivery).into());
@@ -151,26 +174,48 @@ impl Markers {
         replicas: &mut ReplicaManager,
         groups: &mut Shards<Groups>,
         partition: PartitionId,
-        (marker, offset_adds): (Marker, Option<u32>),
+        marker: (Marker, Option<u32>),
         waiter: Waiter,
     ) {
+        for suspect in self.write(env, replicas, groups, partition, marker, waiter) {
+            env.out.push(Effect::Close(suspect));
+        }
+    }
+
+    /// Like [`Self::append`], but returns the connections that must be closed.
+    fn write(
+        &mut self,
+        env: &mut Env,
+        replicas: &mut ReplicaManager,
+        groups: &mut Shards<Groups>,
+        partition: PartitionId,
+        (marker, offset_adds): (Marker, Option<u32>),
+        waiter: Waiter,
+    ) -> Vec<ConnectionId> {
         let (view, entry, failure) =
             (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
         // A transaction can name a copy only once it is promoted, which this broker has yet to hear.
         let is_copy = view.cluster.topic(partition.topic).is_some_and(|it| it.mirrored().is_some());
         let leading = leading(view, replicas, partition);
         let leading = leading.filter(|it| !is_copy && shard::can_commit(replicas, *it));
-        let Some(leading) = leading else { return env.out.wake(waiter, failure) };
+        let Some(leading) = leading else {
+            env.out.wake(waiter, failure);
+            return Vec::new();
+        };
         let replica_id = leading.replica_id;
         if view.cluster.topic(partition.topic).is_some_and(|topic| topic.name == Topic::GROUPS) {
             match groups.serving(view, replicas, partition.index, Intent::Write) {
                 Ok(shard) => shard.apply_marker(&entry),
-                Err(_) => return env.out.wake(waiter, failure),
+                Err(_) => {
+                    env.out.wake(waiter, failure);
+                    return Vec::new();
+                }
             }
         }
-        self.late_writes.note_marker(env.out, leading, marker, offset_adds, view.now());
+        let suspects = self.late_writes.note_marker(leading, marker, offset_adds, view.now());
         let end = shard::append(view, replicas, replica_id, &entry);
         replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
+        suspects
     }
 }
 

@@ -66,6 +66,11 @@ impl Outbox {
         if proof == Proof::NotClosed {
             return report(true);
         }
+        if proof == Proof::Closed {
+            let closed = pipeline.presence.answers_closure();
+            pipeline.hang_up_when_empty();
+            return drop(tokio::spawn(async move { report(closed.await) }));
+        }
         let written = pipeline.write_ahead(request.serial);
         tokio::spawn(async move {
             report(

@@ -255,12 +255,20 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         Ok(Some(pass))
     }
 
-    /// Awaits `wait`, but fails if the client closes the connection first.
+    /// Awaits `wait`, but fails if the client closes the connection first. That gives up no write with
+    /// `acks=0`, since its client has nothing to stay for.
     pub async fn unless_closed<T>(&mut self, wait: impl Future<Output = T>) -> io::Result<T> {
+        let given_up = async {
+            let error = self.closed_for(LINGER).await;
+            if kafka::begins_with_silent_write(&self.unread) {
+                std::future::pending::<()>().await;
+            }
+            error
+        };
         tokio::select! {
             biased;
             outcome = wait => Ok(outcome),
-            error = self.closed_for(LINGER) => Err(error),
+            error = given_up => Err(error),
         }
     }
 

@@ -146,6 +146,38 @@ async fn a_probe_tells_whether_the_client_waits_and_leaves_its_answer_whole() {
     assert!(!waits(&mut rig, second).await);
 }
 
+#[tokio::test]
+async fn a_closure_is_reported_once_the_client_has_closed_its_end_too() {
+    for answers in [true, false] {
+        let mut rig = Rig::new(|_| {}).await;
+        let mut client = rig.client_sending(&pings(1)).await;
+        let (request, _) = rig.request().await;
+        rig.answer(request);
+
+        Outbox::new(Arc::clone(&rig.clients)).probe(7, request, Proof::Closed);
+
+        assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap(), 14);
+        let _kept = (!answers).then_some(client);
+        let at =
+            rig.next(|it| if let Event::Probed { at, .. } = it { Some(at) } else { None }).await;
+        assert_eq!(at.is_some(), answers);
+    }
+}
+
+#[tokio::test]
+async fn writes_that_expect_no_answer_are_read_long_after_their_client_has_gone() {
+    let mut rig = Rig::new(|limits| limits.max_requests_in_flight = 1).await;
+    let batch = Builder::new().record(Timestamp::new(1), None, Some(b"scan")).finish();
+    let write = frame(&client::produce_request("scans", [(0, &batch)]).with_acks(0), 9, 0);
+    drop(rig.client_sending(&write.repeat(2)).await);
+    let (first, _) = rig.request().await;
+
+    tokio::time::sleep(2 * frames::LINGER).await;
+    rig.respond(first, Response::Silence);
+
+    assert_eq!(rig.request().await.0.serial, 1);
+}
+
 fn pings(count: i32) -> Vec<u8> {
     (0..count).flat_map(|id| frame(&ApiVersionsRequest::default(), 0, id)).collect()
 }

@@ -14,9 +14,10 @@ use hawser_mirror::progress::Report;
 use hawser_mirror::survey::Survey;
 use hawser_model::metadata::Source;
 
-use super::{Addressee, Http, Node, Refusal, forbid, refuse};
+use super::{Addressee, Http, Node, Refusal, ensure_awaited, forbid, refuse};
 use crate::api::{self, MirrorPlan, NewMirror};
 use crate::mirrors::Mirrors;
+use crate::relay::Line;
 
 pub fn routes() -> Router<Arc<Http>> {
     Router::new()
@@ -87,9 +88,11 @@ async fn create(
     State(node): Node,
     addressee: Addressee,
     Extension(author): Extension<Author>,
+    Extension(line): Extension<Line>,
     Json(new): Json<NewMirror>,
 ) -> Result<Json<MirrorPlan>, Refusal> {
     if !new.is_plan {
+        ensure_awaited(&line).await?;
         author.asks_to(format_args!("create the mirror {:?}", new.name));
     }
     answer(mirrors(&node, addressee)?.create(new).await)

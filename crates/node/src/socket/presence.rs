@@ -6,6 +6,7 @@
 //! them. So a client whose machine has acknowledged a byte had not closed the connection when that
 //! byte was sent.
 
+use std::net::Shutdown;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const MS_SINCE_DATA_AT: usize = 52;
 const MS_SINCE_ACKNOWLEDGEMENT_AT: usize = 56;
 const UNSENT_BYTES_AT: usize = 144;
 const ESTABLISHED: u8 = 1;
+/// Only our own end has been closed.
+const FIN_WAIT: [u8; 2] = [4, 5];
 
 /// How often a watched connection's other end is asked for a sign of life, and how often we look.
 const WATCH_INTERVAL: Duration = Duration::from_secs(4);
@@ -38,6 +41,8 @@ const WATCHING: TcpKeepalive = TcpKeepalive::new()
 const SILENCE: Duration = Duration::from_secs(7);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// An abort waits for this, and is itself answered after 2 s.
+const CLOSURE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Info);
 
@@ -66,6 +71,28 @@ impl Presence {
             sleep(SHORTEST_PAUSE.max(start.elapsed() / 4)).await;
         }
         false
+    }
+
+    /// Whether the client closes its end soon after we have closed ours. Must be called before that.
+    pub fn answers_closure(&self) -> impl Future<Output = bool> + use<> {
+        let copy = || SockRef::from(self.0.upgrade()?.lock().stream.as_ref()?).try_clone().ok();
+        let (copy, original, start) = (copy(), self.0.clone(), Instant::now());
+        async move {
+            let Some(socket) = copy else { return false };
+            while start.elapsed() < CLOSURE_TIMEOUT {
+                sleep(SHORTEST_PAUSE.max(start.elapsed() / 4)).await;
+                if original.strong_count() == 0 {
+                    // It fails only on a connection that has ended.
+                    _ = socket.shutdown(Shutdown::Write);
+                    if !getsockopt(&socket, TcpInfo)
+                        .is_ok_and(|it| FIN_WAIT.contains(&it[STATE_AT]))
+                    {
+                        return true;
+                    }
+                }
+            }
+            false
+        }
     }
 
     /// Calls `report` during any cut that lasts for [`SILENCE`] and [`WATCH_INTERVAL`] together.

@@ -70,6 +70,11 @@ pub fn write_timeout(buffer: &[u8]) -> Option<Duration> {
     (acks != 0).then_some(timeout)
 }
 
+/// Whether `buffer` begins with a Produce whose `acks` is 0.
+pub fn begins_with_silent_write(buffer: &[u8]) -> bool {
+    write_heading(buffer).and_then(|(_, mut reader)| reader.i16()) == Some(0)
+}
+
 /// If `buffer` begins with a Produce of a single batch, returns that request's frame with the batch
 /// left out. So a request that is too large to keep can still be answered.
 pub fn without_only_batch(buffer: &[u8]) -> Option<Bytes> {

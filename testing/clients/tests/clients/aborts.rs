@@ -1,7 +1,7 @@
 //! A transaction that follows an abort at once is whole, whatever its producer's client id.
 
 use anyhow::Result;
-use hawser_clients::{Client, transact_across_moves, transact_with_aborts};
+use hawser_clients::{Client, live_long, transact_across_moves, transact_with_aborts};
 
 fn goes_on_after_aborts(client: Client) -> Result<()> {
     [None, Some("billing")].into_iter().try_for_each(|id| transact_with_aborts(client, id, 120))
@@ -36,4 +36,15 @@ each! {
     kafka_python_goes_on_when_its_leaders_have_left_and_returned: KafkaPython,
     kafkajs_goes_on_when_its_leaders_have_left_and_returned: KafkaJs,
     aiokafka_goes_on_when_its_leaders_have_left_and_returned: Aiokafka,
+}
+
+each! {
+    live_long;
+    java_is_exact_through_a_long_life: Java,
+    confluent_kafka_is_exact_through_a_long_life: ConfluentKafka,
+    franz_go_is_exact_through_a_long_life: FranzGo,
+    sarama_is_exact_through_a_long_life: Sarama,
+    kafka_python_is_exact_through_a_long_life: KafkaPython,
+    kafkajs_is_exact_through_a_long_life: KafkaJs,
+    aiokafka_is_exact_through_a_long_life: Aiokafka,
 }

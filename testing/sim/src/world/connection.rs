@@ -353,6 +353,12 @@ impl Sim {
         let delay = match proof {
             Proof::NotClosed => Duration::ZERO,
             Proof::Acknowledged => self.arrival_time() - self.now(),
+            Proof::Closed => {
+                let socket = client.and_then(|it| self.connections.sockets.get(&(it, node)));
+                let stalled_until = socket.map_or(Time::ZERO, |it| it.last_arrival);
+                self.hang_up_after_answers(connection);
+                (self.arrival_time().max(stalled_until) - self.now()).min(millis(1500))
+            }
         };
         self.in_process(node, delay, move |sim| {
             let socket = client.map(|client| sim.connections.sockets.get(&(client, node)));

@@ -285,3 +285,17 @@ fn a_client_that_has_repeated_no_end_commits_its_later_transactions_at_new_coord
     begin(&mut sim, &first);
     commit(&mut sim, &first);
 }
+
+#[test]
+fn its_abort_is_answered_only_once_it_has_seen_the_closure_on_a_slower_link() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let slow = sim.open(sim.leader(truck.scans).unwrap());
+    truck.begin(&mut sim);
+    send(&mut sim, &slow, &mut truck, "aborted").unwrap();
+    let (start, delay) = (sim.now(), millis(700));
+    sim.hold_up(&slow, &MetadataRequest::default(), 6, delay);
+
+    truck.end(&mut sim, Abort).unwrap();
+
+    assert!(sim.now() - start >= delay, "its next write may cross the closure");
+}

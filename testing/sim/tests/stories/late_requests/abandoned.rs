@@ -362,3 +362,20 @@ fn a_deletion_that_a_proxy_held_up_spares_a_topic_that_has_been_created_since() 
 
     assert!(sim.cluster().topic_named(&name).is_some(), "the new topic is deleted");
 }
+
+#[test]
+fn a_late_reset_does_not_go_forward_over_what_a_member_has_committed_since() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let (abandoned, reset) =
+        (sim.open(coordinator), requests::offset_commit(&GROUP, &sim.target(scans), 500));
+    sim.abandon(&abandoned, &reset, 9, seconds(1));
+
+    let [sought, _] = commits_of_a_member(&mut sim, coordinator, scans);
+    sim.request(coordinator, &sought, 9).unwrap();
+    let leave = ConsumerGroupHeartbeatRequest::default().with_group_id(GROUP.into());
+    sim.request(coordinator, &leave.with_member_id("member".into()).with_member_epoch(-1), 1)
+        .unwrap();
+    sim.run_for(seconds(2));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73));
+}
