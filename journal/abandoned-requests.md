@@ -28,6 +28,7 @@ Each kind of state is judged where it is kept, since only there can judging and 
 | OffsetCommit | `late_commits.rs` | it goes back over another's change, or forward over a newer connection's, a rewind, a deletion or an election | it was also held up; or it undoes a successor's change, or perhaps another coordinator's |
 | a broker-assigned member's heartbeat | `late_commits.rs` | | its last came on a newer connection |
 | a call of transactions v1 | `late_calls.rs` | its connection is older than the coordinator | another connection has ended a transaction, or started the producer |
+| a producer's first batch | `namesake.rs` | its topic has been re-created since | |
 | a write of transactions v1 | `late_writes.rs` | | it may be from before an abort, or before other offsets |
 
 A *successor* is a newer connection that is still open, or any newer one if the request's own has moved offsets forward, as a reader's does.
@@ -43,7 +44,7 @@ Behind a proxy that holds a request back and keeps the connection open, a late r
 
 - **KafkaJS's first write on a connection that is older than an abort.** It is refused. A closure or a retriable error would make KafkaJS spread the `send` over the partitions anew, and lose records silently.
   So it gets `INVALID_TXN_STATE`, which it shows, and its connection is closed at the abort that follows. That takes an abort that wrote nothing there, an abort just before its coordinator moves,
-  a new leader where it has aborted before, or a new coordinator of a group that it has sent offsets for.
+  a new leader where it has aborted before, or a new coordinator of a group that it has sent offsets for. A new leader or coordinator takes the write if the connection has carried one of a later transaction.
 - **A rewind by an operator, on a connection that has never read, after the reader has gone.** It is probed. Refusing it would fail the admin clients of librdkafka and kafka-python in plain use, since they repeat nothing.
   The price is that a reader's very first commit can pass behind such a proxy, once its successor has closed.
 - **An overtaken admin change on a sound link.** It is probed for the same reason: every long-lived admin client makes those.

@@ -47,8 +47,8 @@ A leader (`coordinators/late_writes.rs`) counts from the producer's last abort m
 
 Nothing else is stored. A coordinator or leader that has just taken over does not trust the connections that were open before.
 
-A [profile](client-profiles.md) decides when a connection is closed. KafkaJS's and aiokafka's is closed as the abort marker is appended, and the abort is answered only once its markers are committed.
-So the client has seen the closure before it can send. The connection that brought the abort stays open, by case 3. librdkafka takes a new epoch after each abort, so case 4 covers all its records.
+A [profile](client-profiles.md) decides when a connection is closed. KafkaJS's and aiokafka's is closed as the abort marker is appended, and the abort is answered only once its markers are committed,
+and [the client has closed its end](bugs/write-crosses-the-closure-at-an-abort.md). The connection that brought the abort stays open, by case 3. librdkafka takes a new epoch after each abort, so case 4 covers all its records.
 
 ## Measured
 

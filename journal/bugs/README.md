@@ -9,6 +9,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
+- [Writes with `acks=0` were dropped if their client exited](acks-0-writes-of-a-client-that-has-gone.md)
+- [KafkaJS's next write crossed the closure at an abort, and its retry lost records](write-crosses-the-closure-at-an-abort.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
 - [A recovery could forget a move that had been acknowledged](recovery-forgets-an-acknowledged-move.md)
 - [`elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
@@ -189,6 +191,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` passed a copy whose configs, groups or rights differed from its source's](verify-misses-configs-and-groups.md)
 - [A copy kept a replaced value that its source had compacted away](copy-keeps-a-replaced-value.md)
 - [A cut-off broker gave fatal errors after the promotion](cut-off-broker-refuses-a-promoted-topic.md)
+- [A late first batch entered a new topic of the same name](late-first-batch-enters-a-namesake.md)
 - [A cut-off broker described configs and quotas that had been replaced](cut-off-broker-describes-replaced-settings.md)
 - [A late heartbeat gave a partition two owners](late-heartbeat-gives-a-partition-two-owners.md)
 - [Late commits on a closed connection took effect, if the first did not go back](late-commits-that-go-forward.md)
@@ -347,6 +350,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)
 - [`hawser produce` went on in a re-created topic, or failed, by chance](produce-goes-on-in-a-namesake.md)
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
+- [A retry was refused after its producer had returned to its first login](retry-after-a-return-to-an-old-login.md)
+- [After a pause, a change timed out because its own client had made an earlier one](own-change-times-out-after-a-pause.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
 - [A share that hung took ever more of a broker's memory](hung-share-fills-memory.md)

@@ -71,7 +71,7 @@ struct Committer {
     proven_at: Instant,
     /// When a change was refused whose repeat is awaited, and a hash of that change.
     refused: Option<(Instant, u64)>,
-    is_heartbeat_refused: bool,
+    heartbeat_refused_at: Option<Instant>,
     /// The time that is stored with its last commit that was no rewind.
     advanced_at: Option<Timestamp>,
 }
@@ -248,11 +248,12 @@ impl LateCommits {
         }
         if last > Some(connection) {
             self.watch(source);
-            let committer = self.committers.entry(connection).or_default();
-            committer.is_heartbeat_refused ^= true;
-            if committer.is_heartbeat_refused {
+            let refused_at =
+                &mut self.committers.entry(connection).or_default().heartbeat_refused_at;
+            if now - *refused_at.get_or_insert(now) < BURST {
                 return Err(REPEAT);
             }
+            *refused_at = None;
         }
         self.note_one(subject, Change { at: now, connection }, false);
         Ok(())

@@ -9,7 +9,7 @@
 //!
 //! A write is admitted only if it is known to have been sent after its producer's barrier in the
 //! partition. That is known if its connection was opened later, or if it follows there an admitted
-//! write, or a request of the transaction that it would join. Any other connection is closed, at
+//! write, or a request of a transaction that came later. Any other connection is closed, at
 //! once or at the next abort. A repeat on it proves nothing, since both copies may be late. Nor does a
 //! probe, since a client may keep its connection after a timeout.
 //!
@@ -58,6 +58,8 @@ enum Activity {
     Unknown,
     /// It has carried a request of this transaction.
     In(Granted),
+    /// Likewise, and that has been committed.
+    Committed(Granted),
     /// It has carried an abort, so it will carry the next transaction's first request, unless the
     /// coordinator moves.
     Aborting,
@@ -141,6 +143,14 @@ impl LateWrites {
     ) -> Vec<ConnectionId> {
         let mut suspects = Vec::new();
         let tally = self.trusted(leading, producer.id).map(|it| std::mem::take(&mut it.tally));
+        let (ended, writer) =
+            (Granted { producer, serial }, self.trusted(leading, producer.id).copied());
+        if outcome == Outcome::Commit
+            && let Some(activity) = writer.and_then(|it| self.connections.get_mut(&it.connection))
+            && *activity == Activity::In(ended)
+        {
+            *activity = Activity::Committed(ended);
+        }
         if outcome == Outcome::Abort {
             let complete = offset_adds.map(|answered| Tally { answered, is_pending: false });
             let barrier = self.barrier(leading, producer, now);
@@ -188,10 +198,26 @@ impl LateWrites {
         let follows_its_transaction = |serial| {
             activity == Activity::In(Granted { producer, serial }) && !log.in_transaction(stamp.id)
         };
+        // All of a committed transaction's records are in the log, so no new one can be of that.
+        let follows_last_marker = || {
+            let (Activity::In(it) | Activity::Committed(it)) = activity else { return false };
+            let Ok(Some(last)) = log.last_marker(stamp.id) else { return false };
+            let is_later = it.serial.follows(last);
+            it.producer == producer
+                && match stamp.sequence {
+                    Some(_) => {
+                        let is_last =
+                            activity == Activity::Committed(Granted { producer, serial: last });
+                        (is_later || is_last) && !log.has_passed(stamp)
+                    }
+                    None => is_later && !log.in_transaction(stamp.id),
+                }
+        };
         let is_timely = earlier.is_some()
             || Some(source.opened_at) > barrier.at
             || serial.is_some_and(follows_its_transaction)
-            || !has_lost_records && log.rules_out_earlier_transaction(stamp);
+            || !has_lost_records
+                && (log.rules_out_earlier_transaction(stamp) || follows_last_marker());
         if !is_timely {
             barrier.refused = closes_at_abort.then_some(connection);
             // An abort that it has carried must not spare it at the next.

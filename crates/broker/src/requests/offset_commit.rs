@@ -332,6 +332,8 @@ fn store(
         Timing::Timely => Doubts::default(),
         _ => late.doubts(&subjects, source, elected_at),
     });
+    // Without a probe, a late commit would raise `advanced_at`, and so vouch for the one behind it.
+    let least = if_changed.forward.min(Doubt::Overtaken);
     let (advanced_at, stored_at) =
         (late.advanced_at(source), commit.offsets.first().map(|it| it.1.at));
     let (mut doubt, mut is_rewind) = (Doubt::None, false);
@@ -360,7 +362,11 @@ fn store(
                     doubts = if_changed;
                 }
             }
-            doubt = doubt.max(if is_rewind || undoes { doubts.back } else { doubts.forward });
+            doubt = doubt.max(least).max(if is_rewind || undoes {
+                doubts.back
+            } else {
+                doubts.forward
+            });
             if doubt != Doubt::None {
                 return Err(REPEAT);
             }

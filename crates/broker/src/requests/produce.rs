@@ -5,6 +5,7 @@
 //! after the leader is confirmed.
 
 mod decision;
+mod namesake;
 mod newcomers;
 mod ownership;
 mod refusals;
@@ -94,6 +95,9 @@ pub struct Produce {
 
 #[derive(Debug)]
 enum Stage {
+    /// May be meant for a deleted topic of the same name, and waits for proof that its client still waits.
+    /// It comes with its writer if it is of a transaction.
+    Probing(Submitted, Option<Box<Writer>>),
     /// Waits for the partition to be added to the producer's transaction.
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error. It comes with the
@@ -161,12 +165,22 @@ impl Producers {
             let stage = match batch {
                 _ if let Err(code) = permitted => Ok(self.fail(code.into())),
                 _ if !(-1..=1).contains(&acks) => Err(ErrorCode::InvalidRequiredAcks),
+                Ok(batch) if acks != 0 && namesake::may_be_meant(cx, source, &origin) => {
+                    // The batches behind it inherit this.
+                    let (again, now) = (ErrorCode::NotLeaderOrFollower, cx.view.now());
+                    self.refusals.record(&origin, None, again, now);
+                    let writer = (batch.contents.kind != Kind::Plain)
+                        .then(|| writer(&origin, transactional_id.as_ref(), rights).map(Box::new));
+                    writer
+                        .transpose()
+                        .map(|it| Stage::Probing(batch, it))
+                        .inspect(|_| cx.probe(place))
+                }
                 Ok(batch) if batch.contents.kind == Kind::Plain => {
                     self.write(cx, place, &origin, batch, None, timeout)
                 }
-                Ok(batch) => {
-                    join_transaction(cx, place, &origin, batch, transactional_id.as_ref(), rights)
-                }
+                Ok(batch) => writer(&origin, transactional_id.as_ref(), rights)
+                    .and_then(|writer| join_transaction(cx, place, &origin, batch, writer)),
                 Err(refusal) => Ok(self.fail(refusal)),
             };
             let mut stage = stage.unwrap_or_else(|code| self.refuse(cx, &origin, code));
@@ -206,6 +220,14 @@ impl Producers {
         let stage = std::mem::replace(&mut request.batches[place].1, unset);
         let origin = &request.batches[place].0;
         let next = match (stage, outcome) {
+            (Stage::Probing(batch, writer), Outcome::Probed(true)) => match writer {
+                Some(writer) => join_transaction(cx, place, origin, batch, *writer),
+                None => self.write(cx, place, origin, batch, None, request.timeout),
+            },
+            (Stage::Probing(..), Outcome::Probed(false)) => {
+                // Nobody will repeat it, so its producer's later batches must not wait for that.
+                Ok(self.fail(ErrorCode::NotLeaderOrFollower.into()))
+            }
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
                 .map_err(|code| fit_for_producer(code, request.version))
                 .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),
@@ -437,24 +459,30 @@ fn attempt(batch: &Submitted, connection: ConnectionId, version: i16) -> Option<
     })
 }
 
+fn writer(
+    origin: &Origin,
+    transactional_id: Option<&StrBytes>,
+    rights: &Rights,
+) -> Result<Writer, ErrorCode> {
+    let (transactional_id, Stamp { id, epoch, .. }) =
+        transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
+    Ok(Writer {
+        transactional_id: transactional_id.as_str().into(),
+        producer: ProducerIdentity { id, epoch },
+        protocol: Protocol::at(origin.version, TRANSACTIONS_V2_VERSION),
+        is_trusted: rights.are_unlimited(),
+    })
+}
+
 fn join_transaction(
     cx: &mut Context,
     place: usize,
     origin: &Origin,
     batch: Submitted,
-    transactional_id: Option<&StrBytes>,
-    rights: &Rights,
+    writer: Writer,
 ) -> Result<Stage, ErrorCode> {
-    let (transactional_id, Stamp { id, epoch, .. }) =
-        transactional_id.zip(origin.stamp).ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
     let named = cx.view.find(&origin.topic, origin.index)?;
     named.check_open_to_clients()?;
-    let writer = Writer {
-        transactional_id: transactional_id.as_str().into(),
-        producer: ProducerIdentity { id, epoch },
-        protocol: Protocol::at(origin.version, TRANSACTIONS_V2_VERSION),
-        is_trusted: rights.are_unlimited(),
-    };
     cx.add_to_transaction(place, writer, named.id);
     Ok(Stage::Joining(batch))
 }

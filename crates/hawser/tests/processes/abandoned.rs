@@ -40,6 +40,35 @@ fn make(connection: &mut Connection, change: &IncrementalAlterConfigsRequest) ->
     })
 }
 
+fn post(http: &mut Connection, node: &Node, path: &str, body: &str) -> Result<()> {
+    let head =
+        format!("POST {path} HTTP/1.1\r\nhost: {}\r\ncontent-type: application/json", node.http);
+    Ok(write!(http.0, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?)
+}
+
+#[test]
+fn a_paused_broker_opens_no_disk_for_a_client_that_has_gone() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).start()?;
+    let paused = cluster.node(3);
+
+    cluster.pause(3)?;
+    post(
+        &mut Connection::to(&paused.http)?,
+        paused,
+        "/disks",
+        r#"{"path": "/dev/null/abandoned"}"#,
+    )?;
+    cluster.resume(3)?;
+
+    retry_for(PATIENCE, || {
+        _ = paused.post("/disks", &serde_json::json!({"path": "/dev/null/awaited"}));
+        anyhow::ensure!(paused.log_text().contains("/dev/null/awaited"), "nothing is audited");
+        Ok(())
+    })?;
+    assert!(!paused.log_text().contains("/dev/null/abandoned"), "it tried to open the disk");
+    cluster.finish()
+}
+
 #[test]
 fn a_paused_broker_makes_only_the_changes_that_somebody_waits_for() -> Result<()> {
     let cluster = Cluster::builder().controllers(1).start()?;
@@ -52,9 +81,7 @@ fn a_paused_broker_makes_only_the_changes_that_somebody_waits_for() -> Result<()
 
     cluster.pause(3)?;
     kafka.send(&change(TOPIC, "11111"), 1)?;
-    let head =
-        format!("POST /admin HTTP/1.1\r\nhost: {}\r\ncontent-type: application/json", paused.http);
-    write!(http.0, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+    post(&mut http, paused, "/admin", &body)?;
     drop((kafka, http));
     for kind in [TOPIC, BROKER] {
         make(&mut connect(cluster.node(1))?, &change(kind, "22222"))?;

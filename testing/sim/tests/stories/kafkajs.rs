@@ -299,3 +299,26 @@ fn its_abort_is_answered_only_once_it_has_seen_the_closure_on_a_slower_link() {
 
     assert!(sim.now() - start >= delay, "its next write may cross the closure");
 }
+
+#[test]
+fn a_new_leader_takes_its_write_on_a_connection_that_its_last_commit_has_used() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    let heir = if sim.leader(truck.scans) == Some(A) { B } else { A };
+    let other = sim.create_partition([A, B, C]);
+    lead_at(&mut sim, other, heir);
+    let kept = sim.open(heir);
+    for outcome in [Abort, Commit] {
+        truck.begin(&mut sim);
+        truck.write(&mut sim, "earlier").unwrap();
+        if outcome == Commit {
+            let mut elsewhere = Truck { scans: other, sequence: Default::default(), ..truck };
+            elsewhere.begin(&mut sim);
+            send(&mut sim, &kept, &mut elsewhere, "elsewhere").unwrap();
+        }
+        truck.end(&mut sim, outcome).unwrap();
+    }
+    truck.begin(&mut sim);
+    lead_at(&mut sim, truck.scans, heir);
+
+    assert_eq!(send(&mut sim, &kept, &mut truck, "third"), Ok(4));
+}

@@ -88,12 +88,17 @@ impl Aliases {
             _ => (!log.has_passed(stamp)).then_some((Judged(Unverifiable), own)),
         };
         let is_unexplained = !is_next && finding != Judged(SequenceUsed);
+        // A state forgets its earlier batches when its producer comes back from another login.
+        let has_returned = finding == Judged(Verdict::OutOfOrder)
+            && log.has_passed(stamp)
+            && others.iter().any(|it| log.has_passed(Stamp { id: it.1, ..stamp }));
         find(|it| matches!(it, Duplicate(_)))
             .or(unread.filter(|_| is_new || is_unexplained))
             .or(inherited.filter(|it| it.0 == Judged(Fenced)))
             .or_else(continued)
             .or(find(|it| it == Judged(SequenceUsed)).filter(|_| is_unexplained))
             .or(inherited)
+            .or(has_returned.then_some((Judged(SequenceUsed), own)))
             .unwrap_or((finding, own))
     }
 
@@ -195,6 +200,7 @@ mod tests {
                     (blue, 0, 2, Some(2)),
                     (green, 0, 2, Some(2)),
                     (blue, 0, 3, Some(3)),
+                    (blue, 0, 0, Some(0)),
                 ],
             );
         }

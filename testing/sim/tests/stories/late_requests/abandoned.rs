@@ -2,12 +2,13 @@
 
 use hawser_model::Offset;
 use hawser_model::metadata::Topic;
-use hawser_protocol::batch::Outcome::Commit;
+use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::messages::create_topics_request::CreatableTopic;
 use hawser_protocol::kafka::messages::{
     ConsumerGroupHeartbeatRequest, CreateTopicsRequest, DeleteGroupsRequest, DeleteTopicsRequest,
     TopicName,
 };
+use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA};
 use hawser_sim::story::Connection;
 
@@ -341,7 +342,9 @@ fn a_members_late_heartbeat_gives_up_none_of_its_partitions() {
         assignment.map_or(0, |it| it.topic_partitions.len())
     };
     let abandoned = sim.open(coordinator);
-    sim.abandon(&abandoned, &join("first").with_member_epoch(-1), 1, seconds(1));
+    let leave = join("first").with_member_epoch(-1);
+    sim.hold_up(&abandoned, &leave, 1, seconds(1));
+    sim.abandon(&abandoned, &leave, 1, seconds(1));
     assert_eq!(topics_given(&mut sim, "first"), 1);
 
     sim.run_for(seconds(3));
@@ -378,4 +381,49 @@ fn a_late_reset_does_not_go_forward_over_what_a_member_has_committed_since() {
     sim.run_for(seconds(2));
 
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73));
+}
+
+fn create_anew(sim: &mut Sim, old: PartitionId) -> PartitionId {
+    let (name, admin) = (sim.target(old).topic, sim.open(A));
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
+    assert_eq!(sim.request_on(&admin, &deletion, 4).unwrap().responses[0].error_code, 0);
+    create_on(sim, &admin, &name);
+    sim.run_for(seconds(1));
+    PartitionId { topic: sim.cluster().topic_named(&name).unwrap().id, ..old }
+}
+
+#[test]
+fn an_aborted_first_write_does_not_enter_a_new_topic_of_the_same_name() {
+    let (mut sim, mut truck) = crate::transactions::truck(Protocol::V1);
+    truck.begin(&mut sim);
+    let late = truck.write_request(&sim, "aborted");
+    for abandoned in [A, B, C].map(|it| sim.open(it)) {
+        sim.abandon(&abandoned, &late, 9, seconds(4));
+    }
+    truck.end(&mut sim, Abort).unwrap();
+
+    truck.scans = create_anew(&mut sim, truck.scans);
+    truck.begin(&mut sim);
+    sim.run_for(seconds(4));
+
+    assert_eq!(truck.bounds(&mut sim), [0, 0]);
+}
+
+#[test]
+fn a_harmless_late_commit_does_not_vouch_for_the_next_at_a_coordinator_that_has_returned() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let (abandoned, name) = (sim.open(coordinator), TopicName("quiet".into()));
+    create_on(&mut sim, &abandoned, &name);
+    let quiet = PartitionId { topic: sim.cluster().topic_named(&name).unwrap().id, index: 0 };
+    [quiet, scans].into_iter().for_each(|it| commit_on(&mut sim, &abandoned, it, 10).unwrap());
+    let late = [quiet, scans].map(|it| requests::offset_commit(&GROUP, &sim.target(it), 20));
+    sim.hold_up(&abandoned, &late[0], 9, seconds(6));
+    sim.abandon(&abandoned, &late[1], 9, seconds(6));
+
+    lead_elsewhere(&mut sim, offsets, |sim| {
+        commit_offset(sim, sim.leader(offsets).unwrap(), scans, 50).unwrap()
+    });
+    sim.run_for(seconds(7));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(50));
 }
