@@ -42,8 +42,8 @@ A broker with over 1,000 connections does not watch those that have only produce
 
 Behind a proxy that holds a request back and keeps the connection open, a late request and a timely one can have the same bytes, on connections with the same past. No rule takes only one.
 
-- **KafkaJS's first write on a connection that is older than an abort.** It is refused. A closure or a retriable error would make KafkaJS spread the `send` over the partitions anew, and lose records silently.
-  So it gets `INVALID_TXN_STATE`, which it shows, and its connection is closed at the abort that follows. That takes an abort that wrote nothing there, an abort just before its coordinator moves,
+- **KafkaJS's first write on a connection that is older than an abort.** It is refused. If its records have keys, the connection is closed, and the retry is taken. Others would be spread over the partitions anew, and lost silently.
+  So they get `INVALID_TXN_STATE`, which it shows, and its connection is closed at the abort that follows. That takes an abort that wrote nothing there, an abort just before its coordinator moves,
   a new leader where it has aborted before, or a new coordinator of a group that it has sent offsets for. A new leader or coordinator takes the write if the connection has carried one of a later transaction.
 - **A rewind by an operator, on a connection that has never read, after the reader has gone.** It is probed. Refusing it would fail the admin clients of librdkafka and kafka-python in plain use, since they repeat nothing.
   The price is that a reader's very first commit can pass behind such a proxy, once its successor has closed.

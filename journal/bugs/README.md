@@ -638,6 +638,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
+- [A client with a pool of connections can have to repeat a rewind](pooled-client-must-repeat-a-rewind.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -665,10 +666,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
+- [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
-- [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)

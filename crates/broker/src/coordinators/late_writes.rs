@@ -122,6 +122,11 @@ impl LateWrites {
         })
     }
 
+    pub fn last_transaction(&self, source: Source) -> Option<Granted> {
+        let activity = self.connections.get(&ConnectionId(source.connection))?;
+        if let Activity::In(it) = activity { Some(*it) } else { None }
+    }
+
     pub fn note_abort(&mut self, source: Source) {
         self.connections.insert(ConnectionId(source.connection), Activity::Aborting);
     }

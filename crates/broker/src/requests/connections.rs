@@ -107,6 +107,7 @@ impl Connections {
             opened_at: since,
             abort_awaits_add: false,
             is_probed: false,
+            follows: None,
         };
         let (silent_at, held_up_until, profile, software, rights) = Default::default();
         self.open.insert(

@@ -314,7 +314,11 @@ impl Producers {
                 cx.out().push(Effect::Close(origin.connection));
                 return Err(ErrorCode::NotEnoughReplicas);
             }
-            Err(MAY_BE_LATE) if request.profile.fails_doubtful_writes => {
+            // A retry sends records that have keys to the same partitions, so a closure does them no harm.
+            Err(MAY_BE_LATE)
+                if request.profile.fails_doubtful_writes
+                    && request.batches.iter().any(|it| !it.0.keyless.is_empty()) =>
+            {
                 return Err(ErrorCode::InvalidTxnState);
             }
             admission => admission?,

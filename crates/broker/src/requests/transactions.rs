@@ -168,6 +168,7 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
+    let source = Source { follows: cx.late_writes().last_transaction(source), ..source };
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
     if is_v1_abort {
         cx.late_writes().note_abort(source);

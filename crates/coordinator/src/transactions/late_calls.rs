@@ -11,7 +11,7 @@
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
 //! A new coordinator does not know which connection that was. On one that is older than its load, it
-//! takes an EndTxn only if that connection has opened the transaction, or if the producer is
+//! takes an EndTxn only if that connection has brought a request of the open transaction, or if the producer is
 //! [known to have repeated none](State::has_repeated_no_end). Other calls can commit nothing, so a
 //! probe is enough for them.
 
@@ -21,6 +21,7 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::state::{Call, Phase, State};
+use crate::Granted;
 
 /// The refusal of a request that may be late. It is never sent: the broker closes the connection.
 pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
@@ -37,6 +38,8 @@ pub struct Source {
     pub abort_awaits_add: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
+    /// For an EndTxn: the last transaction that is known to have written on the connection.
+    pub follows: Option<Granted>,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +49,8 @@ pub struct LateCalls {
     last_end: Option<End>,
     /// The connection that has opened the latest transaction, and has brought all its calls since.
     opener: Option<u64>,
+    /// The connection that has last added partitions.
+    adder: Option<u64>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
@@ -110,7 +115,10 @@ impl LateCalls {
                 return Err(MAY_BE_LATE);
             }
             Call::End { protocol: Protocol::V1, .. }
-                if is_unknown && self.opener != own && !state.has_repeated_no_end =>
+                if is_unknown
+                    && self.adder != own
+                    && source.follows != Some(state.granted())
+                    && !state.has_repeated_no_end =>
             {
                 return Err(MAY_BE_LATE);
             }
@@ -120,6 +128,7 @@ impl LateCalls {
                 return Err(NEEDS_PROBE);
             }
             Call::Add { .. } => {
+                self.adder = own;
                 let opens = matches!(state.phase, Phase::Idle { .. });
                 (self.has_begun, self.opener) = (true, own.filter(|_| opens || self.opener == own));
             }

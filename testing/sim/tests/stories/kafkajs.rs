@@ -322,3 +322,24 @@ fn a_new_leader_takes_its_write_on_a_connection_that_its_last_commit_has_used() 
 
     assert_eq!(send(&mut sim, &kept, &mut truck, "third"), Ok(4));
 }
+
+#[test]
+fn a_new_coordinator_takes_an_end_that_follows_a_request_of_the_same_transaction() {
+    for has_written in [true, false] {
+        let (mut sim, mut truck) = truck(Protocol::V1);
+        let heir = if sim.leader(truck.log) == Some(A) { B } else { A };
+        lead_at(&mut sim, truck.scans, heir);
+        let kept = sim.open(heir);
+        truck.begin(&mut sim);
+        truck.end(&mut sim, Commit).unwrap();
+        truck.begin(&mut sim);
+        lead_at(&mut sim, truck.log, heir);
+        match has_written {
+            true => _ = send(&mut sim, &kept, &mut truck, "second").unwrap(),
+            false => _ = sim.request_on(&kept, &truck.add_request(&sim), 1).unwrap(),
+        }
+
+        let ended = sim.request_on(&kept, &truck.end_request(Commit), 1);
+        assert_eq!(ended.map(|it| it.error_code), Ok(0));
+    }
+}

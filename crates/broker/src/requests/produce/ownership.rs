@@ -160,8 +160,13 @@ mod tests {
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-            let source =
-                Source { connection: 1, opened_at, abort_awaits_add: false, is_probed: false };
+            let source = Source {
+                connection: 1,
+                opened_at,
+                abort_awaits_add: false,
+                is_probed: false,
+                follows: None,
+            };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
             let connection = (source, Default::default(), Default::default());
@@ -225,5 +230,12 @@ mod tests {
     #[should_panic = "in row 2\n  left: Some("]
     fn a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login() {
         check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
+    }
+
+    // The same bug. The other state may also be an unrelated producer's, of the same family.
+    #[test]
+    #[should_panic = "in row 1\n  left: Some("]
+    fn anothers_due_sequence_lets_no_later_batch_in_first() {
+        check(0, &[("thief", 0, 0, Some(0)), ("truck", 0, 1, None)]);
     }
 }
