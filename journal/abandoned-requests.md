@@ -24,6 +24,7 @@ Each kind of state is judged where it is kept, since only there can judging and 
 | request | judge | probed if | refused if |
 |---|---|---|---|
 | a change at the controller, also by Metadata or HTTP | `overtaking.rs` | its topic, partition, user, ACL, quota or settings have been changed since | it was also held up; or it deletes a topic that has been deleted and created again |
+| `POST /disks`, `POST /mirrors` | `http.rs` | always | |
 | DeleteRecords, DeleteGroups, OffsetDelete | `requests.rs` | always | it was held up; or a successor has deleted the same offsets |
 | OffsetCommit | `late_commits.rs` | it goes back over another's change, or forward over a newer connection's, a rewind, a deletion or an election | it was also held up; or it undoes a successor's change, or perhaps another coordinator's |
 | a broker-assigned member's heartbeat | `late_commits.rs` | | its last came on a newer connection |
@@ -59,6 +60,8 @@ KafkaJS with concurrent sends, 40 random transactions a run, and a leader or coo
 | Hawser with probed writes | some in 1 of 2 runs | the same retry, after a closure |
 | now, two runs | 0 | |
 
+Of the 70 stories that `late_requests` and `kafkajs` then had, 29 failed on `f8a60b92`, and 22 on `3e039ad4`, which probed by name.
+
 ## Wrong guesses, and options that were dropped
 
 - **Letting a client's name choose the probe.** It spared KafkaJS, sarama and librdkafka every error, but [a proxy answers a probe](bugs/proxy-answers-the-probe.md).
@@ -73,6 +76,7 @@ KafkaJS with concurrent sends, 40 random transactions a run, and a leader or coo
 ## What is left
 
 - What is only probed can pass [if its connection stays open, and no cut is noticed](bugs/late-change-looks-like-a-timely-one.md).
+- An admin client [can have to repeat a timely change](bugs/admin-client-must-repeat-a-change.md).
 - There is only one byte. A change that is overtaken again after its probe is repeated only if that took under 2 s, and otherwise times out. An answer of 16 MiB or more to a probed request closes the connection.
 - At feature level 4 the controller is told no index, so brokers only drop changes whose FIN has arrived. Nor is it stored that a producer has repeated no EndTxn.
 - A late JoinGroup of a static member fences its successor, as in Kafka.

@@ -350,6 +350,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)
 - [`hawser produce` went on in a re-created topic, or failed, by chance](produce-goes-on-in-a-namesake.md)
 - [Nothing was rebuilt while more than a third of the brokers were down](mass-outage-is-never-repaired.md)
+- [An abandoned request could open a disk or create a mirror](abandoned-request-opens-a-disk.md)
+- [A send that was refused in only one partition left KafkaJS unable to write](refusal-in-one-partition-wedges-kafkajs.md)
 - [A retry was refused after its producer had returned to its first login](retry-after-a-return-to-an-old-login.md)
 - [After a pause, a change timed out because its own client had made an earlier one](own-change-times-out-after-a-pause.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
@@ -639,6 +641,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
 - [A client with a pool of connections can have to repeat a rewind](pooled-client-must-repeat-a-rewind.md)
+- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -666,6 +669,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
+- [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)

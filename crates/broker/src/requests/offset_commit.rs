@@ -358,7 +358,7 @@ fn store(
                     doubt = Doubt::Overtaken;
                 }
                 // Another coordinator may have changed it.
-                if pending || old.is_none_or(|old| Some(old.at) > advanced_at) {
+                if pending || old.is_some_and(|old| Some(old.at) > advanced_at) {
                     doubts = if_changed;
                 }
             }

@@ -308,17 +308,28 @@ impl Producers {
             return self.write(cx, place, origin, batch, None, request.timeout);
         };
         let partition = cx.view.find(&origin.topic, origin.index)?.id;
-        match cx.refuse_if_late(partition, *arrival, (stamp, serial)) {
+        // A retry sends records that have keys to the same partitions, so a closure does them no harm.
+        let fails = request.profile.fails_doubtful_writes
+            && request.batches.iter().any(|it| !it.0.keyless.is_empty());
+        let mut admission = cx.refuse_if_late(partition, *arrival, (stamp, serial));
+        // After an error its client takes back the sequences of all the batches, so all must fail or none.
+        let has_passed = |it: &Stage| matches!(it, Stage::Committing { .. } | Stage::Done(Ok(_)));
+        for (other, stage) in request.batches.iter().take_while(|it| fails && !has_passed(&it.1)) {
+            if let (Ok(named), Some(stamp)) = (cx.view.find(&other.topic, other.index), other.stamp)
+                && matches!(stage, Stage::Joining(_) | Stage::Done(Err(_)))
+                && cx.refuse_if_late(named.id, *arrival, (stamp, serial)) == Err(MAY_BE_LATE)
+            {
+                admission = Err(MAY_BE_LATE);
+                break;
+            }
+        }
+        match admission {
             Err(MAY_BE_LATE) if request.profile.answers_before_closing => {
                 cx.sleep(place, CLOSING_PAUSE);
                 cx.out().push(Effect::Close(origin.connection));
                 return Err(ErrorCode::NotEnoughReplicas);
             }
-            // A retry sends records that have keys to the same partitions, so a closure does them no harm.
-            Err(MAY_BE_LATE)
-                if request.profile.fails_doubtful_writes
-                    && request.batches.iter().any(|it| !it.0.keyless.is_empty()) =>
-            {
+            Err(MAY_BE_LATE) if fails => {
                 return Err(ErrorCode::InvalidTxnState);
             }
             admission => admission?,

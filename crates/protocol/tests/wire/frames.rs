@@ -268,3 +268,11 @@ fn the_documentation_lists_exactly_what_is_served() {
         assert!(page.contains(setting.name), "docs/compatibility.md lacks {}", setting.name);
     }
 }
+
+// A known bug: journal/bugs/text-that-is-not-utf-8-closes-a-connection.md
+#[test]
+#[should_panic = "its connection is closed"]
+fn a_client_id_need_not_be_utf_8() {
+    let greeting = Bytes::from_static(b"\0\x12\0\0\0\0\0\x01\0\x04caf\xe9");
+    assert!(Request::decode(greeting).is_ok(), "its connection is closed");
+}

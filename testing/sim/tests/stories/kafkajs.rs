@@ -2,7 +2,7 @@
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
-use hawser_protocol::kafka::messages::MetadataRequest;
+use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
 use hawser_sim::story::Connection;
@@ -50,7 +50,7 @@ fn truck_of_one_broker() -> (Sim, Truck, NodeId) {
 }
 
 fn send(sim: &mut Sim, on: &Connection, truck: &mut Truck, value: &str) -> Result<u64, ErrorCode> {
-    let pending = sim.begin_on(on, &truck.write_request(sim, value), PRODUCE_VERSION);
+    let pending = sim.begin_on(on, &truck.request_with_key(sim, None, value), PRODUCE_VERSION);
     sim.receipt(&pending)
 }
 
@@ -258,7 +258,8 @@ fn a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure() {
 #[test]
 fn its_first_write_after_an_abort_is_not_made_to_retry_although_another_send_is_behind_it() {
     let (mut sim, mut truck, kept) = after_an_empty_abort();
-    let pending = sim.begin_on(&kept, &truck.write_request(&sim, "first"), PRODUCE_VERSION);
+    let pending =
+        sim.begin_on(&kept, &truck.request_with_key(&sim, None, "first"), PRODUCE_VERSION);
     // The other send begins by looking its topic up.
     sim.begin_on(&kept, &MetadataRequest::default(), 6);
 
@@ -342,4 +343,21 @@ fn a_new_coordinator_takes_an_end_that_follows_a_request_of_the_same_transaction
         let ended = sim.request_on(&kept, &truck.end_request(Commit), 1);
         assert_eq!(ended.map(|it| it.error_code), Ok(0));
     }
+}
+
+#[test]
+fn a_send_that_fails_in_one_partition_is_appended_in_no_other() {
+    let (mut sim, mut truck, kept) = after_an_empty_abort();
+    let (other, leader) = (sim.create_partition([A, B, C]), sim.leader(truck.scans).unwrap());
+    lead_at(&mut sim, other, leader);
+    let mut elsewhere = Truck { scans: other, ..truck };
+    elsewhere.begin(&mut sim);
+    let mut request = elsewhere.write_request(&sim, "timely");
+    request.topic_data.extend(truck.request_with_key(&sim, None, "doubted").topic_data);
+
+    let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
+
+    let topics = sim.finish::<ProduceRequest>(&pending).unwrap().responses;
+    let codes = Vec::from_iter(topics.iter().map(|it| it.partition_responses[0].error_code));
+    assert_eq!(codes, [ErrorCode::InvalidTxnState.code(); 2]);
 }
