@@ -671,7 +671,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
@@ -679,6 +678,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
 - [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
+- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
 - [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
 - [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)

@@ -6,7 +6,8 @@ Found by two testers of the clients. Nothing is lost, and the repeat is taken. K
 
 - `COORDINATOR_LOAD_IN_PROGRESS` for a change of stored offsets on a connection that is older than their coordinator, or than another connection that may be its successor. `f8a60b92` closed the connection of such a commit.
 - `NOT_CONTROLLER` for the deletion of a topic that another connection, even the same client's, has deleted and created again. `f8a60b92` deleted the topic.
+- `REQUEST_TIMED_OUT` for a deletion of records, or an overtaken change, within 4 s of a pause, or as the first request within 130 s of a cut. TCP can hold one back that long.
 
-**Why it stays.** Each [looks just like a late request](../abandoned-requests.md#where-two-histories-look-the-same) behind a proxy, which would silently set an offset back or delete records.
+**Why it stays.** Each [looks just like a late request](../abandoned-requests.md#where-two-histories-look-the-same), which would silently set an offset back or delete records.
 
 **Tests.** `a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated` and `a_deletion_that_the_network_held_up_on_an_open_connection_spares_a_new_topic` pin the refusals.

@@ -2,6 +2,7 @@
 
 use hawser_model::metadata::Topic;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests;
@@ -49,8 +50,18 @@ fn truck_of_one_broker() -> (Sim, Truck, NodeId) {
     (sim, truck, coordinator)
 }
 
+/// A retry would send its record to another partition.
+fn without_key(sim: &Sim, truck: &mut Truck, value: &str) -> ProduceRequest {
+    let (identity, sequence) = (truck.identity, Some(truck.sequence));
+    let batch =
+        Builder::new().transactional(Stamp { id: identity.id, epoch: identity.epoch, sequence });
+    let batch = batch.record(sim.true_wall_time(), None, Some(value.as_bytes())).finish();
+    let keyless = requests::produce(&[(&sim.target(truck.scans), &batch)], seconds(10));
+    truck.write_request(sim, value).with_topic_data(keyless.topic_data)
+}
+
 fn send(sim: &mut Sim, on: &Connection, truck: &mut Truck, value: &str) -> Result<u64, ErrorCode> {
-    let pending = sim.begin_on(on, &truck.request_with_key(sim, None, value), PRODUCE_VERSION);
+    let pending = sim.begin_on(on, &without_key(sim, truck, value), PRODUCE_VERSION);
     sim.receipt(&pending)
 }
 
@@ -258,8 +269,7 @@ fn a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure() {
 #[test]
 fn its_first_write_after_an_abort_is_not_made_to_retry_although_another_send_is_behind_it() {
     let (mut sim, mut truck, kept) = after_an_empty_abort();
-    let pending =
-        sim.begin_on(&kept, &truck.request_with_key(&sim, None, "first"), PRODUCE_VERSION);
+    let pending = sim.begin_on(&kept, &without_key(&sim, &mut truck, "first"), PRODUCE_VERSION);
     // The other send begins by looking its topic up.
     sim.begin_on(&kept, &MetadataRequest::default(), 6);
 
@@ -353,7 +363,7 @@ fn a_send_that_fails_in_one_partition_is_appended_in_no_other() {
     let mut elsewhere = Truck { scans: other, ..truck };
     elsewhere.begin(&mut sim);
     let mut request = elsewhere.write_request(&sim, "timely");
-    request.topic_data.extend(truck.request_with_key(&sim, None, "doubted").topic_data);
+    request.topic_data.extend(without_key(&sim, &mut truck, "doubted").topic_data);
 
     let pending = sim.begin_on(&kept, &request, PRODUCE_VERSION);
 

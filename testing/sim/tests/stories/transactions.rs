@@ -108,20 +108,11 @@ impl Truck {
     }
 
     pub fn write_request(&mut self, sim: &Sim, value: &str) -> ProduceRequest {
-        self.request_with_key(sim, Some(value), value)
-    }
-
-    pub fn request_with_key(
-        &mut self,
-        sim: &Sim,
-        key: Option<&str>,
-        value: &str,
-    ) -> ProduceRequest {
         let ProducerIdentity { id, epoch } = self.identity;
         let builder =
             Builder::new().transactional(Stamp { id, epoch, sequence: Some(self.sequence) });
-        let (key, value) = (key.map(str::as_bytes), Some(value.as_bytes()));
-        let batch = builder.record(sim.true_wall_time(), key, value).finish();
+        let bytes = Some(value.as_bytes());
+        let batch = builder.record(sim.true_wall_time(), bytes, bytes).finish();
         self.sequence = self.sequence.plus(1);
         let request = requests::produce(&[(&sim.target(self.scans), &batch)], seconds(10));
         request.with_transactional_id(Some(self.name()))
