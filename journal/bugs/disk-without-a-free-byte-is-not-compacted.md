@@ -1,6 +1,6 @@
 # A disk without a free byte was not compacted if each segment had a live record
 
-Fixed, unless [a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md): that is open, and still keeps disks of this size full. A stop of one disk, which lost nothing. What [compacting a full disk](full-disk-never-compacts.md) had left. Found by a tester of that fix, on real processes.
+Fixed, and since then also if [a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md). A stop of one disk, which lost nothing. What [compacting a full disk](full-disk-never-compacts.md) had left. Found by a tester of that fix, on real processes.
 
 **How it showed.** Disks of 200 to 260 MB, and so with a reserve of 6 to 8 MB, filled with replaced records under load. When one had space again, the broker itself took the last byte. After that it compacted not even a replica without gaps, and a restart did not help.
 Of 13 runs, 8 ended in this way or [stuck at a gap](full-follower-compacts-nothing-after-its-gap.md). It has not been seen on a disk of 4 GB or more, which has the whole reserve. Another program can take the last byte of any disk.
