@@ -6,7 +6,7 @@
 A script stands in for systemd. Only devices, node ids and paths are substituted. It is not part of CI.
 
 It covers deploying; a rolling upgrade from `f8a60b92`, back, and forward again to level 5; adding, replacing, mounting late and retiring a disk; a full stop with `resume`; a controller's new address;
-replacing, adding and retiring a node; and a controller's backup, restored with and without the brokers' copies. Every line that was produced is then read once.
+replacing, adding and retiring a node; a new node secret; a move to TLS, without the producer; and a controller's backup, restored with and without the brokers' copies. Every line that was produced is then read once.
 
 | what was wrong | now |
 |---|---|
@@ -17,4 +17,4 @@ replacing, adding and retiring a node; and a controller's backup, restored with 
 
 A node cannot report its readiness to a `NOTIFY_SOCKET` in the abstract namespace, and warns. The stand-in first used one. systemd gives its services a path.
 
-Not run: `migration.md`, `object-store.md` and `transactions.md`, whose commands have process tests; TLS; the migration from levels 2 and 3; and anything under systemd, a container engine or Kubernetes.
+Not run: `migration.md`, `object-store.md` and `transactions.md`, whose commands have process tests; the migration from levels 2 and 3; and anything under systemd, a container engine or Kubernetes.

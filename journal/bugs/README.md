@@ -666,6 +666,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A restored source takes the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
+- [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
+- [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)

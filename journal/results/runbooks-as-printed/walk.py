@@ -161,12 +161,31 @@ on(1, block("runbooks/broker", "remove-broker 2"))
 on(2, "hawser disk dump /mnt/disk-0 --check")
 everywhere("""sed -i 's/^controllers.*/controllers = ["1@node-1:9093", "3@moved-3:9093", "4@node-4:9093"]/' /etc/hawser/node.toml""")
 
+print("== change the node secret, and move to TLS")
+rest = 1, 3, 4
+
+
+def restart_each(change: str) -> None:
+    for node in rest:
+        on(node, change.replace("NODE", str(node)) + "\n" + block("runbooks/upgrade", "systemctl restart").splitlines()[-1])
+        on(node, f"hawser status --wait 1m --bootstrap node-{node}:9092")
+
+
+for change in f"echo {host('openssl rand -hex 32')} >> $F", "tac $F > /run/secret; cat /run/secret > $F", "sed -i 2d $F":
+    restart_each(f"F=/etc/hawser/node.secret; {change}")
+(scratch / "stop").touch()
+print("the producer:", "ok" if load.wait() == 0 else "FAILED")
+authority, certificate = block("security", "openssl req").split("\n", 1)
+on(1, authority + " 2>/dev/null")
+VARIABLES += "export HAWSER_TLS_CA=ca.pem\n"
+restart_each(certificate.replace("node-1", "node-NODE").replace("edge", "moved-NODE")
+             + f"cat >> /etc/hawser/node.toml <<END\n{block('security', '[tls]')}peer_ca_optional = true\nEND")
+restart_each("sed -i /peer_ca_optional/d /etc/hawser/node.toml")
+
 print("== back up and restore")
 on(1, block("runbooks/controller", "systemctl stop"))
 healthy()
 on(1, "hawser topic create later")
-(scratch / "stop").touch()
-print("the producer:", "ok" if load.wait() == 0 else "FAILED")
 for loss in "true", "rm /mnt/disk-0/cluster.metadata":
     for each in 1, 3, 4:
         on(each, f"systemctl stop hawser; rm -r /mnt/disk-0/controller; {loss}")
