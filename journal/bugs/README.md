@@ -656,7 +656,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A request that is over a limit closes its connection](oversized-request-closes-its-connection.md)
 - [One quiet replica's unsorted history is slow to read](unsorted-history-is-slow-to-backfill.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
-- [An offset is used again if every holder's last write is damaged, and its outline is cut to what a crash could leave](cut-outline-hides-a-damaged-end.md)
 - [A broker whose clocks have all stood still serves a revoked user until it hears another node](frozen-broker-serves-a-revoked-user.md)
 - [Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch](equal-first-batch-dropped-in-old-versions.md)
 - [A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request](late-end-passes-for-a-timely-one.md)
@@ -673,16 +672,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
-- [A log start offset is shown, and acted on, a moment before the brokers have stored it](log-start-is-shown-before-it-is-stored.md)
-- [`elect-unclean --accept-loss` accepts whatever the loss is by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
-- [An admin request that the network held up on an open connection undoes later changes](timed-out-change-arrives-on-an-open-connection.md)
-- [A node without logins serves strangers until it has the metadata, although the cluster has ACLs](open-node-without-metadata-serves-strangers.md)
-- [If every tiered topic loses all its objects, no new topic uploads](lost-topic-stops-new-topics-uploads.md)
-- [A restore takes what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
@@ -695,11 +687,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [Without a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
-- [`mirror reverse` demands `--accept-loss` once the last records below the fork are compacted](reversal-takes-compaction-for-a-loss.md)
-- [A `--groups` pattern other than names or `PREFIX.*` needs Describe on `*`](group-pattern-needs-describe-on-all.md)
-- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
-- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
-- [A broker that missed the controllers' last entry describes no configs while they are down](broker-that-is-behind-describes-no-configs.md)
-- [A copy of a cluster that first runs `f8a60b92` can delete the original's objects](rehearsal-with-the-old-release-owns-the-store.md)
-- [A cluster whose disks were all replaced, or moved during the upgrade, deletes no objects](changed-disks-stop-the-deletion-of-objects.md)
+- [One send of KafkaJS fails if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)

@@ -1,6 +1,6 @@
 # A delayed batch can be appended after its producer has changed its login
 
-What [the fix for a new login](retry-under-a-new-login-is-stored-twice.md) has left. Each case takes a change of login.
+Open. What [the fix for a new login](retry-under-a-new-login-is-stored-twice.md) has left. Each case takes a change of login.
 
 | case | found | why it is left |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A client id or offset metadata that is not UTF-8 gets its connection closed
 
-Found by a tester of the clients. Nothing is lost.
+Open. Found by a tester of the clients. Nothing is lost.
 
 **How it shows.** kcat cannot connect with a client id in Latin-1. Kafka takes it, and such metadata too.
 

@@ -1,6 +1,6 @@
 # A transaction of which a batch was given up is still shown in its other partitions
 
-A [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). A wrong answer. What [hiding it in one partition](given-up-batch-tears-a-transaction.md) has left. No fix is left to try that keeps the promise. One that would hide the transaction from later readers, where a header survives, is untried. Found by a developer or a reviewer; which of them was not recorded.
+Open. A [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). A wrong answer. What [hiding it in one partition](given-up-batch-tears-a-transaction.md) has left. No fix is left to try that keeps the promise. One that would hide the transaction from later readers, where a header survives, is untried. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still gets the debit.
 The same holds within a compacted topic, and below feature level 3.
