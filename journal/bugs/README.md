@@ -672,6 +672,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
+- [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
+- [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)

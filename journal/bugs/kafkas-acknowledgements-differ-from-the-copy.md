@@ -8,6 +8,8 @@ In three runs 23 of 197,504 acknowledgements differed from Kafka's log, each onl
     acknowledged  offset 338, LogAppendTime ...141349      Kafka and the copy  offset 338, CreateTime ...141233
     acknowledged  offset 341, LogAppendTime ...141349      Kafka and the copy  offset 341, CreateTime ...141349
 
+That script still judges its compacted topic by those timestamps, and so failed once more, on one record. That run's logs were not kept. [With the timestamps that were sent](../results/retried-timestamps.patch), its seed held.
+
 **A record was read at a lower offset than it was acknowledged at.** In one of four runs of that checker's load, Kafka itself served a record at 3437 and at 3446. It was acknowledged at 3446.
 
 | seconds | event |
