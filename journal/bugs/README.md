@@ -664,6 +664,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A reversal can delete an unlisted record of a restored site that has written its last record again](reversal-trusts-a-repeated-last-record.md)
 - [A restored source takes the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
@@ -672,7 +673,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [A copy can keep a replaced value that its source has compacted away](copy-keeps-a-replaced-value.md)
 - [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)

@@ -148,6 +148,19 @@ impl SharedHistory {
 mod tests {
     use super::*;
 
+    /// The other site had 1, 2 and 3 when it was promoted, and has expired them.
+    #[test]
+    #[should_panic(expected = "a new record counts as got")]
+    fn a_repeated_last_record_vouches_for_no_new_one() {
+        let digests = |all: &[u64]| Digests {
+            records: (0..).map(Offset::new).zip(all.iter().copied()).collect(),
+            until: Offset::MAX,
+        };
+        let mut history = SharedHistory::new(Offset::ZERO..Offset::new(3));
+        history.take(&digests(&[1, 9, 3]), &digests(&[]), &[3].into());
+        assert!(history.end().get() <= 1, "a new record counts as got");
+    }
+
     #[test]
     fn a_record_that_the_other_site_lacks_counts_only_if_a_later_one_is_the_same() {
         let digests = |log: &str| {
