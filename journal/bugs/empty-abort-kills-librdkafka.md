@@ -18,7 +18,7 @@ Open. A client's fault that Kafka shares. A refusal of a correct client, as in K
 That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
 The application must create a new producer. Kafka 4.4 was asked, and answers such an abort with `INVALID_TXN_STATE` too.
 So it remains if the coordinator is killed with that request unread, and below feature level 5.
-A tester of the fourth part showed that it also remains for a producer that is idle while its coordinator restarts and returns, in 12 of 12 runs. By reading, its request goes to the interim coordinator, on a connection that has carried no EndTxn, so nothing says which transaction it follows.
+A tester of the fourth part showed that it also remains for a producer that is idle while its coordinator restarts and returns, in 12 of 12 runs, as with Kafka 4.4. By reading, its request goes to the interim coordinator, on a connection that has carried no EndTxn, so nothing says which transaction it follows.
 Untried: that broker could remember the serial number that it had loaded, for connections that were opened later.
 librdkafka 2.17 repeats the request before it aborts: none of its producers died in 20 restarts without the fourth part.
 
