@@ -54,7 +54,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A replica from before a purge of tombstones discarded the only intact copy of a batch](stale-replica-discards-for-a-damaged-source.md)
 - [A restored topic expired records by the configs of its last upload](restore-takes-the-configs-of-the-last-upload.md)
 - [A cluster's first upload could go to a bare mount point](first-upload-goes-to-a-bare-mount-point.md)
-- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
 - [An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another](empty-disk-beside-a-path-that-cannot-be-opened.md)
 - [A consumer that has passed a skip misses the records that an unclean election brings back at its offsets](consumer-has-passed-a-late-holders-records.md)
 - [`hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit](late-holder-passes-for-a-released-replica.md)
@@ -640,7 +639,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
-- [A client with a pool of connections can have to repeat a rewind](pooled-client-must-repeat-a-rewind.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
@@ -674,7 +672,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
-- [KafkaJS's concurrent sends can still lose and double records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
@@ -691,3 +688,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [One send of KafkaJS fails if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)
+- [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)
