@@ -663,7 +663,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A reversal can delete an unlisted record of a restored site that has written its last record again](reversal-trusts-a-repeated-last-record.md)
-- [One send of a KafkaJS producer fails if its transactional id went dormant after an abort](idle-transactional-ids-fill-a-coordinator.md)
 - [A restored source takes the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
