@@ -8,3 +8,8 @@ Open, and it has no test yet. A stall. Seen in torture's seeds 42458 and 30767 o
 |---|---|---|
 | 42458 | The plain writer's requests timed out, or got `NOT_ENOUGH_REPLICAS` | Commits outlasted the 2 s that its writers wait, and a leader takes no batch while an earlier one is overdue |
 | 30767 | The median write took 2.9 s. The only producer had nothing unacknowledged, and made no new batch for 27 s | It was repeating an old batch, [as once before](partition-stalled-under-slow-disks.md) |
+
+**Staged.** The tester of the record showed the second cause on real processes: 24 producers repeat an old batch one time in five, and one of them gets no new write for 64 to 70 s. Plain writers waited 7 s at most.
+
+**An attempt.** Tries now [share one search](impatient-client-never-hears-of-a-long-search.md), and its windows grow faster past large batches (`a_search_past_a_few_large_batches_takes_few_reads`). That was not enough: 63 s in one run, and 28 s in a shorter one.
+A trace of the disk's reads shows each window bisecting its segment anew, in five reads of 100 ms, and in turns with the moves' reads. Untried: remember those bisections.
