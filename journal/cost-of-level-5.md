@@ -14,6 +14,16 @@
 
 Both took all that was offered. The median p50 is 0.4 ms higher, which is less than the new build's own spread.
 
+The same, for the later fixes of late requests and of stalls:
+
+| | `3e039ad4` | `8988c7b8` |
+|---|---|---|
+| p50, ms | 13.6, 13.6, 13.4 | 13.7, 14.1, 13.5 |
+| p99, ms | 31.7, 30.8, 28.2 | 27.8, 28.0, 26.5 |
+| readers' p99, ms | 37.9, 37.1, 34.3 | 33.8, 34.3, 33.0 |
+| cores | 7.6, 6.9, 6.8 | 6.8, 7.0, 6.8 |
+| MB for each node | 201, 200, 198 | 206, 201, 197 |
+
 This load has no logins, transactions or tiering, so these costs were **not measured**:
 
 - With logins, two more keyed hashes for each batch, and an `fstat` for each opened file.

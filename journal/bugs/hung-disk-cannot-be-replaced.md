@@ -9,6 +9,6 @@ Fixed. It broke P34. Found by the tester of storage, on `f8a60b92`.
 **Fix.** The command first looks where the path leads. If that is another folder, the old disk fails, and keeps its object to itself.
 The same disk under a new mount is still refused while an old thread lives, since a write that has hung could land later.
 
-**Limit.** A controller whose store hangs in the old disk needs its node restarted. That was read, and not run.
+The fix's tester showed that a controller whose store hung stayed out, although the command succeeded. It now starts again if the new folder has no store.
 
-**Test.** [`hung_disk_cannot_be_replaced`](../../testing/known-bugs/scripts/hung_disk_cannot_be_replaced.py).
+**Tests.** [`hung_controller_disk_cannot_be_replaced`](../../testing/known-bugs/scripts/hung_controller_disk_cannot_be_replaced.py) and [`hung_disk_cannot_be_replaced`](../../testing/known-bugs/scripts/hung_disk_cannot_be_replaced.py).

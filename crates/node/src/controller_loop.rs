@@ -55,6 +55,9 @@ impl ControllerLoop {
             let failure = tokio::select! {
                 biased;
                 Ok(failure) = failure => Some(failure),
+                () = store.abandoning.notified() => {
+                    Some(Failure::Replaced)
+                }
                 Some(()) = self.decide(stored, &writes) => None,
             };
             self.metrics.active_controller.set(0);
@@ -63,8 +66,13 @@ impl ControllerLoop {
                 self.authenticator.learn(&metadata::Cluster::default(), false);
             }
             match failure {
-                Some(Failure::Interrupted(error)) => {
-                    shortage::report("write to the controller's disk", &error);
+                Some(failure @ (Failure::Interrupted(_) | Failure::Replaced)) => {
+                    match failure {
+                        Failure::Interrupted(error) => {
+                            shortage::report("write to the controller's disk", &error)
+                        }
+                        _ => tracing::warn!("the controller's disk has been replaced"),
+                    }
                     self.lifecycle.advance(Role::Controller, Phase::Failed);
                     self.ignore_events_until(tokio::time::sleep(shortage::REOPENING_INTERVAL))
                         .await;

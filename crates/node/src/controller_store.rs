@@ -13,7 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use hawser_controller::{Event, Store, Stored, Write};
-use hawser_storage::fs::{FileSystem, RetryingFileSystem, if_found};
+use hawser_storage::fs::{FileSystem, RealFileSystem, RetryingFileSystem, if_found};
 use hawser_storage::{OpenError, Owner};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -41,6 +41,8 @@ pub struct ControllerStore {
     folder: Mutex<Option<PathBuf>>,
     /// Asks for a store that has failed to be opened again.
     pub reopening: Notify,
+    /// Asks for a store whose disk is gone to be given up, although its thread may hang.
+    pub abandoning: Notify,
 }
 
 /// Why the store has stopped.
@@ -48,6 +50,7 @@ pub enum Failure {
     /// By a shortage or by a lack of free space, which says nothing about the disk.
     Interrupted(OpenError),
     Lasting(OpenError),
+    Replaced,
 }
 
 /// One use of the store, from when it is opened until it fails.
@@ -73,6 +76,7 @@ impl ControllerStore {
             folders,
             folder: Mutex::default(),
             reopening: Notify::new(),
+            abandoning: Notify::new(),
         })
     }
 
@@ -82,6 +86,23 @@ impl ControllerStore {
 
     pub fn may_be_on(&self, disk: &Path) -> bool {
         self.disks.iter().any(|it| it == disk)
+    }
+
+    /// Gives up the store if it was on this disk, and the path now leads to a disk without one. Says whether it has.
+    pub async fn drop_if_replaced(&self, disk: &Path) -> anyhow::Result<bool> {
+        let Some(folder) =
+            self.folder().filter(|it| it.starts_with(disk) && self.folders.are_real())
+        else {
+            return Ok(false);
+        };
+        let ((sender, names), files) = (oneshot::channel(), RealFileSystem::new(&folder));
+        threads::spawn_small("look".into(), move || _ = sender.send(if_found(files.list())))?;
+        let is_gone = names.await?.is_ok_and(|names| !Store::is_among(&names.unwrap_or_default()));
+        if is_gone {
+            self.folders.renew(&folder);
+            self.abandoning.notify_waiters();
+        }
+        Ok(is_gone)
     }
 
     pub fn open(self: &Arc<Self>, events: Mailbox<Event>) -> Session {
@@ -102,7 +123,9 @@ impl ControllerStore {
                 let (store, stored) =
                     Store::open_with(files.clone(), &this.owner, this.snapshot_bytes, Some(pause))?;
                 let _ = opened.send(stored);
-                persist(store, &to_persist, &events)
+                // The next session's controller must not hear of this one's writes.
+                let report = |event| (!failed.is_closed()).then(|| events.send(event));
+                persist(store, &to_persist, |event| _ = report(event))
             });
             let Err(error) = outcome.flatten() else { return };
             let _ = failed.send(match files.was_interrupted() {
@@ -198,11 +221,11 @@ pub fn misplaced(disk: &Path) -> OpenError {
 fn persist(
     mut store: Store,
     writes: &mpsc::Receiver<Write>,
-    events: &Mailbox<Event>,
+    report: impl Fn(Event),
 ) -> Result<(), OpenError> {
     loop {
         if let Some(is_full) = store.review_space() {
-            events.send(Event::StoreFull(is_full));
+            report(Event::StoreFull(is_full));
         }
         let first = match writes.recv_timeout(SPACE_REVIEW_INTERVAL) {
             Ok(first) => first,
@@ -213,6 +236,6 @@ fn persist(
         let count = 1 + waiting.len();
         let write = waiting.into_iter().fold(first, Write::followed_by);
         store.persist(write)?;
-        events.send_all((0..count).map(|_| Event::Persisted));
+        (0..count).for_each(|_| report(Event::Persisted));
     }
 }

@@ -197,7 +197,12 @@ async fn open_disk(
     }
     let path: std::path::PathBuf = disk.path.components().collect();
     let has_failed = node.lifecycle.state().controller == Some(Phase::Failed);
-    let store = node.store.as_ref().filter(|store| has_failed && store.may_be_on(&path));
+    let is_dropped = match node.store.as_ref().filter(|_| !has_failed) {
+        Some(store) => store.drop_if_replaced(&path).await.map_err(refuse)?,
+        None => false,
+    };
+    let store =
+        node.store.as_ref().filter(|store| is_dropped || has_failed && store.may_be_on(&path));
     if let Ok((_, disks)) = node.broker() {
         disks.drop_if_replaced(&path).await.map_err(refuse)?;
     }

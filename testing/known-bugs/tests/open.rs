@@ -14,6 +14,7 @@ scripts! { expect_failure:
 }
 
 scripts! { expect_success:
+    hung_controller_disk_cannot_be_replaced
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
     idle_transactional_ids_fill_a_coordinator

@@ -110,6 +110,10 @@ impl Folders {
         Ok(())
     }
 
+    pub fn are_real(&self) -> bool {
+        self.testing.memory_disks.is_none()
+    }
+
     /// Leaves a path's file system to the threads that hang in it, and makes one for its new folder.
     pub fn renew(&self, path: &Path) {
         for folder in self.folders.lock().iter_mut().filter(|it| it.path == path) {
