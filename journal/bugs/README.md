@@ -344,6 +344,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [A test of the migration's fuzz target failed now and then](random-secret-fails-a-fuzz-seed.md)
 - [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [The rolling upgrade failed as written](rolling-upgrade-fails-as-written.md)
 - [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)

@@ -85,7 +85,15 @@ fn plans(old: &Pieces) -> Vec<Vec<u8>> {
         fs.read("a.checkpoint").unwrap_or_default()
     });
     let plans = interrupted.filter(|it| it.starts_with(b"HAWSERCK") && it[24] == 4);
-    plans.take(1).map(|it| seed(old.all().len() - 1, &it[24..], b"")).collect()
+    plans.take(1).map(|it| seed(old.all().len() - 1, &with_a_fixed_secret(&it[24..]), b"")).collect()
+}
+
+/// A plan's new secret is a pair of random numbers, whose bytes could pass for the start of another.
+fn with_a_fixed_secret(plan: &[u8]) -> Vec<u8> {
+    const FIXED: [u8; 19] = *b"\x82\x1b01234567\x1b89abcdef";
+    let is_pair = |it: &[u8]| [0, 1, 10].iter().all(|&at| it[at] == FIXED[at]);
+    let at = plan.windows(FIXED.len()).position(is_pair).expect("a plan has a secret");
+    [&plan[..at], &FIXED, &plan[at + FIXED.len()..]].concat()
 }
 
 fn migrate_log(input: &[u8]) -> anyhow::Result<Outcome> {
