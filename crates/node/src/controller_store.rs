@@ -99,7 +99,7 @@ impl ControllerStore {
         threads::spawn_small("look".into(), move || _ = sender.send(if_found(files.list())))?;
         let is_gone = names.await?.is_ok_and(|names| !Store::is_among(&names.unwrap_or_default()));
         if is_gone {
-            self.folders.renew(&folder);
+            [folder.join(CONTROLLER_FOLDER), folder].iter().for_each(|it| self.folders.renew(it));
             self.abandoning.notify_waiters();
         }
         Ok(is_gone)

@@ -85,7 +85,10 @@ fn plans(old: &Pieces) -> Vec<Vec<u8>> {
         fs.read("a.checkpoint").unwrap_or_default()
     });
     let plans = interrupted.filter(|it| it.starts_with(b"HAWSERCK") && it[24] == 4);
-    plans.take(1).map(|it| seed(old.all().len() - 1, &with_a_fixed_secret(&it[24..]), b"")).collect()
+    plans
+        .take(1)
+        .map(|it| seed(old.all().len() - 1, &with_a_fixed_secret(&it[24..]), b""))
+        .collect()
 }
 
 /// A plan's new secret is a pair of random numbers, whose bytes could pass for the start of another.
