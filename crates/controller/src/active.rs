@@ -230,10 +230,11 @@ impl Active {
     }
 
     fn answer(&mut self, now: Instant, Ask { from, id, request, as_of }: Ask, quorum: &Quorum) {
-        let may_revoke = request.may_revoke();
-        let storing = Storing::before(&request);
         let (cluster, index) = (self.state_machine.pending().cluster(), quorum.last().index + 1);
         let refusal = self.overtaking.refuse_or_note(cluster, (id, &request, as_of), index);
+        // A refusal has changed nothing. On full disks it would wait for good, and the change behind it too.
+        let may_revoke = refusal.is_none() && request.may_revoke();
+        let storing = if refusal.is_some() { Storing::Nothing } else { Storing::before(&request) };
         let mut reply = match request {
             _ if let Some(refusal) = refusal => refusal,
             Request::DescribeController => Reply::Controller(self.describe(now, quorum).into()),

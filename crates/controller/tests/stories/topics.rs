@@ -11,7 +11,7 @@ use hawser_protocol::peer::admin::{
     ConfigChange, DeletionReason, Edit, Layout, NewPartitions, NewTopic, Reply, Request,
     StartProposal,
 };
-use hawser_protocol::peer::control::{AskId, FromBroker};
+use hawser_protocol::peer::control::{AsOf, AskId, FromBroker};
 
 use crate::world::*;
 
@@ -309,4 +309,22 @@ fn no_partition_starts_out_on_failed_disks_alone() {
     let request = Request::CreateTopics { topics: vec![late], validate_only: false };
     assert_eq!(world.try_ask(request, seconds(5)), None);
     assert!(world.cluster().topic_named("late").is_none());
+}
+
+/// The command line's first try is always refused like this. Its second is what frees full disks.
+#[test]
+fn a_refusal_does_not_wait_for_brokers_that_store_nothing() {
+    let mut world = World::with_brokers(3);
+    let [old, other] = ["old", "other"].map(|name| world.create_topic(name, 1)[0].topic);
+    world.paused.extend([B, C]);
+    let [unstored, refused] = [1, 2].map(|serial| AskId { boot: Nonce::new(7), serial });
+
+    for (id, topic, as_of) in [(unstored, other, None), (refused, old, Some(AsOf::default()))] {
+        let request = Request::DeleteTopics(vec![topic]);
+        let message = Message::ToController(FromBroker::Ask { id, request, witness: None, as_of });
+        world.tell(world.active().unwrap(), Event::Message { from: A, message });
+        world.run_for(millis(100));
+    }
+
+    assert!(!world.answers.contains_key(&unstored) && world.answers.contains_key(&refused));
 }
