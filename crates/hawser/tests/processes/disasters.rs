@@ -98,6 +98,12 @@ fn one_command_gives_up_a_second_cluster() -> Result<()> {
     wait_for_advice(&cluster, "status", "`hawser resume --empty-disks`")?;
     say(&cluster, "resume --empty-disks")?;
 
+    say(&cluster, "status --wait 1m")?;
+    cluster.kill_together(&[[1, 2, 3], CONTROLLERS].concat())?;
+    start(&mut cluster, &[&[1], &CONTROLLERS[..]].concat())?;
+    wait_for_advice(&cluster, "status", "Start brokers 2, 3")?;
+    assert!(!recover(&cluster)?.contains("history that was given up"));
+    start(&mut cluster, &[2, 3])?;
     assert_served(cluster)
 }
 

@@ -64,6 +64,8 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
         None => "A controller is active, and has nothing to recover.".to_owned(),
     });
     if let Some(consent) = consent {
+        // Only a choice gives up a history. After any other consent, the list may be an earlier recovery's.
+        undone.retain(|_| consent.from.is_some());
         undone
             .into_iter()
             .chain(describe_unseen(&consent))

@@ -83,7 +83,10 @@ fn the_admin_reaches_a_broker_that_waits_for_an_operator() -> Result<()> {
     [1, 1001].into_iter().try_for_each(|id| locked.cluster.spawn(id))?;
 
     wait_until("the advice", || {
-        complaint_of(&mut locked.hawser("admin", "status")).contains("brokers 2, 3")
+        let output = locked.hawser("admin", "status").output().unwrap();
+        assert!(!output.status.success());
+        output.status.code() == Some(3)
+            && String::from_utf8_lossy(&output.stderr).contains("brokers 2, 3")
     })?;
 
     assert!(locked.log_in("truck").is_err_and(|it| it.is::<std::io::Error>()));
