@@ -85,3 +85,13 @@ No numbered promise was weakened. P46 and P85 are stronger, and P85's new word "
 | New limits in the guarantees: a late request behind a proxy, and a delayed batch under an earlier login | They breach P7, P9, P21 and P24. They are among the open bugs, but those promises and the README do not name them |
 | The limit for a producer whose page is lost is gone | [A part of it](bugs/first-batch-without-a-trace-is-stored-again.md) is still open |
 | Two skips can end at one offset | Narrower than before, and still a breach of P6. Its story no longer shows a collision, and none is expected to fail for it |
+
+## What has been put back in the simulator
+
+| check | now |
+|---|---|
+| The repeated deletion, and the limit on careless aborts | Removed |
+| The consent for emptied brokers | Given only while half of the brokers lack the disks that the metadata lists. [Two histories look alike there](bugs/late-mounts-fork-the-metadata.md) |
+| A siege's links | Only the leader's links to the holders and the active controller are opened, after 5 s of a stall that the status shows, and until the batch is copied |
+| Late expiry | Only for records from before a setback that is shorter than the run, and only by as long as that lasts |
+| The acceptance of a second history | Unchanged |

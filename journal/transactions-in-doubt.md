@@ -52,4 +52,4 @@ Only the last was built.
 ## What is left
 
 - A transaction that surely lost a batch is hidden by `elect-unclean` itself, which names it first. Nothing about it is in doubt.
-- [The other partitions of a torn transaction](bugs/torn-transaction-shows-in-other-partitions.md) still show their part.
+- [Some other partitions of a torn transaction](bugs/torn-transaction-shows-in-other-partitions.md) still show their part.

@@ -183,6 +183,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
+- [A recovery that a restart had interrupted passed for a change that would be undone](interrupted-recovery-passes-for-a-lost-change.md)
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
 - [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)
@@ -345,6 +346,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Fixed: stalls, crashes and other broken promises
 
 - [A test of the migration's fuzz target failed now and then](random-secret-fails-a-fuzz-seed.md)
+- [On full disks the command line's deletions and moves never took effect](full-disks-hold-back-a-refusal.md)
 - [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [The rolling upgrade failed as written](rolling-upgrade-fails-as-written.md)
 - [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)
@@ -668,6 +670,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
+- [Controllers that are restored to a cluster's first moments take unmounted disks for new ones](backup-lists-a-founder-without-disks.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
@@ -684,7 +687,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
-- [A transaction of which a batch was given up is still shown in its other partitions](torn-transaction-shows-in-other-partitions.md)
+- [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [One send of KafkaJS fails if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)

@@ -10,6 +10,8 @@ Fixed. An operator could commit an aborted transaction, and the runbook's `abort
 If that marker may not be the last, as after an earlier loss, a gap or a rebuilt producer state, all later runs must agree. The runs are kept through restarts, retirement, and one exhaustion of the epochs.
 `abort --in-doubt` leaves a transaction that is known to be committed. Its producer id still aborts it, since it may lack records.
 
+A transaction whose marker was lost together with the producer state is listed from the metadata. The election records the marker before it, and the leader asks the coordinators about it too, without fencing its producer.
+
 A serial number in each batch would be exact, but would change the layout of every transactional write.
 
 **Cost.** About ten bytes for each run in every record of a transactional id, from feature level 5 on. A producer that always commits has at most one run for each partition that it has written to.
@@ -18,7 +20,7 @@ A serial number in each batch would be exact, but would change the layout of eve
 
 - Only 256 runs are kept. Beyond those, the outcome is known if no transaction with the other outcome has been forgotten since the partition's last marker.
 - The runs go when the transactional id expires.
-- A transaction whose marker was lost together with the producer state is listed from the metadata, and no coordinator is asked about it.
+- A partition that may lack an earlier marker too is told only an outcome that all the producer's later transactions there share.
 
 **Tests.** `the_outcome_is_told_whatever_the_producer_did_before_and_after`, `an_outcome_is_never_wrong_and_unknown_only_once_runs_are_forgotten`,
-`aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere`.
+`aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere`, `so_is_one_whose_marker_is_lost_with_the_producer_state`. `an_outcome_is_known_however_many_transactions_have_followed` is expected to fail.

@@ -7,7 +7,7 @@ Fixed at feature level 5. What [the fix of DeleteRecords](deleted-records-return
 **Cause.** A broker stores only what it has applied, and acts on all of that at once.
 
 **Fix.** A start takes two entries. The first is an intent, which brokers only store. Once half of them have, the controller commits the start itself.
-A recovery, and a controller that takes over after a restart, carry out the intents that they find. A change of the topic's settings or of the leader epoch withdraws them.
+A recovery, and a controller that takes over after a restart, carry out the intents that they find. A change of the topic's retention or of the leader epoch withdraws them.
 
 **Cost.** Records go up to two heartbeats later, and each advance is three small records where it was one. With fewer than half of the brokers running, retention waits until a replica's disk is full.
 

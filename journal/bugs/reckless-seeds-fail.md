@@ -110,3 +110,11 @@ and the operator empties the refused disks, as the runbook says.
 **Shortly before `871ee336`,** 1 of 300 reckless seeds failed. In seed 1000000000000263 a producer never wrote again.
 Restored controllers had lost the last failovers, and no remaining disk showed them. `hawser resume --empty-disks` then elected a leader in an epoch below one that the client had seen, so the client ignored all later metadata.
 Every forced election now leaps its leader epoch, as one with a skip did. That seed is its only test.
+
+**Shortly before `6f4934f3`,** with the stricter operator and three new faults, 6 of 5,495 seeds from 1000007000000000 failed. A release build runs 1.2 seeds in a core-second. The verdicts are model-labelled.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000007000000667, 1000007000005057 | The controllers waited for good | The product: [an interrupted recovery passed for a lost change](interrupted-recovery-passes-for-a-lost-change.md). The first was replayed with the cure, and passes |
+| 1000007000003480, 1000007000004386, 1000007000004900 | Restored controllers went on without unmounted disks | **Open:** [the backup listed a founder without disks](backup-lists-a-founder-without-disks.md) |
+| 1000007000003851 | A transactional producer never finished | The simulator. Its topic was lost 6 ms after its creation, before that had counted, and another topic got the id. The check went by the id alone |

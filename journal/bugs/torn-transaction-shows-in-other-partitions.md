@@ -1,29 +1,29 @@
-# A transaction of which a batch was given up is still shown in its other partitions
+# A transaction of which a batch was given up can still be shown in part
 
-Open. A [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). A wrong answer. What [hiding it in one partition](given-up-batch-tears-a-transaction.md) has left. No fix is left to try that keeps the promise. One that would hide the transaction from later readers, where a header survives, is untried. Found by a developer or a reviewer; which of them was not recorded.
+Open in part. Fixed at feature level 5 where a header survives and the topics are not compacted. The rest is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
+What [hiding it in one partition](given-up-batch-tears-a-transaction.md) had left. Found by a developer or a reviewer, and shown on processes by a tester.
 
-**How it shows.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still gets the debit.
-The same holds within a compacted topic, and below feature level 3.
+**How it showed.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still got the debit.
 
-**Cause.** The transaction was committed, and its other partitions have lost nothing.
+**Cause.** The transaction was committed, and its other partitions have lost nothing. Its coordinator has forgotten which they were.
 
-**Fix.** None is possible that keeps the promise. The transaction cannot be whole, since the credit is on no disk. It cannot be absent either: its other partitions served it from its commit on,
-before anybody knew of the loss, and the offsets that it committed for a group have replaced the earlier ones.
+**Fix.** The replica reports the serial number in the torn transaction's marker, and the election records it with the producer id for the whole cluster.
+When a reader of any partition meets a batch of that producer, the broker reads the headers on to its next markers, and hides what that transaction wrote. `read_uncommitted` consumers still get it, and the plan says so.
 
-Nor can it be hidden from later readers in general. The coordinator forgets a transaction's partitions when it ends. If all that it wrote here is lost with the headers, nothing says which transaction that was, or that there was one.
-Where a header survives, every partition of the cluster would have to be searched for the marker. That has not been built. It would go like this:
+The first design had every leader search its whole log at once, and report the ranges to the controller. That reads every header in the cluster just when disks have been lost, shows the part until each search ends,
+and needs a way to tell that all have. A search on demand stores nothing, and is the same on followers and after restarts.
 
-1. The replica reports the serial number in the torn transaction's marker. With the producer id, that names the transaction in every partition.
-2. The election records the pair for the whole cluster. Each leader reads its headers back for that marker, and reports the range from the producer's previous marker up to it.
-3. The controller adds each range to that partition's hidden ones, and drops the pair once every partition has answered.
+**Cost.** Such a reader gets empty answers for a tick or more, once for each replica and restart. The metadata keeps about 30 bytes for each torn transaction, for good.
+The offsets that the transaction committed stay, so a job that reads, processes and writes must make up for all of its output, and not only for the lost part.
 
-What could go wrong:
+**What is left.**
 
-- It reads the headers of every log in the cluster, just when disks have been lost. An offline partition keeps the pair alive, and shows its part from its return until it has been searched.
-- If the previous marker is lost, the range takes in a whole transaction. A marker that is still on its way is missed, so the search must wait for the transaction's end. An unclean election of the coordinator's log can lose serial numbers.
-- A partition that has a write-off is treated as one that may have lost producer state, so the ranges need a field of their own.
-- Compacted topics and a group's offsets cannot be hidden. So a job that reads, processes and writes keeps its advanced offsets, and loses the intact part of its output as well. That can be worse than the bug, and would have to be the operator's choice.
+| case | why |
+|---|---|
+| Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
+| All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
+| Its marker is lost, or it is only in doubt and an operator aborts it | No serial number is reported. Where the marker survives, the same search would serve |
+| A compacted topic | Once compaction has passed the transaction, its records have replaced earlier values. To hide them would make those keys vanish, which is no state that the topic ever had. Before that it could be hidden, if compaction then took it for aborted on every replica, and no goal was raised between the plan and the election. That is not built |
+| A restore from the object store, and a mirror that had copied it | Neither has the list |
 
-`hawser elect-unclean` warns of this, and names the producer ids that it knows, so that the application's owner can make up for them.
-
-**Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too` is expected to fail.
+**Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too` is expected to fail.

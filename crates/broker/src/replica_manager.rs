@@ -378,6 +378,7 @@ impl ReplicaManager {
     pub fn tick_disks(&mut self, env: &mut Env) {
         let (view, timeout) = (env.view, env.view.config.settings.stall_timeout);
         self.agenda.tick(&mut self.replicas, view);
+        self.replicas.seek_unjudged(&view.cluster);
         let peers = || peers(view, &self.feeds, &self.pulls);
         let elapsed = self.overload_detector.advance(peers, timeout, view.now());
         self.disks.tick(env, elapsed);

@@ -9,12 +9,14 @@
 
 mod shard;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use hawser_model::metadata::Cluster;
 use hawser_model::metadata::Partition;
 use hawser_model::{
-    Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, PartitionId, ReplicaId, Retention,
+    Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, Offset, PartitionId, ProducerId, ReplicaId,
+    Retention,
 };
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::Bounds;
@@ -100,6 +102,8 @@ pub struct Replicas {
     workers: Box<dyn Workers>,
     to_touch: Vec<ReplicaId>,
     followers_read_until: Cell<Instant>,
+    /// The batches at which readers have stopped, since they may be of a transaction that is torn elsewhere.
+    unjudged: RefCell<std::collections::BTreeMap<(ReplicaId, ProducerId), Offset>>,
 }
 
 impl Hosted {
@@ -236,6 +240,20 @@ impl Replicas {
         let replica_id = replica.ok_or(ErrorCode::NotLeaderOrFollower)?.id;
         let hosted = self.get(replica_id).ok_or(ErrorCode::KafkaStorageError)?;
         hosted.leading().ok_or(ErrorCode::NotLeaderOrFollower)
+    }
+
+    pub fn note_unjudged(&self, replica_id: ReplicaId, producer: ProducerId, offset: Offset) {
+        self.unjudged.borrow_mut().insert((replica_id, producer), offset);
+    }
+
+    /// Begins the searches that readers wait for.
+    pub fn seek_unjudged(&mut self, cluster: &Cluster) {
+        for ((replica_id, producer), offset) in self.unjudged.take() {
+            if let Some(Hosted { replica, .. }) = self.edit(replica_id) {
+                let torn = cluster.intents().torn_elsewhere(producer, replica.partition);
+                replica.log.seek_torn_elsewhere(producer, torn, offset);
+            }
+        }
     }
 
     pub fn note_read_of_follower(&self, now: Instant) {

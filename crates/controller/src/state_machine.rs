@@ -136,6 +136,11 @@ impl StateMachine {
         if image.cluster.earlier_ranges().is_none() {
             pending.record(Record::NewFingerprints);
         }
+        let log_starts = LogStarts::inheriting(
+            &mut pending,
+            image.cluster.position.index,
+            image.follows_restart,
+        );
         if image.follows_restart {
             disks::note_restart(&mut pending);
         }
@@ -149,11 +154,7 @@ impl StateMachine {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
             held_names: HeldNames::inheriting(&image.cluster),
-            log_starts: LogStarts::inheriting(
-                &mut pending,
-                image.cluster.position.index,
-                image.follows_restart,
-            ),
+            log_starts,
             progress: ReplicaProgress::default(),
             repair: Repair::default(),
             balancer: Balancer::default(),

@@ -19,6 +19,7 @@ mod severed;
 mod start;
 mod tier;
 mod torn;
+mod torn_elsewhere;
 mod written_off;
 
 use std::ops::Range;
@@ -35,6 +36,7 @@ use self::archiving::Lookups;
 pub use self::retry_search::RetrySearch;
 pub use self::tier::Tier;
 use self::torn::TornSearch;
+use self::torn_elsewhere::TornElsewhere;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
@@ -84,6 +86,7 @@ pub struct Log {
     spares: Vec<SeveredBatch>,
     gaps: OffsetSet,
     torn_search: Option<Box<TornSearch>>,
+    torn_elsewhere: Option<Box<TornElsewhere>>,
     /// The disk has been told to discard the records before this offset, and they are not all back.
     forgotten: Offset,
     pub(crate) compaction: Compaction,
@@ -161,6 +164,7 @@ impl Log {
             spares: Vec::new(),
             gaps,
             torn_search: None,
+            torn_elsewhere: None,
             forgotten: Offset::ZERO,
             compaction: Compaction::new(found.marks),
             epochs: Epochs::default(),

@@ -13,6 +13,8 @@
 //!
 //! `testing/model-check/tests/transactions.rs` checks these rules.
 
+mod unmarked;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +27,7 @@ use hawser_protocol::peer::admin::{Doubt, DoubtReport, TransactionInDoubt};
 use hawser_protocol::peer::control::AskId;
 use hawser_protocol::peer::transaction::{Claim, Message, OpenTransaction};
 
+use self::unmarked::Unmarked;
 use crate::env::Env;
 use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
@@ -44,6 +47,7 @@ pub struct InDoubt {
     /// The sum of [`lossy_load`] over all coordinators, at the last review.
     lossy_loads: u64,
     cases: BTreeMap<(PartitionId, ProducerId), Case>,
+    unmarked: Unmarked,
     /// Numbers the questions.
     serial: u64,
     /// The partitions of `__transaction_state` whose coordinators have yet to answer the question.
@@ -89,15 +93,19 @@ impl InDoubt {
         }
         for leading in unsearched.into_iter().filter_map(|id| replicas.as_leading(id)) {
             if lossy_loads > 0 || leading.leader.loss_end().is_some() {
+                if self.unmarked.take_up(view, leading.hosted.replica.partition) {
+                    (self.unanswered, self.next_ask) = Default::default();
+                }
                 self.take_up(leading);
             }
         }
     }
 
     pub fn ask_if_due(&mut self, env: &mut Env, replicas: &Replicas) {
-        if !self.cases.is_empty() && env.view.now() >= self.next_ask {
+        if !(self.cases.is_empty() && self.unmarked.is_empty()) && env.view.now() >= self.next_ask {
             self.next_ask = env.view.now() + ASK_INTERVAL;
             self.cases.retain(|&(_, producer), case| case.leading(replicas, producer).is_some());
+            self.unmarked.forget_decided(env.view);
             self.ask(env, replicas);
         }
     }
@@ -130,14 +138,25 @@ impl InDoubt {
             self.unanswered = coordinators(view).map(|(id, _)| id.index).collect();
         }
         let asked = self.cases.iter().filter(|(_, case)| case.finding == Finding::Asked);
-        let open = Vec::from_iter(asked.filter_map(|(&(partition, producer), case)| {
+        let mut open = Vec::from_iter(asked.filter_map(|(&(partition, producer), case)| {
             let Leading { leader, log, .. } = case.leading(replicas, producer)?;
             let known = log.last_marker(producer);
             let is_next = known.is_ok_and(|it| case.lacks_no_marker(view, partition, it.is_some()));
             let last_marker = known.ok().flatten().unwrap_or_default();
             let spans_loss = leader.spans_loss(log, producer);
-            Some(OpenTransaction { partition, producer, last_marker, spans_loss, is_next })
+            Some(OpenTransaction {
+                partition,
+                producer,
+                last_marker,
+                spans_loss,
+                is_next,
+                is_unmarked: false,
+            })
         }));
+        open.extend(self.unmarked.questions());
+        if self.unanswered.is_empty() {
+            self.unmarked.finish();
+        }
         if open.is_empty() {
             self.unanswered.clear();
         }
@@ -162,6 +181,10 @@ impl InDoubt {
             return;
         }
         for (open, claim) in claims {
+            if open.is_unmarked {
+                self.unmarked.take_claim(open, claim);
+                continue;
+            }
             let key = (open.partition, open.producer);
             let Some(case) = self.cases.get_mut(&key) else { continue };
             match claim {
@@ -177,6 +200,7 @@ impl InDoubt {
             for case in self.cases.values_mut().filter(|it| it.finding == Finding::Asked) {
                 case.finding = Finding::InDoubt { transactional_id: None, decided: None };
             }
+            self.unmarked.finish();
             env.controller.request_heartbeat();
         }
     }
@@ -194,6 +218,9 @@ impl InDoubt {
 
     pub fn report(&self, view: &View, replicas: &Replicas) -> DoubtReport {
         let (mut report, mut bytes) = (DoubtReport::default(), 0);
+        report.is_searching = self.unmarked.questions().next().is_some();
+        report.unmarked =
+            self.unmarked.known().take(MOST_LISTED_BYTES / LISTED_BYTES).cloned().collect();
         let open = self.cases.iter().filter(|(key, it)| it.leading(replicas, key.1).is_some());
         for (&key, case) in open {
             report.is_searching |= case.is_unsettled();
@@ -225,7 +252,8 @@ impl InDoubt {
                 view.cluster.topic(id.topic).zip(view.cluster.partition(id))
             {
                 let ended = TransactionInDoubt::ended_in(&topic.name, id, partition);
-                found.extend(ended.filter(|it| it.producer_id == producer));
+                let own = ended.filter(|it| it.producer_id == producer);
+                found.extend(own.map(|it| self.unmarked.with_outcome(it)));
             }
         }
         found

@@ -7,10 +7,13 @@
 
 use hawser_model::{ClusterNow, ReplicaId};
 use hawser_replication::Follower;
+use hawser_storage::Priority;
 
 use super::{ReplicaManager, paging, scanning};
+use crate::disks::Query;
 use crate::env::Env;
 use crate::replicas::Hosted;
+use crate::waiter::ReplicaTask;
 
 pub fn has_chores(hosted: &Hosted, now: ClusterNow) -> bool {
     let (replica, log) = (&hosted.replica, &hosted.replica.log);
@@ -21,6 +24,7 @@ pub fn has_chores(hosted: &Hosted, now: ClusterNow) -> bool {
         || log.has_too_many_producers()
         || log.is_sweep_due(now)
         || log.is_save_due()
+        || log.seeks_torn_elsewhere()
         || paging::due_page(hosted).is_some()
 }
 
@@ -59,5 +63,11 @@ impl ReplicaManager {
             self.reports.changed(replica_id);
         }
         paging::read_if_due(env, &mut self.disks, hosted);
+        if let Some(range) = hosted.replica.log.search_for_torn_elsewhere()
+            && !std::mem::replace(&mut hosted.is_scanning, true)
+        {
+            let task = ReplicaTask::Scan { replica_id, from: range.start, is_for_scan: false };
+            self.read(env, replica_id, range, Query::Headers(Priority::Bulk), task.into());
+        }
     }
 }

@@ -230,10 +230,14 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
         return Torn::default();
     }
     let found = replica.log.torn_transactions();
+    let if_storable =
+        |list| if view.cluster.brokers_store_everything() { list } else { Vec::new() };
     Torn {
         is_unknown: found.is_none(),
         transactions: found.unwrap_or_default(),
         suspected: replica.log.suspected_transactions(),
+        serials: if_storable(replica.log.torn_serials()),
+        markers_before: if_storable(replica.log.markers_before_unmarked()),
     }
 }
 

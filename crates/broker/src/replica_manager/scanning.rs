@@ -71,6 +71,7 @@ pub fn resume(
         hosted.is_scanning = false;
         let (log, Some(found)) = (&mut hosted.replica.log, found) else { return };
         log.take_headers_for_torn_search(from, &found);
+        log.take_headers_for_torn_elsewhere(from, &found);
         // The disk may have been reopened during the read, and the replica recovered afresh.
         if is_for_scan && log.unscanned().start == from {
             log.take_scan(&found);

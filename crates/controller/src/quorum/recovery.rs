@@ -223,8 +223,14 @@ impl Quorum {
         // Another controller may hear a broker that we do not, and be about to send us its copy.
         let proofs =
             Vec::from_iter(findings.values().filter_map(|it| it.committed).chain([proven]));
+        // One whose own log has it is further than we are, and will not undo it.
+        let is_in_a_log = |proof: Witness| {
+            let mut further = findings.values().filter(|it| it.last > self.last());
+            further.any(|it| it.committed == Some(proof) && it.last >= proof.position)
+        };
         let hearsay = proofs.iter().filter(|it| {
             !silent.is_empty()
+                && !is_in_a_log(**it)
                 && from.is_none()
                 && it.metadata_log_id == log
                 && versions.lacks(**it)

@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hawser_model::metadata::{Partition, Position, Tiered, TornTransaction, WriteOff};
-use hawser_model::{NodeId, Offset, PartitionId, ProducerId, intersection};
+use hawser_model::metadata::{
+    Intent, Partition, Position, Record, Tiered, TornTransaction, WriteOff,
+};
+use hawser_model::{NodeId, Offset, PartitionId, ProducerId, TransactionSerial, intersection};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{DoubtReport, TransactionInDoubt, TransactionStatus};
@@ -31,6 +33,14 @@ impl DoubtReports {
         }
     }
 
+    /// Adds what the partition's leader has heard from a coordinator.
+    fn with_outcome(&self, ended: TransactionInDoubt) -> TransactionInDoubt {
+        let key =
+            |it: &TransactionInDoubt| (it.partition, it.producer_id, it.first_offset, it.cause);
+        let mut heard = self.0.values().flat_map(|(report, _)| &report.unmarked);
+        heard.find(|it| key(it) == key(&ended)).cloned().unwrap_or(ended)
+    }
+
     /// The caller fills in the position of the metadata log.
     pub fn status(&self, pending: &PendingImage) -> TransactionStatus {
         let (mut status, unheard) = (TransactionStatus::default(), Default::default());
@@ -49,6 +59,7 @@ impl DoubtReports {
             let partition = pending.partition(id);
             status.in_doubt += partition.transactions_in_doubt().count() as u32;
             let ended = TransactionInDoubt::ended_in(pending.topic_name(id), id, partition);
+            let ended = ended.map(|it| self.with_outcome(it));
             status.listed.extend(ended.take(LONGEST_LIST - status.listed.len()));
         }
         status
@@ -85,6 +96,9 @@ pub struct Tearing {
     hidden: Vec<TornTransaction>,
     in_doubt: Vec<TornTransaction>,
     unmarked: Vec<TornTransaction>,
+    /// Those of the `hidden` that can be found in their other partitions.
+    serials: Vec<(ProducerId, TransactionSerial)>,
+    markers_before: Vec<(Offset, TransactionSerial)>,
 }
 
 impl Tearing {
@@ -97,9 +111,22 @@ impl Tearing {
         };
         let across =
             reported.transactions.iter().filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
-        let (hidden, mut in_doubt): (_, Vec<_>) = across.cloned().partition(is_torn);
+        let (hidden, mut in_doubt): (Vec<_>, Vec<_>) = across.cloned().partition(is_torn);
         in_doubt.extend(reported.suspected.iter().cloned());
-        Self { hidden, in_doubt, unmarked: Vec::new() }
+        let known = BTreeMap::from_iter(reported.serials.iter().copied());
+        let serials = hidden
+            .iter()
+            .filter_map(|it| Some((it.producer, *known.get(&it.offsets.start)?)))
+            .collect();
+        let markers_before = reported.markers_before.clone();
+        Self { hidden, in_doubt, unmarked: Vec::new(), serials, markers_before }
+    }
+
+    /// Hides the transactions that this partition hides in their other partitions too.
+    pub fn hide_elsewhere(&self, pending: &mut PendingImage, id: PartitionId) {
+        for &(producer, serial) in &self.serials {
+            pending.record(Record::Intent(Intent::Hide(producer, serial, id), Some(0)));
+        }
     }
 
     /// What the election of this replica does, which gives up all its gaps.
@@ -150,9 +177,24 @@ impl Tearing {
         };
         let hidden = merge(earlier.hidden, &self.hidden);
         let committed = merge(earlier.committed, &[]);
-        let unmarked = merge(earlier.unmarked, &self.unmarked);
+        let unmarked: Vec<_> = merge(earlier.unmarked, &self.unmarked);
         let in_doubt = merge(earlier.in_doubt, &self.in_doubt);
-        WriteOff { hidden, in_doubt, unmarked, committed, ..earlier }
+        let known =
+            BTreeMap::from_iter(self.markers_before.iter().copied().chain(earlier.markers_before));
+        let markers_before = unmarked
+            .iter()
+            .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
+            .collect();
+        WriteOff { hidden, in_doubt, unmarked, committed, markers_before, ..earlier }
+    }
+
+    fn describe_hiding_elsewhere(&self) -> String {
+        let producers = BTreeSet::from_iter(self.serials.iter().map(|it| it.0));
+        let producers = Vec::from_iter(producers.iter().map(ProducerId::to_string)).join(", ");
+        format!(
+            "the transactions of producer id {producers} that lose records are hidden in their other \
+             partitions too, unless those are compacted, but the offsets that they committed stay; "
+        )
     }
 
     /// In words for the operator.
@@ -160,10 +202,12 @@ impl Tearing {
         let name = |TornTransaction { producer, offsets }: &_| {
             format!("producer id {producer} from offset {} up to {}", offsets.start, offsets.end)
         };
-        let mut text =
-            "if any of them are part of a transaction, read_committed consumers are still shown \
-                        the rest of it in its other partitions, and in a compacted topic"
-                .to_owned();
+        let mut text = format!(
+            "{}if any of them are part of {} transaction, read_committed consumers are still shown the rest \
+             of it in its other partitions, and in a compacted topic",
+            if self.serials.is_empty() { String::new() } else { self.describe_hiding_elsewhere() },
+            if self.serials.is_empty() { "a" } else { "any other" },
+        );
         for (transactions, fate) in [
             (
                 &self.in_doubt,

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hawser_model::metadata::{
-    Address, BrokerState, Controller, Disk, DiskState, Partition, Record, ReplicaState,
+    Address, BrokerState, Controller, Disk, DiskState, Intent, LogStart, Partition, Position,
+    Record, ReplicaState,
 };
 use hawser_model::{DiskId, FeatureLevel, FeatureLevels, Instant, NodeId, Nonce, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
@@ -220,4 +221,55 @@ fn a_rejected_request_that_changed_something_never_reaches_the_log() {
         topics::delete_topic(pending, &mut HeldNames::default(), id.topic)?;
         reject(ErrorCode::InvalidRequest, "too late")
     });
+}
+
+fn raise_to_the_newest_level(pending: &mut PendingImage) {
+    raise_feature_level(pending, &Default::default(), FeatureLevel::NEWEST, false).unwrap();
+}
+
+#[test]
+fn what_was_asked_for_before_an_upgrade_is_given_to_the_brokers_to_store() {
+    let (mut pending, id) = cluster();
+    pending.pin(id, &[1, 2, 3].map(NodeId::new));
+    assert_eq!(pending.cluster().intents().iter().count(), 0);
+
+    raise_to_the_newest_level(&mut pending);
+
+    assert!(pending.cluster().intents().iter().map(|it| it.0).eq([Intent::Pin(id)]));
+}
+
+#[test]
+fn no_decision_of_an_operator_on_a_loss_passes_for_a_failover() {
+    let decisions: [fn(&mut Partition); 2] = [
+        |it| it.written_off = Some(Box::default()),
+        |it| crate::rules::note_forced(it, Default::default(), Default::default()),
+    ];
+    for decide in decisions {
+        let (mut pending, id) = cluster();
+        raise_to_the_newest_level(&mut pending);
+        pending.record(Record::Genesis(Default::default()));
+        let (mut cluster, mut partition) =
+            (pending.cluster().clone(), pending.partition(id).clone());
+        cluster.reach(Position { term: 1, index: 1 });
+
+        decide(&mut partition);
+        cluster.apply(&Record::Partition(id, partition));
+        cluster.reach(Position { term: 1, index: 2 });
+
+        assert_eq!(cluster.witness().unwrap().last_structural, cluster.position);
+    }
+}
+
+#[test]
+fn restarted_controllers_put_an_announced_log_start_in_force_since_it_may_have_been_shown() {
+    for follows_restart in [false, true] {
+        let (mut pending, id) = cluster();
+        let start =
+            LogStart { epoch: pending.partition(id).epoch, offset: hawser_model::Offset::new(7) };
+        pending.record(Record::Intent(Intent::Start(id, start), Some(0)));
+
+        super::LogStarts::inheriting(&mut pending, 1, follows_restart);
+
+        assert_eq!(pending.partition(id).start == start, follows_restart);
+    }
 }

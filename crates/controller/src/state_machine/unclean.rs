@@ -144,6 +144,7 @@ fn give_up(
                 truncation: truncation.or(pending.partition(id).truncation()),
                 ..tearing.added_to(pending.partition(id))
             };
+            tearing.hide_elsewhere(pending, id);
             (place(replica), written_off, describe_loss(candidate, &tearing, &earlier_skips))
         }
         None => {
@@ -297,6 +298,7 @@ fn write_off_leaders_gaps(
         let written_off = partition.written_off.insert(written_off);
         written_off.gaps = with_earlier_gaps(&gaps, Some(written_off), Offset::MAX);
     });
+    tearing.hide_elsewhere(pending, id);
     Ok(format!("{} keeps its leader, and {}", pending.name(id), losses.join("; ")))
 }
 

@@ -383,8 +383,19 @@ impl State {
         retired.chain([self.producer.id]).chain(self.marker().map(|it| it.producer.id))
     }
 
-    /// The decision on a retired producer id's open transaction.
+    /// The decision on a transaction that a partition asks about, if it is known.
     pub fn decision_on(&self, open: OpenTransaction) -> Option<Outcome> {
+        if self.producer.id == open.producer {
+            // It may be the transaction that is open now, so the answer must hold however that ends.
+            let [one, other] = [Outcome::Commit, Outcome::Abort].map(|outcome| {
+                let mut outcomes = self.outcomes.clone();
+                if let Phase::Open { partitions, .. } = &self.phase {
+                    outcomes.note(self.serial, outcome, partitions);
+                }
+                outcomes.of(open)
+            });
+            return one.filter(|_| one == other);
+        }
         let retired = self.retired.iter().find(|it| it.id == open.producer)?;
         let only = retired.last.filter(|(serial, _)| *serial == open.last_marker.next());
         only.map(|(_, outcome)| outcome).or_else(|| retired.outcomes.of(open))

@@ -119,9 +119,11 @@ impl Transaction {
             self.save(context, shared);
         }
         match &self.state.phase {
-            _ if self.state.producer.id == open.producer => Claim::Live,
+            _ if self.state.producer.id == open.producer && !open.is_unmarked => Claim::Live,
             Phase::Ending { marker, unmarked, .. }
-                if marker.producer.id == open.producer && unmarked.contains(&open.partition) =>
+                if marker.producer.id == open.producer
+                    && unmarked.contains(&open.partition)
+                    && !open.is_unmarked =>
             {
                 Claim::Marking
             }

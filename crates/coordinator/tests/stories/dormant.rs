@@ -108,6 +108,7 @@ fn a_dormant_id_expires_on_time_and_gives_its_room_back() {
 fn a_partition_that_has_lost_a_marker_is_told_a_dormant_ids_outcome() {
     let (mut stage, producers) = with_ids(1000);
     let open = OpenTransaction {
+        is_unmarked: false,
         partition: at(stage.topic("scans", 1), 0),
         producer: producers[3].id,
         last_marker: Default::default(),

@@ -225,8 +225,14 @@ fn a_retired_producer_id_is_claimed_for_as_long_as_its_marker_is_on_its_way() {
     let (mut stage, truck, both) = under_way();
     let claim = |stage: &mut Stage<Transactions>, partition, spans_loss| {
         let (producer, last_marker) = (truck.id, Default::default());
-        let open =
-            [OpenTransaction { partition, producer, last_marker, spans_loss, is_next: false }];
+        let open = [OpenTransaction {
+            partition,
+            producer,
+            last_marker,
+            spans_loss,
+            is_next: false,
+            is_unmarked: false,
+        }];
         let ticket = stage.ask(|it, context, ticket| it.claim(context, ticket, &open));
         let Some(Reply::Claims(claims)) = stage.reply(ticket) else { panic!("no answer") };
         claims[0].1.clone()

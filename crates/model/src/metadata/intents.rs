@@ -1,10 +1,10 @@
-//! What has been asked for beyond where the replicas are now. Only the controllers act on it, but it is
-//! in the metadata that brokers store, so that a recovery brings it back.
+//! What has been asked for beyond where the replicas are now. It is in the metadata that brokers store,
+//! so that a recovery brings it back.
 
 use std::collections::BTreeMap;
 
 use super::LogStart;
-use crate::{DiskId, NodeId, PartitionId, TopicId};
+use crate::{DiskId, NodeId, PartitionId, ProducerId, TopicId, TransactionSerial};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Intent {
@@ -17,6 +17,8 @@ pub enum Intent {
     Rebalance,
     /// The log is to start here, once half of the brokers have stored that.
     Start(PartitionId, LogStart),
+    /// This transaction has lost a batch in that partition, and is to be hidden in its others too.
+    Hide(ProducerId, TransactionSerial, PartitionId),
 }
 
 /// Those that are in force. The value is 0 unless the kind says otherwise.
@@ -39,6 +41,24 @@ impl Intents {
 
     pub fn starts_of(&self, id: PartitionId) -> impl Iterator<Item = LogStart> {
         self.starts_from(id).take_while(move |it| it.0 == id).map(|it| it.1)
+    }
+
+    /// The producer's transactions that have lost a batch in another partition than this.
+    pub fn torn_elsewhere(
+        &self,
+        producer: ProducerId,
+        here: PartitionId,
+    ) -> Vec<TransactionSerial> {
+        // This kind sorts last, and nearly every fetch finds none.
+        if !matches!(self.0.last_key_value(), Some((Intent::Hide(..), _))) {
+            return Vec::new();
+        }
+        let later = self.0.range(Intent::Hide(producer, Default::default(), Default::default())..);
+        let own = later.map_while(|(intent, _)| match *intent {
+            Intent::Hide(by, serial, torn_in) if by == producer => Some((serial, torn_in)),
+            _ => None,
+        });
+        own.filter(|it| it.1 != here).map(|it| it.0).collect()
     }
 
     pub(super) fn set(&mut self, intent: Intent, value: Option<u32>) {
@@ -67,6 +87,7 @@ hawser_format::schema! {
         2 Grow(topic: TopicId),
         3 Rebalance,
         4 Start(partition: PartitionId, start: LogStart),
+        5 Hide(producer: ProducerId, serial: TransactionSerial, torn_in: PartitionId),
     }
     newtype Intents(BTreeMap<Intent, u32>)
 }

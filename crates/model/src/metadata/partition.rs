@@ -83,6 +83,8 @@ pub struct WriteOff {
     pub unmarked: Vec<TornTransaction>,
     /// The unmarked transactions that an operator has committed.
     pub committed: Vec<TornTransaction>,
+    /// The serial number of its producer's marker before an unmarked transaction, by that one's first offset.
+    pub markers_before: Vec<(Offset, crate::TransactionSerial)>,
 }
 
 /// A transaction that has, or may have, a batch in a gap.

@@ -13,7 +13,7 @@ use hawser_model::metadata::{
 };
 use hawser_model::{
     BrokerEpoch, DiskId, FeatureLevels, LeaderEpoch, LogPosition, MetadataLogId, NodeId, Nonce,
-    Offset, PartitionEpoch, PartitionId, ReplicaId,
+    Offset, PartitionEpoch, PartitionId, ReplicaId, TransactionSerial,
 };
 
 use super::admin::DoubtReport;
@@ -372,6 +372,10 @@ pub struct Torn {
     pub transactions: Vec<TornTransaction>,
     /// The committed ones that can be proved neither torn nor whole.
     pub suspected: Vec<TornTransaction>,
+    /// The serial numbers of the `transactions`, where they are known, by their first offsets.
+    pub serials: Vec<(Offset, TransactionSerial)>,
+    /// See [`hawser_model::metadata::WriteOff::markers_before`].
+    pub markers_before: Vec<(Offset, TransactionSerial)>,
 }
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
@@ -548,6 +552,8 @@ hawser_format::schema! {
     }
     struct Torn {
         0 is_unknown: bool, 1 transactions: Vec<TornTransaction>, 2 suspected: Vec<TornTransaction>,
+        3 serials: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
+        4 markers_before: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 1 unmarked: Vec<TornTransaction> } }

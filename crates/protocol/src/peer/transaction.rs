@@ -69,6 +69,8 @@ pub struct OpenTransaction {
     /// No marker can be missing between that one and the last of the open batches. So they are all of the
     /// next transaction that added the partition.
     pub is_next: bool,
+    /// Its marker is lost, and the partition has gone on. Only its outcome is asked for.
+    pub is_unmarked: bool,
 }
 
 /// What a coordinator says of an open transaction whose producer id it has issued.
@@ -156,6 +158,7 @@ hawser_format::schema! {
         0 partition: PartitionId, 1 producer: ProducerId, 2 last_marker: TransactionSerial,
         3 spans_loss: bool,
         4 is_next: bool [since 5, ignorable],
+        5 is_unmarked: bool [since 5, ignorable],
     }
     enum Claim {
         0 Live, 1 Marking, 2 Retired { 0 transactional_id: Arc<str>, 1 outcome: Option<Outcome> },

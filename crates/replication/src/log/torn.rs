@@ -14,12 +14,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::metadata::{TornTransaction, Unended};
-use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence, intersection};
+use hawser_model::{
+    Offset, OffsetSet, ProducerEpoch, ProducerId, Sequence, TransactionSerial, intersection,
+};
 use hawser_protocol::batch::{BatchHeader, Kind, Outcome, Stamp};
 use hawser_protocol::peer::control::MOST_REPORTED_GAPS;
 use hawser_storage::Headers;
 
 use super::Log;
+use super::torn_elsewhere::committed_serial;
 
 #[derive(Debug, Default)]
 pub(super) struct TornSearch {
@@ -38,6 +41,7 @@ pub(super) struct TornSearch {
     last: BTreeMap<ProducerId, Last>,
     open: BTreeMap<ProducerId, Open>,
     torn: Vec<TornTransaction>,
+    serials: Vec<(Offset, TransactionSerial)>,
     in_doubt: Vec<TornTransaction>,
 }
 
@@ -104,6 +108,16 @@ impl Log {
         }
         let search = self.torn_search.as_ref()?;
         (search.has_reached_end && search.gaps == gaps).then(|| search.torn.clone())
+    }
+
+    /// Those of the torn transactions, by their first offsets.
+    pub fn torn_serials(&self) -> Vec<(Offset, TransactionSerial)> {
+        self.torn_search.as_ref().map(|it| it.serials.clone()).unwrap_or_default()
+    }
+
+    /// See [`hawser_model::metadata::WriteOff::markers_before`].
+    pub fn markers_before_unmarked(&self) -> Vec<(Offset, TransactionSerial)> {
+        self.rebuild.as_ref().map(|it| it.markers_before_unmarked()).unwrap_or_default()
     }
 
     /// The committed transactions that the search can prove neither torn nor whole. The producer state
@@ -190,7 +204,7 @@ impl TornSearch {
             _ if header.base < self.uploaded_end => {}
             (Some(stamp), Kind::Transactional) => self.apply_batch(header, stamp),
             (Some(stamp), Kind::Marker { outcome, .. }) => {
-                self.apply_marker(header.end(), stamp.id, outcome)
+                self.apply_marker(header.end(), stamp.id, outcome, committed_serial(header))
             }
             _ => {}
         }
@@ -215,7 +229,13 @@ impl TornSearch {
         open.offsets.end = header.end();
     }
 
-    fn apply_marker(&mut self, end: Offset, producer: ProducerId, outcome: Outcome) {
+    fn apply_marker(
+        &mut self,
+        end: Offset,
+        producer: ProducerId,
+        outcome: Outcome,
+        serial: Option<TransactionSerial>,
+    ) {
         self.last.entry(producer).or_default().end = end;
         let Some(open) = self.open.remove(&producer) else { return };
         // A marker has no sequence number, so any batch or marker may be lost just before it.
@@ -223,6 +243,7 @@ impl TornSearch {
         let found = TornTransaction { producer, offsets: open.offsets };
         let may_have_committed = outcome == Outcome::Commit || open.is_irregular || may_lack_end;
         if open.has_batch_in_gap && !open.is_irregular && outcome == Outcome::Commit {
+            self.serials.extend(serial.map(|it| (found.offsets.start, it)));
             self.torn.push(found);
         } else if may_have_committed
             && (open.has_batch_in_gap || open.may_lack_batch || may_lack_end)
@@ -256,7 +277,7 @@ mod tests {
             let batch = Builder::new().transactional(stamp).record(time, None, None).finish();
             search.apply(&batch.place(Offset::new(offset), LeaderEpoch::new(0), time).header);
         }
-        search.apply_marker(search.next + 1, id, Outcome::Commit);
+        search.apply_marker(search.next + 1, id, Outcome::Commit, None);
         !search.torn.is_empty()
     }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_model::metadata::TornTransaction;
-use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerId};
+use hawser_model::{CompactionMarks, LeaderEpoch, Offset, ProducerId, TransactionSerial};
 use hawser_protocol::batch::{BatchHeader, Kind, Stamp};
 
 use super::{Producer, ProducerState};
@@ -26,6 +26,10 @@ pub struct Rebuild {
     gaps: Vec<Range<Offset>>,
     /// Where the latest batch of each open transaction ends.
     open_until: BTreeMap<ProducerId, Offset>,
+    /// Where each producer's last marker ends, and its serial number.
+    markers: BTreeMap<ProducerId, (Offset, TransactionSerial)>,
+    /// For those of the `hidden` that are one transaction, and follow that marker with no gap between.
+    markers_before: Vec<(Offset, TransactionSerial)>,
     /// The hidden ones of the transactions that have ended so far.
     hidden: Vec<TornTransaction>,
     /// Whether the log has gained batches since this rebuild began.
@@ -40,6 +44,8 @@ impl Rebuild {
             marks,
             gaps,
             open_until,
+            markers: BTreeMap::new(),
+            markers_before: Vec::new(),
             hidden: Vec::new(),
             is_outdated: false,
         }
@@ -65,6 +71,22 @@ impl Rebuild {
     pub fn unmarked_transactions(&self) -> Vec<TornTransaction> {
         let open = self.open_until.keys().filter_map(|&id| Some(self.before_gap(id)?.0));
         self.hidden.iter().cloned().chain(open).collect()
+    }
+
+    pub fn markers_before_unmarked(&self) -> Vec<(Offset, TransactionSerial)> {
+        let open =
+            self.open_until.keys().filter_map(|&id| self.marker_before(&self.before_gap(id)?.0));
+        self.markers_before.iter().copied().chain(open).collect()
+    }
+
+    fn marker_before(
+        &self,
+        TornTransaction { producer, offsets }: &TornTransaction,
+    ) -> Option<(Offset, TransactionSerial)> {
+        // Zero says only that the log has none from its start on.
+        let (end, serial) = self.markers.get(producer).copied().unwrap_or_default();
+        let has_no_gap = self.gaps.iter().all(|gap| gap.end <= end || gap.start >= offsets.end);
+        (has_no_gap && end >= self.marks.goal).then_some((offsets.start, serial))
     }
 
     /// `log` is the range of committed offsets, all of which has been applied.
@@ -109,6 +131,7 @@ impl Rebuild {
                     self.hide_before_gap(stamp.id);
                 }
                 self.open_until.remove(&stamp.id);
+                self.markers.insert(stamp.id, (header.end(), serial));
             }
             Kind::Plain => {}
         }
@@ -135,6 +158,7 @@ impl Rebuild {
         let Some((unmarked, gap)) = self.before_gap(id) else { return };
         let goes_on_from = (self.open_until[&id] > gap.end).then_some(gap.end);
         self.producer_state.transactions.hide_before(id, gap.start, goes_on_from);
+        self.markers_before.extend(self.marker_before(&unmarked));
         self.hidden.push(unmarked);
     }
 

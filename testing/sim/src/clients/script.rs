@@ -39,7 +39,7 @@ struct Stage {
     is_in_a_hurry: Cell<bool>,
     action: Cell<Option<Action>>,
     replies: RefCell<Vec<Reply>>,
-    partitions: RefCell<Vec<PartitionId>>,
+    partitions: RefCell<Vec<(PartitionId, Target)>>,
 }
 
 type Action = Box<dyn FnOnce(&mut Port)>;
@@ -116,8 +116,10 @@ impl Client for Script {
 
     /// A topic whose creation had not counted yet may be lost, and a script knows nothing of its namesake.
     fn is_done(&self, sim: &Sim) -> Result<(), String> {
-        let are_there =
-            self.stage.partitions.borrow().iter().all(|&id| sim.cluster().partition(id).is_some());
+        let are_there = self.stage.partitions.borrow().iter().all(|(id, target)| {
+            sim.cluster().partition(*id).is_some()
+                && sim.cluster().topic(id.topic).is_some_and(|it| it.name == target.topic.as_str())
+        });
         self.future
             .as_ref()
             .filter(|_| are_there)
@@ -163,7 +165,7 @@ impl Actor {
             match lasting.await {
                 none if none.is_empty() => self.rest(millis(200)).await,
                 lasting => {
-                    self.stage.partitions.replace(lasting.iter().map(|it| it.0).collect());
+                    self.stage.partitions.replace(lasting.clone());
                     return lasting;
                 }
             }

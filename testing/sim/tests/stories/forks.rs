@@ -140,3 +140,104 @@ fn a_choice_that_a_broker_of_level_4_passes_on_without_its_term_is_obeyed() {
 
     assert!(sim.run_at_most(seconds(1), |sim| !sim.has_an_active_controller()));
 }
+
+fn is_a_copy(packet: &Packet) -> bool {
+    matches!(
+        packet.message,
+        Some(Message::ToController(hawser_protocol::peer::control::FromBroker::Metadata(_)))
+    )
+}
+
+#[test]
+fn a_recovery_waits_for_the_copy_that_another_controller_has_yet_to_pass_on() {
+    for deaf in CONTROLLERS {
+        let mut sim = Sim::with_brokers(3);
+        sim.create_partition([A, B, C]);
+        sim.kill(B, Crash);
+        let late = sim.create_partition([A, C]);
+        black_out_brokers(&mut sim);
+        lose(&mut sim, &CONTROLLERS);
+        sim.lose(move |it| it.to == deaf && (it.from == C || it.from != B && is_a_copy(it)));
+        start(&mut sim, &[&CONTROLLERS[..], &[B, C]].concat());
+
+        for _ in 0..50 {
+            sim.ask(
+                B,
+                Request::Recover(Recovery { without: vec![A, C], ..Recovery::default() }.into()),
+            );
+            sim.run_for(millis(300));
+        }
+
+        assert!(sim.cluster().partition(late).is_some());
+    }
+}
+
+#[test]
+fn controllers_that_have_dropped_their_log_go_on_with_no_other_history_than_the_chosen_one() {
+    let (mut sim, _) = crate::histories::with_two_histories();
+    [C, D].into_iter().for_each(|node| sim.kill(node, Crash));
+    start_all(&mut sim);
+    sim.run_for(seconds(5));
+    let wait = sim.metadata_wait().unwrap();
+    let from = wait.histories.iter().find(|it| it.0 == A).map(|it| it.1);
+    let without = Vec::from_iter(wait.histories.iter().map(|it| it.0));
+    let consent =
+        Request::Recover(Recovery { from, without: without.clone(), ..Recovery::default() }.into());
+    sim.ask(C, consent.clone());
+    sim.run_until(|sim| !sim.has_an_active_controller());
+    sim.run_for(millis(50));
+
+    without.into_iter().for_each(|node| sim.kill(node, Crash));
+
+    for _ in 0..60 {
+        sim.ask(C, consent.clone());
+        assert!(!sim.run_at_most(millis(300), Sim::has_an_active_controller));
+    }
+}
+
+#[test]
+fn brokers_whose_disks_had_all_failed_before_a_blackout_vouch_with_those_disks() {
+    let (mut sim, ..) = three_replicas();
+    let bays = Vec::from_iter([A, B].into_iter().flat_map(|node| sim.bays(node)));
+    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
+    sim.run_until(|sim| {
+        let mut disks =
+            [A, B].into_iter().flat_map(|it| sim.cluster().broker(it).unwrap().disks.values());
+        disks.all(|it| !it.state.is_in_use())
+    });
+    sim.kill(A, Blackout);
+    bays.iter().for_each(|&bay| sim.heal_disk(bay));
+
+    start(&mut sim, &[&CONTROLLERS[..], &[A, B]].concat());
+
+    assert!(sim.run_at_most(seconds(20), Sim::has_an_active_controller));
+}
+
+/// See `journal/bugs/backup-lists-a-founder-without-disks.md`.
+#[test]
+#[should_panic = "they did not wait"]
+fn unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_attached() {
+    let mut sim = Sim::with_brokers(3);
+    for node in [A, B] {
+        sim.kill(node, Crash);
+        sim.bays(node).for_each(|bay| sim.wipe(bay));
+        sim.run_for(seconds(1));
+        sim.operate(Operation::RemoveBroker(node)).unwrap();
+    }
+    let unheard = sim.lose(|it| format!("{it:?}").contains("OpenedDisk"));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.cluster().brokers().len() == 3);
+    sim.run_for(millis(100));
+    let backups = back_up_controllers(&mut sim);
+    sim.kill(C, Crash);
+    sim.clear(unheard);
+    sim.run_for(seconds(1));
+    sim.create_partition([A, B]);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    [A, B].into_iter().for_each(|node| sim.bays(node).for_each(|bay| sim.wipe(bay)));
+
+    start_all(&mut sim);
+
+    assert_awaited(&mut sim, &[A, B]);
+}

@@ -87,6 +87,55 @@ fn a_recovery_that_gives_up_a_history_lists_what_it_has_undone() {
     );
 }
 
+#[test]
+fn nor_is_a_gap_that_was_given_up_on_one_broker() {
+    let mut sim = Sim::with(crate::groups::setup());
+    let scans = sim.create_partition([A]);
+    ["lost", "kept"].into_iter().for_each(|it| _ = sim.write(&Parcel::plain(scans, it)));
+    let lost = sim.consume_batches(scans).remove(0);
+    [B, C].into_iter().for_each(|node| sim.kill(node, Crash));
+    sim.run_for(seconds(5));
+    let backups = back_up_controllers(&mut sim);
+    crate::write_offs::give_up(&mut sim, scans, &lost, &[0]);
+
+    sim.kill(A, PowerLoss);
+    restore_controllers(&mut sim, &backups);
+    start(&mut sim, &[&CONTROLLERS[..], &[B, C]].concat());
+    sim.run_until(|sim| sim.is_ready(C));
+    start_all(&mut sim);
+    sim.run_for(seconds(20));
+
+    assert!(sim.refusal().expect("nothing is said").text.contains("recover --from 1`"));
+    assert!(sim.recover_controllers(Some(A)));
+    sim.run_until(|sim| sim.partition(scans).has_written_off(Offset::ZERO));
+}
+
+/// The simulator found this as seed 1000007000000667.
+#[test]
+fn a_recovery_that_a_restart_has_interrupted_is_not_taken_for_a_change_that_would_be_undone() {
+    let (mut sim, scans, _) = three_replicas();
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    let running = [&CONTROLLERS[..], &[A, B]].concat();
+    start(&mut sim, &running);
+    assert_awaited(&mut sim, &[C]);
+    sim.ask(A, Request::Recover(sim.metadata_wait().unwrap().recovery.unwrap().into()));
+    // One controller recovers and is elected, but its snapshot reaches no other.
+    let name = sim.target(scans).topic;
+    let cut = sim.lose(move |it| {
+        matches!(&it.message, Some(Message::Quorum(bytes)) if bytes.windows(name.len()).any(|it| it == name.as_bytes()))
+    });
+    sim.run_until(|sim| sim.controller_beyond(1 << 20).is_some());
+    sim.run_for(seconds(1));
+    sim.kill(A, Blackout);
+    sim.clear(cut);
+
+    start(&mut sim, &running);
+
+    let names_a_loss = |sim: &Sim| sim.metadata_wait().is_some_and(|it| it.text.contains("undone"));
+    assert!(!sim.run_at_most(seconds(20), names_a_loss));
+}
+
 fn fill(sim: &mut Sim, brokers: [NodeId; 3]) -> Vec<Bay> {
     let bays = Vec::from_iter(brokers.into_iter().flat_map(|node| sim.bays(node)));
     bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Full));
@@ -167,6 +216,36 @@ fn a_move_that_adds_no_replica_is_not_acknowledged_until_it_is_stored() {
 }
 
 #[test]
+fn nor_is_a_command_that_needs_no_half_of_the_brokers_while_they_can_store_it() {
+    let mut sim = Sim::with_brokers(4);
+    sim.create_partition([A, B, C]);
+    sim.kill(D, Crash);
+    sim.run_for(seconds(10));
+    let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
+    bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);
+
+    let asked = order(&mut sim, vec![Operation::RemoveBroker(D)]);
+
+    sim.run_for(millis(500));
+    assert!(sim.cluster().broker(D).is_none() && sim.answer_to(asked).is_none());
+}
+
+#[test]
+fn a_deletion_of_records_that_no_disk_can_store_is_carried_out_but_not_acknowledged() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.write(&Parcel::plain(scans, "deleted"));
+    fill(&mut sim, [A, B, C]);
+    use_up_the_spare_space(&mut sim);
+    sim.run_for(seconds(15));
+    let request = requests::delete_records(&sim.target(scans), Offset::new(1));
+
+    let pending = sim.begin(sim.leader(scans).unwrap(), &request.with_timeout_ms(30_000), 2);
+
+    sim.run_for(seconds(10));
+    assert_eq!((sim.partition(scans).start.offset, pending.is_answered()), (Offset::new(1), false));
+}
+
+#[test]
 fn a_setting_that_full_disks_cannot_store_is_not_acknowledged_until_they_have() {
     let (mut sim, scans, _) = three_replicas();
     let bays = fill(&mut sim, [A, B, C]);
@@ -238,6 +317,18 @@ fn a_broker_that_has_missed_only_a_log_start_describes_settings_without_controll
 
     sim.run_for(seconds(5));
     assert_eq!(describe(&mut sim, C, scans), [0; 2]);
+}
+
+#[test]
+fn one_that_has_missed_a_setting_does_not() {
+    let (mut sim, scans, _) = three_replicas();
+    sim.lose(|it| it.to == C && matches!(it.message, Some(Message::ToBroker(_))));
+    configure(&mut sim, A, scans, "retention.ms", "-1");
+
+    CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
+
+    sim.run_for(seconds(5));
+    assert_eq!(describe(&mut sim, C, scans), [ErrorCode::RequestTimedOut.code(); 2]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{ProducerIdentity, Sequence};
+use hawser_model::{Offset, ProducerIdentity, Sequence};
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::peer::transaction::Message::WriteMarker;
@@ -348,22 +348,79 @@ fn a_transaction_whose_batch_is_lost_with_its_header_is_hidden() {
     }
 }
 
-// A known bug: journal/bugs/torn-transaction-shows-in-other-partitions.md
+/// Three transactions with a debit and a credit each. The second loses its credit. Returns the debits.
+fn tear_a_transfer(sim: &mut Sim, truck: &mut Truck, credits: PartitionId) -> [u64; 3] {
+    let debits = truck.scans;
+    let transfers = [0; 3].map(|_| {
+        let offsets = [debits, credits].map(|id| {
+            if credits != debits {
+                (truck.scans, truck.sequence) = (id, Sequence::ZERO);
+            }
+            truck.write(sim, &format!("{:?}", sim.now())).unwrap()
+        });
+        truck.end(sim, Commit).unwrap();
+        sim.run_for(millis(50));
+        offsets
+    });
+    give_up_at(sim, truck, transfers[1][1], CORRUPT_BODY);
+    truck.scans = debits;
+    transfers.map(|[debit, _]| debit)
+}
+
+/// A consumer gets nothing at first, while the log is searched from its offset on.
+fn fetch_until_served(sim: &mut Sim, id: PartitionId, offset: u64) -> u64 {
+    let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let request = requests::fetch(&[(&sim.target(id), want)], millis(100)).with_isolation_level(1);
+    let served = (0..5).find_map(|_| {
+        let mut response = sim.request(sim.leader(id).unwrap(), &request, 16).unwrap();
+        sim.run_for(millis(100));
+        let records = response.responses[0].partitions[0].records.take().unwrap();
+        Some(hawser_protocol::batch::Batch::parse_all(records).unwrap().first()?.header.base.get())
+    });
+    served.expect("the consumer is stuck")
+}
+
 #[test]
-#[should_panic(expected = "another partition shows its part")]
 fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
     let (mut sim, mut truck) = truck(Protocol::V2);
-    let (debits, credits) = (truck.scans, sim.create_partition([A, B, C]));
-    truck.write(&mut sim, "debit").unwrap();
-    (truck.scans, truck.sequence) = (credits, Sequence::ZERO);
-    let credit = truck.write(&mut sim, "credit").unwrap();
-    truck.end(&mut sim, Commit).unwrap();
+    let credits = sim.create_partition([A, B, C]);
 
-    give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
+    let [before, torn, after] = tear_a_transfer(&mut sim, &mut truck, credits);
 
-    truck.scans = debits;
-    let shown = read_committed(&mut sim, &truck, 1 << 20);
-    assert!(shown.is_empty(), "another partition shows its part");
+    let check = |sim: &mut Sim| {
+        assert!(fetch_until_served(sim, truck.scans, torn) > torn);
+        assert_eq!(fetch_until_served(sim, truck.scans, before), before);
+        assert_shows(sim, &truck, &[before, after]);
+    };
+    check(&mut sim);
+    lead_elsewhere(&mut sim, truck.scans, check);
+    sim.kill(A, Blackout);
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    check(&mut sim);
+    assert!(
+        sim.consume_batches(truck.scans)
+            .iter()
+            .any(|it| it.header.base.get() == torn && !it.is_empty())
+    );
+}
+
+// A known bug: journal/bugs/torn-transaction-shows-in-other-partitions.md
+#[test]
+#[should_panic(expected = "a compacted topic shows its part")]
+fn a_torn_transaction_is_hidden_in_a_compacted_topic_too() {
+    let (mut sim, mut truck) = truck_with(
+        Protocol::V2,
+        &[("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")],
+    );
+    let scans = truck.scans;
+
+    let [_, torn, _] = tear_a_transfer(&mut sim, &mut truck, scans);
+
+    assert!(
+        !read_committed(&mut sim, &truck, 1 << 20).contains(&torn),
+        "a compacted topic shows its part"
+    );
 }
 
 #[test]

@@ -7,8 +7,8 @@
 //! over a hole to the next record. But KafkaJS never moves by an empty batch, and kafka-go panics at
 //! two in a row.
 
-use hawser_model::Offset;
-use hawser_protocol::batch::{Batch, Kind, up_to_bytes};
+use hawser_model::{Offset, ProducerId};
+use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
 use hawser_replication::is_given_up;
 
 use super::look::Records;
@@ -28,17 +28,27 @@ pub fn sift_tail<'a>(
     found: impl Iterator<Item = &'a Batch>,
     max_bytes: usize,
 ) -> Vec<Batch> {
-    let mut last = None;
+    let (mut last, mut is_judged) = (None, true);
+    let found = found.take_while(|it| {
+        is_judged = is_torn_elsewhere(cx, records, it).is_some();
+        is_judged
+    });
     let sent = found.inspect(|&it| last = Some(it)).filter(|it| is_sent(cx, records, it));
     let batches = up_to_bytes(sent, max_bytes);
-    if batches.is_empty() { at_the_end(records, last.map(emptied)) } else { narrowed(batches) }
+    if batches.is_empty() && is_judged {
+        at_the_end(records, last.map(emptied))
+    } else {
+        narrowed(batches)
+    }
 }
 
 /// What to send of a read from disk, which has found all that there is before `end`.
 pub fn sift_read(cx: &Context, records: &Records, mut found: Vec<Batch>, end: Offset) -> Sifted {
+    let unjudged = found.iter().position(|it| is_torn_elsewhere(cx, records, it).is_none());
+    found.truncate(unjudged.unwrap_or(usize::MAX));
     let last = found.last().cloned();
     found.retain(|it| is_sent(cx, records, it));
-    if !found.is_empty() {
+    if !found.is_empty() || unjudged.is_some() {
         return Sifted::Batches(narrowed(found));
     }
     let end = last.as_ref().map_or(end, |it| it.header.end()).min(records.range.end);
@@ -56,20 +66,50 @@ fn at_the_end(records: &Records, stand_in: Option<Batch>) -> Vec<Batch> {
 fn is_sent(cx: &Context, records: &Records, batch: &Batch) -> bool {
     (records.empty_batches == EmptyBatches::All || !batch.is_empty())
         && !(records.has_write_off && is_hidden(cx, records, batch))
+        && is_torn_elsewhere(cx, records, batch) == Some(false)
 }
 
 /// Whether the batch was given up, or belongs to a torn transaction, which a `read_committed` consumer
 /// must not see.
 fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> bool {
-    let cluster = &cx.view.cluster;
-    // In a compacted topic, a hidden record may have replaced its key's earlier value.
-    let can_hide = records.shuns_torn
-        && header.contents.kind == Kind::Transactional
-        && cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted);
-    let by = header.contents.producer.filter(|_| can_hide);
-    cluster.partition(records.partition).is_some_and(|it| {
-        is_given_up(it, header) || by.is_some_and(|by| it.hides(by.id, header.base..header.end()))
+    let by = shunned_producer(records, header).filter(|_| can_hide(cx, records));
+    cx.view.cluster.partition(records.partition).is_some_and(|it| {
+        is_given_up(it, header) || by.is_some_and(|by| it.hides(by, header.base..header.end()))
     })
+}
+
+/// `None` until the log has been searched, which this asks for. The consumer then fetches again.
+fn is_torn_elsewhere(
+    cx: &Context,
+    records: &Records,
+    Batch { header, .. }: &Batch,
+) -> Option<bool> {
+    let Some(by) = shunned_producer(records, header) else { return Some(false) };
+    let torn = cx.view.cluster.intents().torn_elsewhere(by, records.partition);
+    if torn.is_empty() || !can_hide(cx, records) {
+        return Some(false);
+    }
+    let log = cx.replicas().log(records.replica_id)?;
+    // Only a mirror reads an open transaction, and it does not wait for the end.
+    if log.open_since(by).is_some_and(|first| first <= header.base) {
+        return Some(false);
+    }
+    let verdict = log.is_torn_elsewhere(by, &torn, header.base);
+    if verdict.is_none() {
+        cx.replicas().note_unjudged(records.replica_id, by, header.base);
+    }
+    verdict
+}
+
+/// The producer of a batch that this consumer must not see if its transaction is torn.
+fn shunned_producer(records: &Records, header: &BatchHeader) -> Option<ProducerId> {
+    let matters = records.shuns_torn && header.contents.kind == Kind::Transactional;
+    header.contents.producer.filter(|_| matters).map(|it| it.id)
+}
+
+/// In a compacted topic, a hidden record may have replaced its key's earlier value.
+fn can_hide(cx: &Context, records: &Records) -> bool {
+    cx.view.cluster.topic(records.partition.topic).is_some_and(|it| !it.ever_compacted)
 }
 
 /// An empty batch at this one's last offset, since some clients move past an empty batch by its first.

@@ -188,6 +188,31 @@ mod tests {
         assert_eq!(Outcomes::from(StoredOutcomes::from(&outcomes)), outcomes);
     }
 
+    /// See `journal/bugs/known-outcome-is-listed-as-unknown.md`.
+    #[test]
+    #[should_panic = "the outcome is forgotten"]
+    fn an_outcome_is_known_however_many_transactions_have_followed() {
+        let [partition, other] = [0, 1].map(|index| PartitionId { topic: TopicId::new(1), index });
+        let mut outcomes = Outcomes::default();
+        outcomes.note(TransactionSerial::new(1), Abort, &[partition].into());
+        for (serial, outcome) in
+            (2..1000).map(TransactionSerial::new).zip([Commit, Abort].into_iter().cycle())
+        {
+            outcomes.note(serial, outcome, &[other].into());
+        }
+
+        let (producer, last_marker) = (ProducerId::new(1), TransactionSerial::default());
+        let open = OpenTransaction {
+            partition,
+            producer,
+            last_marker,
+            spans_loss: true,
+            is_next: true,
+            is_unmarked: false,
+        };
+        assert_eq!(outcomes.of(open), Some(Abort), "the outcome is forgotten");
+    }
+
     proptest! {
         /// A transaction adds a range of partitions. With the largest stride, runs are forgotten.
         #[test]
@@ -208,7 +233,7 @@ mod tests {
                 let (producer, mut last_marker) = (ProducerId::new(1), TransactionSerial::default());
                 for &(serial, outcome, _) in truth.iter().filter(|it| it.2.contains(&partition)) {
                     for is_next in [true, false] {
-                        let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next };
+                        let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next, is_unmarked: false };
                         let (told, may_be_unknown) = (outcomes.of(open), stride > 50 || !is_next);
                         prop_assert!(told == Some(outcome) || told.is_none() && may_be_unknown);
                     }

@@ -6,8 +6,8 @@
 //! may put it in force.
 
 use super::Cluster;
-use crate::PartitionId;
 use crate::metadata::{Intent, Record};
+use crate::{PartitionId, TopicSettings};
 
 impl Cluster {
     /// The records that must go with `record`, to end the announcements that it outdates.
@@ -17,7 +17,9 @@ impl Cluster {
         match *record {
             Record::Topic { id: topic, .. }
             | Record::RemoveTopic(topic)
-            | Record::Origin(topic, _) => {
+            | Record::Origin(topic, _)
+                if !self.keeps_the_rules_of_deletion(record) =>
+            {
                 let later = self.intents().starts_from(PartitionId { topic, index: 0 });
                 later.take_while(|it| it.0.topic == topic).map(withdraw).collect()
             }
@@ -29,6 +31,19 @@ impl Cluster {
                 of(id).filter(|it| it.1 <= start).map(withdraw).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    fn keeps_the_rules_of_deletion(&self, record: &Record) -> bool {
+        let rules = |it: &TopicSettings| (it.effective_retention(), it.cleanup);
+        match record {
+            Record::Topic { id, settings, .. } => {
+                self.topic(*id).is_some_and(|it| rules(&it.settings) == rules(settings))
+            }
+            Record::Origin(id, origin) => {
+                self.topic(*id).is_some_and(|it| it.mirrored().is_none() == origin.is_promoted)
+            }
+            _ => false,
         }
     }
 

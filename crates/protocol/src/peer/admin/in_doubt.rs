@@ -59,6 +59,8 @@ pub struct DoubtReport {
     pub in_doubt: u32,
     pub listed: Vec<TransactionInDoubt>,
     pub is_searching: bool,
+    /// The unmarked ones whose outcomes a coordinator has told.
+    pub unmarked: Vec<TransactionInDoubt>,
 }
 
 impl TransactionStatus {
@@ -125,5 +127,8 @@ hawser_format::schema! {
         0 PartitionLoss(epoch: ProducerEpoch), 1 CoordinatorLoss(epoch: ProducerEpoch), 2 MayBeTorn,
         3 Unmarked,
     }
-    struct DoubtReport { 0 in_doubt: u32, 1 listed: Vec<TransactionInDoubt>, 2 is_searching: bool }
+    struct DoubtReport {
+        0 in_doubt: u32, 1 listed: Vec<TransactionInDoubt>, 2 is_searching: bool,
+        3 unmarked: Vec<TransactionInDoubt> [since 5, ignorable],
+    }
 }

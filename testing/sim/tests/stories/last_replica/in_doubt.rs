@@ -50,8 +50,11 @@ fn so_is_one_whose_marker_is_lost_with_the_producer_state() {
         story.sim.run_for(seconds(45));
 
         let listed = story.sim.transactions_in_doubt();
-        let unknown = listed.iter().filter(|it| it.decided.is_none()).map(|it| it.first_offset);
-        assert_eq!(Vec::from_iter(unknown), [batches[record].header.base], "{}", story.told);
+        let unmarked =
+            listed.iter().filter(|it| it.cause != hawser_protocol::peer::admin::Doubt::MayBeTorn);
+        let told = Vec::from_iter(unmarked.map(|it| (it.first_offset, it.decided)));
+        let truth = if marker == commit_marker { Commit } else { Abort };
+        assert_eq!(told, [(batches[record].header.base, Some(truth))], "{}", story.told);
         story.show_what_is_in_doubt();
         story.sim.run_for(seconds(10));
         story.check_what_readers_see();

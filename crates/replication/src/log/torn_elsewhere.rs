@@ -1,0 +1,150 @@
+//! Finds the batches of the transactions that have lost a batch in another partition.
+//!
+//! Only a transaction's marker has its serial number. So when a reader meets a batch of such a producer, the
+//! headers are read on to its next markers. Nothing is stored, and a log that nobody reads is not searched.
+//!
+//! # Invariant
+//!
+//! A batch is hidden only if every offset between it and the marker has a header, since a lost marker may
+//! have ended it. So the verdict does not depend on where a search began.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hawser_model::{Offset, OffsetSet, ProducerEpoch, ProducerId, TransactionSerial};
+use hawser_protocol::batch::{BatchHeader, Kind, Outcome};
+use hawser_storage::Headers;
+
+use super::Log;
+
+#[derive(Debug, Default)]
+pub(super) struct TornElsewhere(BTreeMap<ProducerId, Search>);
+
+#[derive(Debug, Default)]
+struct Search {
+    torn: Vec<TransactionSerial>,
+    /// The offsets at which the producer's batches have a verdict.
+    judged: OffsetSet,
+    hidden: OffsetSet,
+    /// What has been read since the producer's last marker, while a search is under way.
+    unjudged: Option<Range<Offset>>,
+}
+
+/// The serial number of the transaction that this marker commits. An operator's marker and one that a mirror
+/// has copied have none that holds in other partitions.
+pub(super) fn committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
+    let Kind::Marker { outcome: Outcome::Commit, serial } = header.contents.kind else {
+        return None;
+    };
+    let by = header.contents.producer?;
+    (by.id.may_be_issued_here() && by.epoch < ProducerEpoch::LAST).then_some(serial)
+}
+
+impl Log {
+    /// Whether the producer's batch at this offset is of one of its `torn` transactions. `None` until it has
+    /// been searched for.
+    pub fn is_torn_elsewhere(
+        &self,
+        producer: ProducerId,
+        torn: &[TransactionSerial],
+        offset: Offset,
+    ) -> Option<bool> {
+        let search = self.torn_elsewhere.as_ref()?.0.get(&producer)?;
+        (search.torn == torn && search.judged.contains(offset))
+            .then(|| search.hidden.contains(offset))
+    }
+
+    /// Begins a search at this batch, unless one is under way.
+    pub fn seek_torn_elsewhere(
+        &mut self,
+        producer: ProducerId,
+        torn: Vec<TransactionSerial>,
+        offset: Offset,
+    ) {
+        let search = self.torn_elsewhere.get_or_insert_default().0.entry(producer).or_default();
+        if search.torn != torn {
+            *search = Search { torn, ..Search::default() };
+        }
+        if !search.judged.contains(offset) {
+            search.unjudged.get_or_insert(offset..offset);
+        }
+    }
+
+    pub fn seeks_torn_elsewhere(&self) -> bool {
+        self.torn_elsewhere.as_ref().is_some_and(|it| it.0.values().any(|it| it.unjudged.is_some()))
+    }
+
+    /// Goes on with the searches in memory, and returns the headers that one needs from the disk.
+    pub fn search_for_torn_elsewhere(&mut self) -> Option<Range<Offset>> {
+        let (earliest, stable, committed) =
+            (self.earliest(), self.bounds().last_stable, self.committed);
+        for (&producer, search) in &mut self.torn_elsewhere.as_mut()?.0 {
+            search.pass_over(earliest);
+            let Some(Range { end: next, .. }) = search.unjudged else { continue };
+            if self.gaps.contains(next) {
+                search.unjudged = None;
+                continue;
+            }
+            if next < self.tail.start().min(committed) {
+                return Some(next..self.tail.start().min(committed));
+            }
+            self.tail.within(next..committed).for_each(|it| search.apply(producer, &it.header));
+            // A marker that is yet to come is of no torn transaction, unless that is still open here.
+            search.pass_over(committed);
+            if let Some(rest) = search.unjudged.take() {
+                let is_open = self.producer_state.transactions.open_since(producer).is_some();
+                search
+                    .judged
+                    .add(rest.start..if is_open { stable.max(rest.start) } else { committed });
+            }
+        }
+        None
+    }
+
+    /// Takes the headers that have been read from `from` on.
+    pub fn take_headers_for_torn_elsewhere(&mut self, from: Offset, found: &Headers) {
+        // A gap that a repair may yet fill is waited for.
+        let gap = self.gaps.ranges().iter().find(|it| it.end > from).map(|it| it.start);
+        let end = found.end.min(self.committed).min(gap.unwrap_or(Offset::MAX));
+        for (&producer, search) in self.torn_elsewhere.iter_mut().flat_map(|it| &mut it.0) {
+            if search.unjudged.as_ref().is_some_and(|it| it.end >= from) {
+                found
+                    .headers
+                    .iter()
+                    .filter(|it| it.base < end)
+                    .for_each(|it| search.apply(producer, it));
+                search.pass_over(end);
+            }
+        }
+    }
+}
+
+impl Search {
+    /// Moves on to `end`, past offsets that have no header.
+    fn pass_over(&mut self, end: Offset) {
+        if let Some(unjudged) = self.unjudged.as_mut().filter(|it| it.end < end) {
+            self.judged.add(std::mem::replace(unjudged, end..end).start..end);
+        }
+    }
+
+    fn apply(&mut self, producer: ProducerId, header: &BatchHeader) {
+        self.pass_over(header.base);
+        let Some(unjudged) = self.unjudged.as_mut().filter(|it| it.end < header.end()) else {
+            return;
+        };
+        unjudged.end = header.end();
+        let Kind::Marker { serial, .. } = header.contents.kind else { return };
+        if header.contents.producer.is_none_or(|it| it.id != producer) {
+            return;
+        }
+        let mut ended = std::mem::replace(unjudged, header.end()..header.end());
+        if committed_serial(header).is_some_and(|it| self.torn.contains(&it)) {
+            self.hidden.add(ended.clone());
+        }
+        if !self.torn.iter().any(|it| it.is_after(serial)) {
+            ended.end = Offset::MAX;
+        }
+        self.judged.add(ended);
+        self.unjudged.take_if(|it| self.judged.contains(it.end));
+    }
+}
