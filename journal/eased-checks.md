@@ -124,8 +124,8 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 
 | text | verdict |
 |---|---|
-| P32 no longer says that what is due goes within seconds, P56 that a late mount is never overwritten, or P109 that a restore shows no part of a torn transaction | **Weaker.** They took the outside checker's narrower words. Put the sentences back |
-| P44 and the README no longer name [the open node with empty disks](bugs/open-node-without-metadata-serves-strangers.md) | Its test is still expected to fail. So are those of [a readable password](bugs/mirrors-secrets-are-readable-without-a-node-secret.md) and [a forgotten outcome](bugs/known-outcome-is-listed-as-unknown.md), which left the README too. Name them again |
+| P32 no longer says that what is due goes within seconds, P56 that a late mount is never overwritten, or P109 that a restore shows no part of a torn transaction | **Weaker.** They took the outside checker's narrower words. Put the sentences back. Done |
+| P44 and the README no longer name [the open node with empty disks](bugs/open-node-without-metadata-serves-strangers.md) | Its test is still expected to fail. So are those of [a readable password](bugs/mirrors-secrets-are-readable-without-a-node-secret.md) and [a forgotten outcome](bugs/known-outcome-is-listed-as-unknown.md), which left the README too. Name them again. Done |
 | P20, P23, P37 and P56 lose a condition, P63 and P80 change places, and P117 to P139 are new | Stronger |
 | P1, P6, P18, P21, P36, P37, P44, P48, P49, P56 and P108 have new exceptions | They admit known limits, and are no fixes. The argument for each "cannot be kept" was not judged here |
 | Retention needs half of the brokers, and a move that full disks cannot store times out | Costs in availability, which are stated |
