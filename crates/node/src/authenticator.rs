@@ -16,6 +16,7 @@ pub mod tokens;
 use std::fmt::Display;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -53,6 +54,8 @@ pub struct Authenticator {
     has_logins: bool,
     /// Whether no ACL binds a stranger. `None` until this node can tell.
     is_open: watch::Sender<Option<bool>>,
+    /// Whether a broker without logins has yet to open the disks that would tell.
+    pub awaits_disks: AtomicBool,
     /// It takes the place of the lease on a node without a broker.
     barrier: Option<Barrier>,
     throttle: LoginThrottle,
@@ -132,6 +135,7 @@ impl Authenticator {
             lease: LeaseWord::default(),
             has_logins: true,
             is_open: watch::Sender::new(None),
+            awaits_disks: AtomicBool::new(false),
             barrier,
             throttle: LoginThrottle::default(),
             hashing_turns: Arc::new(Semaphore::new(threads::pool_size(MAX_HASHING_THREADS))),

@@ -3,6 +3,7 @@
 
 use std::mem::{replace, take};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hawser_broker::{Broker, Caller, Effect, Event};
 use hawser_protocol::kafka::Response;
@@ -79,6 +80,9 @@ impl BrokerLoop {
             let has_metadata = broker.cluster().metadata_log_id().is_some();
             let disks_bind_strangers = !has_metadata && !stored_acls.leave_it_open();
             self.authenticator.learn(broker.cluster(), disks_bind_strangers);
+            self.authenticator
+                .awaits_disks
+                .store(!has_metadata && stored_acls.are_awaited(), Relaxed);
             self.authenticator.vouch(now, has_metadata && broker.has_lease());
             self.answers.learn_key(broker.cluster());
             self.tiering.learn(broker.cluster());

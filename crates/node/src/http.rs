@@ -118,7 +118,11 @@ fn refuse(reason: impl std::fmt::Display) -> Refusal {
     (StatusCode::BAD_REQUEST, reason.to_string())
 }
 
-async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
+async fn metrics(
+    State(node): Node,
+    limit: Option<Extension<guard::OwnStateOnly>>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
     node.metrics.ready.set(node.lifecycle.state().is_ready().into());
     let accepted = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
     let is_open = accepted.is_some_and(|formats| formats.contains("openmetrics"));
@@ -133,7 +137,16 @@ async fn metrics(State(node): Node, headers: HeaderMap) -> impl IntoResponse {
             status_collector.own_metadata()
         );
         let mirrors = node.mirrors.as_ref().map(|it| it.lags()).unwrap_or_default();
-        let text = node.metrics.text(broker_metrics, lags, overview, mirrors, cluster.as_ref());
+        let text = match limit {
+            None => node.metrics.text(broker_metrics, lags, overview, mirrors, cluster.as_ref()),
+            Some(_) => node.metrics.text(
+                broker_metrics,
+                Default::default(),
+                None,
+                Default::default(),
+                None,
+            ),
+        };
         if is_open { text } else { plain::from_open_metrics(&text) }
     });
     ([(header::CONTENT_TYPE, format)], text.await.unwrap_or_default())

@@ -222,7 +222,8 @@ fn nothing_is_uploaded_to_a_folder_that_is_not_shared_or_not_mounted() -> Result
     wait_until("every broker to refuse", || refusals(&cluster) >= 3)?;
     assert!(objects(&shared).is_empty() && objects(&private).is_empty());
 
-    fs::rename(&away, &shared)?;
+    // Like a mount, this covers any sign that was under way when the store went.
+    fs::remove_dir_all(&shared).and_then(|()| fs::rename(&away, &shared))?;
     cluster.terminate(1)?;
     cluster.restart(1)?;
     wait_until("the uploads", || ask(&cluster, "verify scans").is_ok_and(|it| it["objects"] == 6))?;

@@ -33,6 +33,10 @@ impl StoredAcls {
         }
     }
 
+    pub fn are_awaited(&self) -> bool {
+        self.latest.is_none() && !self.opening.is_empty()
+    }
+
     pub fn leave_it_open(&self) -> bool {
         self.latest.map_or(self.opening.is_empty(), |(_, do_bind)| !do_bind)
     }

@@ -4,9 +4,11 @@
 //!
 //! No route is reached without the right that it [needs], and each denial is logged. A request is
 //! authorized once all of it has arrived, so a client cannot keep a right by holding back its body.
+//! The one exception is [`OwnStateOnly`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
@@ -29,6 +31,11 @@ use crate::config::Config;
 use crate::listener::Listener;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
+
+/// Marks a stranger's request to an open broker that is still recovering its disks, and so cannot tell
+/// whether there are ACLs. It gets the console's files, and metrics of nothing but this node.
+#[derive(Clone)]
+pub struct OwnStateOnly;
 
 pub struct Guard {
     authenticator: Arc<Authenticator>,
@@ -59,6 +66,12 @@ impl Guard {
     /// Handlers find the visitor's [`Rights`] and [`Author`] among the request's extensions.
     pub fn around(self, routes: Router) -> Router {
         routes.layer(middleware::from_fn_with_state(Arc::new(self), pass))
+    }
+
+    fn may_show_own_state(&self, request: &Parts) -> bool {
+        let route = request.extensions.get().map(MatchedPath::as_str);
+        self.authenticator.awaits_disks.load(Relaxed)
+            && matches!(route, Some("/" | "/console/{*file}" | api::METRICS))
     }
 
     async fn admit(
@@ -162,6 +175,10 @@ async fn pass(
             head.extensions.insert(rights);
             crate::log::await_audit();
             next.run(Request::from_parts(head, body)).await
+        }
+        Err((StatusCode::SERVICE_UNAVAILABLE, _)) if guard.may_show_own_state(&head) => {
+            head.extensions.insert(OwnStateOnly);
+            next.run(Request::from_parts(head, Body::empty())).await
         }
         Err(refusal) if visitor.scram.lock().is_some() && body.is_end_stream() => {
             refusal.into_response()

@@ -70,7 +70,8 @@ fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() -> Result<()> 
     cluster.kill_together(&[1, 1001])?;
     for alone in [1, 1001] {
         cluster.spawn(alone)?;
-        wait_until("its HTTP port", || cluster.node(alone).get("/health").is_ok())?;
+        let health = || cluster.node(alone).get("/health");
+        wait_until("its disks", || health().is_ok_and(|it| !it.contains("recovering")))?;
         for request in ["GET /metrics", "POST /disks {}"] {
             let status = status(cluster.node(alone), request, &["host: localhost"]);
             assert!([403, 503].contains(&status), "node {alone} answers {request} with {status}");
