@@ -38,6 +38,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One stray `Recover` request made healthy controllers drop their logs](stray-recovery-empties-controllers.md)
 - [`hawser controller recover` passed over the newest copy at hand](recovery-passes-over-a-copy-at-hand.md)
 - [Two disks that were mounted late forked the metadata](late-mounts-fork-the-metadata.md)
+- [Controllers that were restored to a cluster's first moments took unmounted disks for new ones](backup-lists-a-founder-without-disks.md)
 - [Heartbeats that were read after a controller's restore let it fork the metadata](late-heartbeats-vouch-for-a-restored-controller.md)
 - [A restore followed its source's later expiry, hung when it was repeated, and forgot its losses](restore-has-no-fixed-plan.md)
 - [Records left all disks for a copy of the store that only one broker had, and a purge there counted as done](uploads-go-to-one-brokers-store.md)
@@ -670,7 +671,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
-- [Controllers that are restored to a cluster's first moments take unmounted disks for new ones](backup-lists-a-founder-without-disks.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)

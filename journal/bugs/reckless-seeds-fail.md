@@ -116,5 +116,5 @@ Every forced election now leaps its leader epoch, as one with a skip did. That s
 | seed | how it showed | cause and cure |
 |---|---|---|
 | 1000007000000667, 1000007000005057 | The controllers waited for good | The product: [an interrupted recovery passed for a lost change](interrupted-recovery-passes-for-a-lost-change.md). The first was replayed with the cure, and passes |
-| 1000007000003480, 1000007000004386, 1000007000004900 | Restored controllers went on without unmounted disks | **Open:** [the backup listed a founder without disks](backup-lists-a-founder-without-disks.md) |
+| 1000007000003480, 1000007000004386, 1000007000004900 | Restored controllers went on without unmounted disks | The product: [the backup listed a founder without disks](backup-lists-a-founder-without-disks.md) |
 | 1000007000003851 | A transactional producer never finished | The simulator. Its topic was lost 6 ms after its creation, before that had counted, and another topic got the id. The check went by the id alone |

@@ -83,6 +83,7 @@ pub fn shared() -> Shared {
         broker_epoch,
         boot,
         chosen_range: None,
+        first_disks: Vec::new(),
         state: BrokerState::Live,
         rack: None,
         kafka: address.clone(),

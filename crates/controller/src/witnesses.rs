@@ -137,15 +137,31 @@ impl Witnesses {
 
     /// The brokers that run with other disks in the place of those that had their copies.
     pub fn emptied(&self, roster: &Roster, log: Option<MetadataLogId>) -> Vec<NodeId> {
-        let brokers = roster.brokers.iter();
-        let emptied = brokers.filter(|it| self.showing(*it.0, it.1, log) == Showing::WhatIsLeft);
-        emptied.map(|(&id, _)| id).collect()
+        let brokers = roster.brokers.keys().copied();
+        brokers
+            .filter(|&it| self.showing_in(roster, it, log) == Some(Showing::WhatIsLeft))
+            .collect()
+    }
+
+    /// A broker that registered with no working disk may have got some since, so its empty ones prove
+    /// nothing either. But a log in which no broker has a disk is as good as a new cluster's.
+    fn showing_in(
+        &self,
+        roster: &Roster,
+        broker: NodeId,
+        log: Option<MetadataLogId>,
+    ) -> Option<Showing> {
+        let showing = self.showing(broker, roster.brokers.get(&broker)?, log);
+        let may_have_had_others = showing == Showing::FirstDisks
+            && self.of(broker).is_some_and(|it| it.seen.is_empty())
+            && roster.brokers.values().any(|disks| !disks.is_empty());
+        Some(if may_have_had_others { Showing::WhatIsLeft } else { showing })
     }
 
     /// With the newcomers last.
     fn showings(&self, roster: &Roster, log: Option<MetadataLogId>) -> (Vec<NodeId>, Vec<Showing>) {
         let settled = roster.brokers.keys().filter(|it| !roster.newcomers.contains(it));
-        let show = |&id| Some((id, self.showing(id, roster.brokers.get(&id)?, log)));
+        let show = |&id| Some((id, self.showing_in(roster, id, log)?));
         settled.chain(&roster.newcomers).filter_map(show).unzip()
     }
 }
@@ -226,6 +242,9 @@ impl Roster {
 
 /// A disk that was retired or has failed stays in the metadata. If all have failed, the copies are on those.
 fn last_used_disks(broker: &Broker) -> Vec<DiskId> {
+    if broker.disks.is_empty() {
+        return broker.first_disks.clone();
+    }
     let last_user = broker.disks.values().map(|disk| disk.broker_epoch).max();
     let used = broker.disks.iter().filter(|(_, disk)| {
         Some(disk.broker_epoch) == last_user && disk.state != DiskState::Replaced

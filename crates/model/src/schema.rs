@@ -84,6 +84,7 @@ schema! {
         8 feature_levels: FeatureLevels,
         9 chosen_range: Option<ProducerRange> [optional],
         10 listeners: BTreeMap<String, Address> [optional],
+        11 first_disks: Vec<DiskId> [since 5],
         45 has_object_store: bool [optional],
     }
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }

@@ -7,7 +7,7 @@
 //! since it took over.
 
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Position};
-use hawser_model::{Instant, Map, NodeId, Nonce};
+use hawser_model::{DiskId, Instant, Map, NodeId, Nonce};
 use hawser_protocol::peer::control::{Heartbeat, Registration};
 
 use super::features::refusal_of;
@@ -89,6 +89,7 @@ impl Sessions {
         for disk in disks.values_mut().filter(|disk| disk.state != DiskState::Replaced) {
             disk.state = DiskState::Absent;
         }
+        let first_disks = first_disks(pending.cluster(), known, registration);
         let Registration { boot, rack, kafka, peer, feature_levels, .. } = registration.clone();
         let broker_epoch = pending.cluster().next_broker_epoch();
         match known.map(|known| known.state) {
@@ -108,6 +109,7 @@ impl Sessions {
             listeners: registration.listeners.clone(),
             peer,
             disks,
+            first_disks,
             feature_levels,
             has_object_store: registration.has_object_store,
         });
@@ -197,6 +199,16 @@ fn is_stranger_to(known: &Broker, registration: &Registration) -> bool {
     known.peer != registration.peer
         && !known.disks.is_empty()
         && !registration.disks.iter().any(|disk| known.disks.contains_key(disk))
+}
+
+/// See [`Broker::first_disks`].
+fn first_disks(cluster: &Cluster, known: Option<&Broker>, new: &Registration) -> Vec<DiskId> {
+    match known {
+        _ if !cluster.brokers_store_everything() => Vec::new(),
+        Some(known) if !known.disks.is_empty() => Vec::new(),
+        Some(known) if new.disks.is_empty() => known.first_disks.clone(),
+        _ => new.disks.clone(),
+    }
 }
 
 fn new_contact(pending: &PendingImage) -> Contact {

@@ -310,4 +310,5 @@ fn attach(broker: &mut Broker, opened: &OpenedDisk) {
     let disk =
         Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, disk_session };
     broker.disks.insert(opened.disk, disk);
+    broker.first_disks.clear();
 }

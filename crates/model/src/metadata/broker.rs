@@ -23,6 +23,9 @@ pub struct Broker {
     /// Where other nodes connect.
     pub peer: Address,
     pub disks: BTreeMap<DiskId, Disk>,
+    /// Until its first disk is attached, those that it had open when it registered. They may have
+    /// stored changes that a backup from this moment lacks.
+    pub first_disks: Vec<DiskId>,
     /// The feature levels that the broker's build supports.
     pub feature_levels: FeatureLevels,
     /// Whether it has `tiering.url` set.

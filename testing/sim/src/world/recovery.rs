@@ -119,6 +119,10 @@ impl Sim {
     /// Whether the disks that may have had a broker's two copies of the metadata are gone, and their successors
     /// are not registered yet.
     pub(crate) fn has_lost_its_copies(&self, broker: NodeId) -> bool {
+        if let Some(new) = self.cluster().broker(broker).filter(|it| it.disks.is_empty()) {
+            let gone = new.first_disks.iter().filter(|&&it| self.bay_of(broker, it).is_none());
+            return gone.count() >= new.first_disks.len().min(2);
+        }
         let listed = self.cluster().broker(broker).into_iter().flat_map(|it| &it.disks);
         let listed = listed.filter(|(_, it)| it.state != DiskState::Replaced);
         let (gone, left): (Vec<_>, Vec<_>) =

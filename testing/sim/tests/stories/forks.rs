@@ -213,10 +213,8 @@ fn brokers_whose_disks_had_all_failed_before_a_blackout_vouch_with_those_disks()
     assert!(sim.run_at_most(seconds(20), Sim::has_an_active_controller));
 }
 
-/// See `journal/bugs/backup-lists-a-founder-without-disks.md`.
-#[test]
-#[should_panic = "they did not wait"]
-fn unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_attached() {
+/// A cluster without topics, which A and B have yet to join.
+fn founded_by_one() -> Sim {
     let mut sim = Sim::with_brokers(3);
     for node in [A, B] {
         sim.kill(node, Crash);
@@ -224,6 +222,51 @@ fn unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_atta
         sim.run_for(seconds(1));
         sim.operate(Operation::RemoveBroker(node)).unwrap();
     }
+    sim
+}
+
+#[test]
+fn a_power_cut_before_the_first_disks_are_attached_needs_no_operator() {
+    let mut sim = founded_by_one();
+    let unheard = sim.lose(|it| format!("{it:?}").contains("OpenedDisk"));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.cluster().brokers().len() == 3);
+    sim.run_for(millis(100));
+    sim.nodes().for_each(|node| sim.kill(node, PowerLoss));
+    sim.clear(unheard);
+
+    start_all(&mut sim);
+
+    assert!(sim.run_at_most(seconds(20), Sim::has_an_active_controller));
+}
+
+#[test]
+fn unmounted_disks_are_awaited_although_the_backup_is_from_before_any_would_open() {
+    let mut sim = founded_by_one();
+    let bays = Vec::from_iter([A, B].into_iter().flat_map(|node| sim.bays(node)));
+    bays.iter().for_each(|&bay| sim.break_disk(bay, Fault::Eio));
+    start_all(&mut sim);
+    sim.run_until(|sim| sim.cluster().brokers().len() == 3);
+    sim.run_for(millis(100));
+    let backups = back_up_controllers(&mut sim);
+    black_out_brokers(&mut sim);
+    bays.iter().for_each(|&bay| sim.heal_disk(bay));
+    start(&mut sim, &[A, B]);
+    sim.run_for(seconds(10));
+    sim.create_partition([A, B]);
+    black_out_brokers(&mut sim);
+    restore_controllers(&mut sim, &backups);
+    bays.iter().for_each(|&bay| sim.wipe(bay));
+
+    start_all(&mut sim);
+
+    assert_awaited(&mut sim, &[A, B]);
+}
+
+/// See `journal/bugs/backup-lists-a-founder-without-disks.md`.
+#[test]
+fn unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_attached() {
+    let mut sim = founded_by_one();
     let unheard = sim.lose(|it| format!("{it:?}").contains("OpenedDisk"));
     start_all(&mut sim);
     sim.run_until(|sim| sim.cluster().brokers().len() == 3);

@@ -87,8 +87,6 @@ impl Losses {
             .run_at_most(seconds(10), |sim| sim.setup.brokers().all(|it| sim.is_ready(it)))
             && audit::is_settled(sim).is_ok()
             && sim.cluster().newcomers().is_empty()
-            // See `journal/bugs/backup-lists-a-founder-without-disks.md`.
-            && sim.cluster().brokers().all(|it| !it.disks.is_empty())
             && sim.setup.controllers().all(|it| sim.has_recovered(it));
         if !is_settled
             || self.dead.is_some()
