@@ -184,6 +184,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
+- [A late JoinGroup spoke for a member that had joined again since](late-join-speaks-for-a-member.md)
+- [A retry whose original had left memory got another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A recovery that a restart had interrupted passed for a change that would be undone](interrupted-recovery-passes-for-a-lost-change.md)
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
@@ -348,6 +350,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A test of the migration's fuzz target failed now and then](random-secret-fails-a-fuzz-seed.md)
 - [On full disks the command line's deletions and moves never took effect](full-disks-hold-back-a-refusal.md)
+- [A client id or offset metadata that is not UTF-8 got its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
+- [One send of KafkaJS failed if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)
 - [A client that gave up before its request's own timeout never heard how a long search ended](impatient-client-never-hears-of-a-long-search.md)
 - [The rolling upgrade failed as written](rolling-upgrade-fails-as-written.md)
 - [The Helm chart restarted two nodes at once](chart-restarts-two-nodes-at-once.md)
@@ -643,7 +647,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
-- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
 - [A test's paused broker answered](paused-broker-answers.md)
@@ -668,18 +671,19 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A reversal can delete an unlisted record of a restored site that has written its last record again](reversal-trusts-a-repeated-last-record.md)
 - [A restored source takes the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
+- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
+- [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)
 - [`hawser status` can say Healthy while a node still has a controller's old address](status-is-healthy-amid-a-change-of-address.md)
 - [A bare mount point that the node may write to passes for a new disk](bare-mount-point-passes-for-a-new-disk.md)
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
-- [A client id or offset metadata that is not UTF-8 gets its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
-- [A retry whose original has left memory can get another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
@@ -689,6 +693,4 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
-- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
-- [One send of KafkaJS fails if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)
 - [By a small chance, restored controllers resume at an offset or in a leader epoch that the lost branch had skipped to](two-branches-skip-to-one-offset.md)

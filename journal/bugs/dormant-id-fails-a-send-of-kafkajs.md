@@ -1,3 +1,9 @@
-# One send of KafkaJS fails if its transactional id went dormant after an abort
+# One send of KafkaJS failed if its transactional id went dormant after an abort
 
-Open, and it has no test yet. A tester found this cost of [the fix for idle ids](idle-transactional-ids-fill-a-coordinator.md), which has the cause and a cure to try.
+Found by a tester, as a cost of [the fix for idle ids](idle-transactional-ids-fill-a-coordinator.md).
+
+**Cause.** A dormant id forgot which connection had brought its last EndTxn. So the next AddPartitionsToTxn was only probed, and did not vouch for the write behind it.
+
+**Fix.** The id's row keeps that connection, at a few bytes.
+
+**Test.** `a_dormant_id_still_trusts_the_connection_of_its_last_end`.

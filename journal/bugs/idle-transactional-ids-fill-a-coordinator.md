@@ -16,7 +16,6 @@ Rejected:
 
 **Result.** One coordinator took 3,437,707 ids with names like Flink's, none of which had a transaction, and its broker held 298 MB. That is about 90 new ids a second for a cluster.
 
-**Cost.** Memory is still finite, as Kafka's heap is, and only the log says when it is full. That coordinator took 28 s to load, in a development build on a busy machine. A listing of over 512 MiB is refused, and needs a filter. A dormant id's old connections are treated as after a change of coordinator.
-A tester showed that this fails one send of a KafkaJS producer whose id went dormant after an abort. That is open, and has no test yet. Keeping the connection of the last EndTxn in the page should cure it.
+**Cost.** Memory is still finite, as Kafka's heap is, and only the log says when it is full. That coordinator took 28 s to load, in a development build on a busy machine. A listing of over 512 MiB is refused, and needs a filter. A dormant id's old connections are treated as after a change of coordinator, [but for that of its last EndTxn](dormant-id-fails-a-send-of-kafkajs.md).
 
 **Tests.** The stories in `crates/coordinator/tests/stories/dormant.rs`, and [`idle_transactional_ids_fill_a_coordinator`](../../testing/known-bugs/scripts/idle_transactional_ids_fill_a_coordinator.py).

@@ -1,6 +1,6 @@
-# A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of coordinator
+# A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator
 
-Open under every client id if a coordinator moves, or its broker stops or dies, as in a plain rolling restart.
+Open under every client id if its group's coordinator moves, or a coordinator's broker stops or dies. It hangs with Kafka too. Moves of its transaction coordinator are fixed.
 A stall of a stock client, by faults of its own that [the cure for late requests](../late-requests.md) made easier to meet.
 What [a fix](kafka-python-2-hangs-after-an-abort.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
@@ -9,20 +9,22 @@ On `ab53891` they all hung when their groups' coordinators moved, and when broke
 After the fix, a tester of the promises ran version 2.3.0 under its default client id. All eight producers hung in 12 controlled restarts, and three of eight in five.
 
 **Cause.** These versions raise an `AttributeError` at any error in the answer to their offsets. And they keep one connection for each coordinator's node id. Once that has closed, they drop the next request for that id, and wait for its answer for ever.
-A coordinator that has returned probes a call on an old connection. It closes that connection only at an EndTxn that may be a late copy: if this transaction and an earlier one have both spanned a change of coordinator.
+A coordinator that has returned probes a call on an old connection. It used to close that connection at an EndTxn that may be a late copy: if this transaction and an earlier one had both spanned a change of coordinator.
+
+**Fix.** From a client that gives no name, version 1 of that request gets `COORDINATOR_LOAD_IN_PROGRESS` eight times, and is then probed and taken. That takes about a second.
+A late one passes only if its client has sent nine copies on one connection, and a proxy hides the closure. We first guessed version 2 from its source, but it takes every broker for Kafka 2.6.
 
 Six busy producers of version 2.3.3 went through six rounds of each:
 
 | | hung | with Kafka 4.4 |
 |---|---|---|
-| their transaction coordinators move | 2 and 5, in two runs; the two that were traced by that closure | 0 |
+| their transaction coordinators move | 2 and 5, in two runs before the fix | 0 |
 | their groups' coordinators move | 6, on `3e039ad4` | 6 |
 | brokers restart | 6, on `3e039ad4` | 6 |
 
-**Why no broker cures it.** If its coordinator's broker stops or dies, the client finds the connection closed, and drops its next request without having sent anything. It also hangs if it is sent to a coordinator that refuses the connection.
-To take that EndTxn on trust could [end the wrong transaction](late-request-acts-on-next-transaction.md). Use kafka-python 3.
+**Why no broker cures it.** If its coordinator's broker stops or dies, the client finds the connection closed, and drops its next request without having sent anything. It also hangs if it is sent to a coordinator that refuses the connection. Use kafka-python 3.
 
 **What was tried.** A made-up node id at each lookup, and a closure in place of each error, carried it through moves between running brokers: none of six producers hung in 32 rounds of elections. But four hung in six restarts,
 it went by the client id, and it [hung that version's admin client](kafka-python-2-admin-passes-for-a-producer.md). So it was removed.
 
-**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` passes. `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.
+**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` and `kafka_python_2_commits_by_repeating_although_two_transactions_have_spanned_a_move` pass. `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.

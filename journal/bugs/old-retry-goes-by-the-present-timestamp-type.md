@@ -1,7 +1,11 @@
-# A retry whose original has left memory can get another append time after a change of the timestamp type
+# A retry whose original had left memory got another append time after a change of the timestamp type
 
-Open. What [an earlier fix](retry-goes-by-the-present-timestamp-type.md) has left.
+What [an earlier fix](retry-goes-by-the-present-timestamp-type.md) had left.
 
-**Cause.** Neither a header nor the producer state has the type. So once the original has left memory, a change to `LogAppendTime` still reports its greatest timestamp as an append time, and a replica that took it after a change to `CreateTime` reports none.
+**Cause.** Neither a header nor the producer state has the type, so the answer was a guess.
 
-**Test.** `a_retry_is_told_no_append_time_although_its_original_has_left_memory`. A cure needs the type in the batch's header, or a read of the body.
+**Fix.** A topic remembers that its type has changed. There, the original's body is read from the disk once it is committed. Reading it in every topic would cost a failover one read for each producer.
+
+**Limits.** The guess remains for a change below feature level 5, and if the leader's disk no longer has the original, or cannot read it.
+
+**Test.** `a_retry_is_told_no_append_time_although_its_original_has_left_memory`.

@@ -8,6 +8,6 @@ Found by a tester.
 
 **Fix.** It goes by the original's body, if that is in memory. Otherwise a stored time that the producer has not sent is taken for the leader's.
 
-[One case](old-retry-goes-by-the-present-timestamp-type.md) is left.
+[A later fix](old-retry-goes-by-the-present-timestamp-type.md) reads the body from the disk.
 
 **Tests.** `a_retry_is_told_the_append_time_of_its_original` and `a_retry_is_told_no_append_time_if_its_original_got_none`.

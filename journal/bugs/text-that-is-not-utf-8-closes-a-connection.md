@@ -1,11 +1,12 @@
-# A client id or offset metadata that is not UTF-8 gets its connection closed
+# A client id or offset metadata that is not UTF-8 got its connection closed
 
-Open. Found by a tester of the clients. Nothing is lost.
+Found by a tester of the clients. Nothing was lost.
 
-**How it shows.** kcat cannot connect with a client id in Latin-1. Kafka takes it, and such metadata too.
+**How it showed.** kcat could not connect with a client id in Latin-1. Kafka takes it, and such metadata too.
 
-**Cause.** Every string must be valid UTF-8 (`protocol/src/kafka/wire.rs`, and the codec library).
+**Cause.** Every string had to be valid UTF-8.
 
-**To try.** Decode the client id with replacement characters, as Java does. For the metadata, the request would have to be rewritten before the library reads it.
+**Fix.** In a client id, and in the strings of OffsetCommit and TxnOffsetCommit, each invalid sequence becomes U+FFFD, as in Java. The codec library takes its strings from a buffer of ours, so no request is rewritten.
+Other requests must still have valid names.
 
-**Test.** `a_client_id_need_not_be_utf_8` is expected to fail.
+**Tests.** `a_client_id_need_not_be_utf_8` and `an_offsets_metadata_need_not_be_utf_8`.

@@ -219,7 +219,13 @@ impl Coordinators {
         partition: PartitionId,
         waiter: RequestItem,
     ) {
-        self.partition_adds.request(env, replicas.replicas(), writer, partition, waiter);
+        let replicas = replicas.replicas();
+        let leading = |it| replicas.leading(env.view.config.id, it).ok();
+        let must_ask = writer.protocol == Protocol::V1
+            && (env.view.cluster.partition(partition).and_then(leading)).is_some_and(|it| {
+                self.markers.late_writes.lacks_last_abort(it, writer.producer.id)
+            });
+        self.partition_adds.request(env, replicas, (writer, must_ask), partition, waiter);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
@@ -279,6 +285,9 @@ impl Coordinators {
             Message::PartitionsAdded(id, result) => {
                 self.partition_adds.take_answer(env, id, result)
             }
+            Message::LastAbort(producer, serial, abort) => self
+                .late_writes()
+                .note_last_abort(hawser_coordinator::Granted { producer, serial }, abort),
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);
             }
@@ -337,9 +346,7 @@ impl Coordinators {
             CoordinatorTask::AnswerSearch { to, id } => in_doubt::answer(env.out, to, *id, outcome),
             CoordinatorTask::EndPing(node) => self.pings.end(env.out, node),
             CoordinatorTask::AdmitWrite => self.partition_adds.admit_next(env, replicas.replicas()),
-            CoordinatorTask::AnswerAdd { to, id } => {
-                add_partitions::answer(env.out, to, id, outcome)
-            }
+            CoordinatorTask::AnswerAdd { to, id } => add_partitions::answer(env, to, id, outcome),
         }
     }
 

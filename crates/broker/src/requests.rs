@@ -295,9 +295,7 @@ fn handle(
             offset_for_leader_epoch::handle(cx, &rights, it).map(Waiting::OffsetForLeaderEpoch)
         }
 
-        JoinGroup(it) => {
-            membership::join(cx, &rights, sender.client, header, it).map(Waiting::Member)
-        }
+        JoinGroup(it) => membership::join(cx, &rights, sender, header, it).map(Waiting::Member),
         SyncGroup(it) => membership::sync(cx, &rights, it).map(Waiting::Member),
         Heartbeat(it) => membership::heartbeat(cx, &rights, it).map(Waiting::Member),
         LeaveGroup(it) => respond(membership::leave(cx, &rights, version, it)),

@@ -269,7 +269,11 @@ impl Outcome {
     /// A transaction coordinator's reply.
     pub fn granted(self) -> Result<Granted, ErrorCode> {
         match self {
-            Self::Replied(reply) if let Reply::Granted(granted) = *reply => Ok(granted),
+            Self::Replied(reply)
+                if let Reply::Granted(granted) | Reply::GrantedAfterAbort(granted, _) = *reply =>
+            {
+                Ok(granted)
+            }
             Self::Replied(reply) if let Reply::Refused(code) = *reply => Err(code),
             other => unreachable!("a transaction coordinator does not reply with {other:?}"),
         }

@@ -4,7 +4,7 @@ use hawser_model::metadata::Cluster;
 use hawser_model::{ClusterNow, LeaderEpoch, ProducerId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::{JoinGroupResponse, SyncGroupResponse};
-use hawser_protocol::peer::transaction::{Claim, Delivery, OpenTransaction};
+use hawser_protocol::peer::transaction::{Claim, Delivery, Ended, OpenTransaction};
 
 use crate::{Entry, Name, Settings, Workload};
 
@@ -51,6 +51,8 @@ pub enum Reply {
     Joined(JoinGroupResponse),
     Synced(SyncGroupResponse),
     Granted(Granted),
+    /// Likewise, for a leader that asks about a producer whose last abort is known.
+    GrantedAfterAbort(Granted, Ended),
     /// Those of the open transactions asked about whose producer id this coordinator has issued.
     Claims(Vec<(OpenTransaction, Claim)>),
     Refused(ErrorCode),

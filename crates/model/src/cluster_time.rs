@@ -74,12 +74,17 @@ impl ClusterNow {
 
     /// How much time has certainly passed since something was stamped.
     pub fn age_of(self, stamp: Timestamp) -> Duration {
-        let AgeAdjustments { began_at, suspension, outage } = self.adjustments;
-        let unconfirmed = self.leader_gaps.map(|gap| gap.postpone(stamp));
-        let stamp = suspension.postpone(stamp.max(began_at));
-        let stamp = unconfirmed.into_iter().fold(stamp, Timestamp::max);
+        let (stamp, outage) = (self.corrected(stamp), self.adjustments.outage);
         let added = if stamp < outage.stamps_before { outage.length } else { Duration::ZERO };
         (self.earliest - stamp).saturating_add(added)
+    }
+
+    /// The latest cluster time at which a stamp may have been made, if its clock had stood still.
+    pub fn corrected(self, stamp: Timestamp) -> Timestamp {
+        let AgeAdjustments { began_at, suspension, .. } = self.adjustments;
+        let unconfirmed = self.leader_gaps.map(|gap| gap.postpone(stamp));
+        let stamp = suspension.postpone(stamp.max(began_at));
+        unconfirmed.into_iter().fold(stamp, Timestamp::max)
     }
 
     /// The stamp for something that has this age already. An outage that is over adds nothing to that.

@@ -100,6 +100,7 @@ schema! {
         0 id: TopicId, 1 name: String, 2 recreation: Option<Recreation>, 3 settings: TopicSettings,
         4 ever_compacted: bool, 5 partitions: Vec<Partition>,
         10 origin: Option<Box<Origin>> [optional], 11 tier_generation: u32 [optional],
+        20 has_mixed_timestamps: bool [since 5],
     }
     struct TopicSettings {
         0 overrides: BTreeMap<String, String>, 1 min_isr: u8, 2 max_batch_bytes: u32,

@@ -19,7 +19,7 @@ async function produce(codec, transactionalId) {
     idempotent: true,
     transactionalId,
     createPartitioner: Partitioners.DefaultPartitioner,
-    retry: { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 1000 },
+    retry: process.env.DEFAULT_RETRIES ? undefined : { retries: Number.MAX_SAFE_INTEGER, maxRetryTime: 1000 },
   })
   await producer.connect()
   let sender = producer

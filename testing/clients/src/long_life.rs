@@ -35,7 +35,10 @@ pub fn live_long(client: Client) -> Result<()> {
     // KafkaJS gives up on a coordinator that is loading.
     admin.transaction_coordinator(NAME)?;
     admin.committed_offsets(NAME)?;
-    let produce = || client.producer(&cluster, NAME, &["none", NAME]);
+    let produce = || {
+        let arguments = ["produce", &cluster.bootstrap(), NAME, "none", NAME];
+        Program::start(client.command()?.env("DEFAULT_RETRIES", "1").args(arguments))
+    };
     let consume = || client.consumer(&cluster, NAME, READERS, "eager");
     let mut life = Life { cluster: &cluster, client, producer: produce()?, transactions: 0 };
     let first_reader = consume()?;

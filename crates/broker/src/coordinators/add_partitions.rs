@@ -18,11 +18,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_coordinator::Transactions;
+use hawser_coordinator::{Reply, Transactions};
 use hawser_model::{Instant, NodeId, Offset, PartitionId, ProducerIdentity, TransactionSerial};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::control::AskId;
-use hawser_protocol::peer::transaction::{AddPartitions, Message, Protocol};
+use hawser_protocol::peer::transaction::{AddPartitions, Ended, Message, Protocol};
 
 use super::in_doubt::lossy_load;
 use super::topics::{coordinating_partition, coordinator_of};
@@ -92,11 +92,12 @@ impl Writer {
 impl PartitionAdds {
     /// Waits until the partition is part of the writer's transaction. On `Outcome::Admitted(Ok)` the
     /// waiter must append at once, since the transaction's marker could arrive at any later time.
+    /// Unless it `must_ask` the coordinator, it is enough that the transaction has written here.
     pub fn request(
         &mut self,
         env: &mut Env,
         replicas: &Replicas,
-        writer: Writer,
+        (writer, must_ask): (Writer, bool),
         partition: PartitionId,
         waiter: RequestItem,
     ) {
@@ -110,7 +111,8 @@ impl PartitionAdds {
             let is_current = asked_after.copied().unwrap_or_default()
                 == losses(env.view, partition, &writer.transactional_id);
             let admission = admit(env.view, replicas, writer.producer, partition, None);
-            if let Some(admission) = admission.filter(|it| (is_owner && is_current) || it.is_err())
+            if let Some(admission) =
+                admission.filter(|it| (is_owner && is_current && !must_ask) || it.is_err())
             {
                 return env.out.wake(waiter, Outcome::Admitted(admission));
             }
@@ -210,7 +212,7 @@ impl PartitionAdds {
         let admit = |serial| admit(env.view, replicas, writer.producer, partition, Some(serial));
         match answer.and_then(|answer| answer.map_or_else(|code| Some(Err(code)), admit)) {
             Some(admission) => env.out.wake(waiter, Outcome::Admitted(admission)),
-            None => self.request(env, replicas, writer, partition, waiter),
+            None => self.request(env, replicas, (writer, false), partition, waiter),
         }
     }
 }
@@ -252,10 +254,16 @@ fn admit(
 
 /// Sends a coordinator's reply to the leader that asked. A transient failure gets no answer, since
 /// the leader repeats its request.
-pub fn answer(out: &mut Outbox, to: NodeId, id: AskId, outcome: Outcome) {
+pub fn answer(env: &mut Env, to: NodeId, id: AskId, outcome: Outcome) {
+    if let Outcome::Replied(reply) = &outcome
+        && let Reply::GrantedAfterAbort(open, abort) = **reply
+        && env.view.cluster.feature_level() >= Ended::SENT_FROM
+    {
+        env.out.send(to, Message::LastAbort(open.producer, open.serial, abort).into());
+    }
     let result = outcome.granted();
     if !result.is_err_and(|code| code.is_retriable() || code == ErrorCode::ConcurrentTransactions) {
         let result = result.map(|granted| granted.serial).map_err(|code| code.code());
-        out.send(to, Message::PartitionsAdded(id, result).into());
+        env.out.send(to, Message::PartitionsAdded(id, result).into());
     }
 }

@@ -10,7 +10,8 @@
 //! A proxy can answer a probe for a client that has gone. So if the client may have turned to a newer
 //! connection, the change is refused first, and only its repeat is probed.
 //!
-//! Nothing here is written to the log. A new coordinator takes its election for a rewind of everything.
+//! Nothing here is written to the log. A new coordinator takes its election for a rewind of each offset
+//! that the client itself may have changed at another coordinator, since it opened the connection.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -138,6 +139,11 @@ impl LateCommits {
         self.committers.get(&ConnectionId(source.connection))?.advanced_at
     }
 
+    /// Whether a client that is no member has changed the `place`th of these partitions here since then.
+    pub fn has_changed_since(&self, of: &Subjects, place: usize, since: Option<Instant>) -> bool {
+        self.changes(of.partitions[place]).is_some_and(|it| Some(it.last.at) > since)
+    }
+
     pub fn doubts(&self, of: &Subjects, source: Source, elected_at: Option<Instant>) -> Doubts {
         let own = ConnectionId(source.connection);
         let open_at = self.committers.get(&own).map_or(source.opened_at, |it| it.proven_at);
@@ -232,9 +238,9 @@ impl LateCommits {
         self.note_one(of.group, last, is_rewind && own.is_empty());
     }
 
-    /// A member's late heartbeat could give up partitions that it reads by now. So one is refused once
-    /// if the member's last has come on a newer connection.
-    pub fn admit_heartbeat(
+    /// A member's late heartbeat or JoinGroup could give up partitions that it reads by now. So one is
+    /// refused once if the member's last has come on a newer connection.
+    pub fn admit_member(
         &mut self,
         (group, member): (&str, &str),
         source: Source,

@@ -14,7 +14,8 @@
 //! probe, since a client may keep its connection after a timeout.
 //!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier,
-//! except for the new records of a producer epoch that has never aborted in the partition. One that
+//! except for the new records of a producer epoch that has never aborted in the partition, or on a
+//! connection that is past the last abort of which the transaction's coordinator tells. A leader that
 //! has returned keeps the barriers of the producers that have been idle meanwhile.
 
 use std::collections::BTreeMap;
@@ -22,12 +23,13 @@ use std::collections::BTreeMap;
 use hawser_coordinator::Granted;
 use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{
-    Instant, LeaderEpoch, Map, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId,
+    ClusterNow, Instant, LeaderEpoch, Map, ProducerEpoch, ProducerId, ProducerIdentity, ReplicaId,
     TransactionSerial,
 };
 use hawser_protocol::batch::{Outcome, Stamp};
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Ended, Marker};
+use hawser_replication::Verdict;
 
 use crate::event::ConnectionId;
 use crate::replicas::Leading;
@@ -35,12 +37,31 @@ use crate::replicas::Leading;
 /// With this many barriers, all are replaced by one for everybody.
 const MOST_BARRIERS: usize = 200_000;
 
+/// An EndTxn in doubt is believed after this many refusals. It is late only if its client has timed out as
+/// often on one connection.
+const MOST_REFUSED_ENDS: u32 = 8;
+
 #[derive(Default)]
 pub struct LateWrites {
     barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
     forgotten_at: Option<Instant>,
+    /// Nothing is admitted for lack of an entry, so any may be forgotten.
+    producers: BTreeMap<ProducerId, Producer>,
     /// The open connections that have carried a request of transactions v1.
     connections: Map<ConnectionId, Activity>,
+    /// How often each of them has been told to repeat its present EndTxn.
+    refused_ends: Map<ConnectionId, u32>,
+}
+
+/// What is known of a producer, whichever partitions this broker has led.
+#[derive(Clone, Copy, Default)]
+struct Producer {
+    /// Its latest transaction of which its coordinator has told, and its last abort before that.
+    told: Option<(Granted, Ended)>,
+    /// Its last abort marker that this broker has appended, and when.
+    aborted: Option<(TransactionSerial, Instant)>,
+    /// The connection of its last write since, if that is to be closed at an abort.
+    writer: Option<ConnectionId>,
 }
 
 /// What was known of a connection when a write came on it. What is learnt while the write waits may
@@ -65,6 +86,12 @@ enum Activity {
     Aborting,
     /// Its client has been told to repeat an InitProducerId.
     Starting,
+}
+
+impl Activity {
+    fn transaction(self) -> Option<Granted> {
+        if let Self::In(it) | Self::Committed(it) = self { Some(it) } else { None }
+    }
 }
 
 struct Barrier {
@@ -123,8 +150,36 @@ impl LateWrites {
     }
 
     pub fn last_transaction(&self, source: Source) -> Option<Granted> {
-        let activity = self.connections.get(&ConnectionId(source.connection))?;
-        if let Activity::In(it) = activity { Some(*it) } else { None }
+        self.connections.get(&ConnectionId(source.connection))?.transaction()
+    }
+
+    /// Counts the tries of an EndTxn that may be late, and says whether there have been enough.
+    pub fn insists_on_end(&mut self, source: Source) -> bool {
+        let connection = ConnectionId(source.connection);
+        let refusals = self.refused_ends.remove(&connection).unwrap_or_default();
+        if refusals < MOST_REFUSED_ENDS && self.connections.contains_key(&connection) {
+            self.refused_ends.insert(connection, refusals + 1);
+        }
+        refusals == MOST_REFUSED_ENDS
+    }
+
+    pub fn note_last_abort(&mut self, open: Granted, abort: Ended) {
+        self.producer(open.producer.id).told = Some((open, abort));
+    }
+
+    fn producer(&mut self, id: ProducerId) -> &mut Producer {
+        if self.producers.len() >= MOST_BARRIERS {
+            self.producers.clear();
+        }
+        self.producers.entry(id).or_default()
+    }
+
+    /// Whether a new leader needs the coordinator's word, even for a transaction that has written here.
+    pub fn lacks_last_abort(&self, leading: Leading, producer: ProducerId) -> bool {
+        let is_settled =
+            |it: &Barrier| it.leader_epoch == leading.leader.epoch() && it.trusted.is_some();
+        leading.log.producer(producer).is_some_and(|it| it.may_have_aborted())
+            && !self.barriers.get(&(leading.replica_id, producer)).is_some_and(is_settled)
     }
 
     pub fn note_abort(&mut self, source: Source) {
@@ -133,6 +188,7 @@ impl LateWrites {
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
+        self.refused_ends.remove(&connection);
     }
 
     /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition. If as many commits
@@ -163,6 +219,11 @@ impl LateWrites {
             let trusted = barrier.trusted.take_if(|_| tally != complete);
             let trusted = trusted.filter(|it| it.closes_at_abort).map(|it| it.connection);
             suspects.extend(trusted.into_iter().chain(barrier.refused.take()));
+            // It may have written only to other partitions, and would be doubted here.
+            let known = self.producer(producer.id);
+            known.aborted = Some((serial, now));
+            suspects.extend(known.writer.take());
+            suspects.sort();
             suspects.dedup();
             suspects
                 .retain(|it| self.connections.get(it).is_some_and(|it| *it != Activity::Aborting));
@@ -193,8 +254,10 @@ impl LateWrites {
         (leading, has_lost_records): (Leading, bool),
         Arrival { source, activity, closes_at_abort }: Arrival,
         (stamp, serial): (Stamp, Option<TransactionSerial>),
-        now: Instant,
+        time: ClusterNow,
     ) -> Result<(), ErrorCode> {
+        let (now, known) =
+            (time.instant, self.producers.get(&stamp.id).copied().unwrap_or_default());
         let (log, connection) = (leading.log, ConnectionId(source.connection));
         let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
         let barrier = self.barrier(leading, producer, now);
@@ -218,11 +281,31 @@ impl LateWrites {
                     None => is_later && !log.in_transaction(stamp.id),
                 }
         };
+        // A later abort than the coordinator has told of would have left a marker here, or no write.
+        let follows_last_abort = |(open, abort): (Granted, Ended)| {
+            let source = Source { follows: activity.transaction(), ..source };
+            let is_retry = log.in_transaction(stamp.id)
+                && log
+                    .producer(stamp.id)
+                    .is_some_and(|it| it.judge(stamp) == Verdict::SequenceUsed);
+            open.producer == producer
+                && log
+                    .last_marker(stamp.id)
+                    .is_ok_and(|it| it.is_some_and(|it| open.serial.follows(it)))
+                && (is_retry || !log.has_passed(stamp))
+                && (source.is_past(producer, abort, time)
+                    || known
+                        .aborted
+                        .is_some_and(|(it, at)| it == abort.serial && source.opened_at > at))
+        };
+        let told = known.told.filter(|_| stamp.sequence.is_some());
         let is_timely = earlier.is_some()
             || Some(source.opened_at) > barrier.at
             || serial.is_some_and(follows_its_transaction)
             || !has_lost_records
-                && (log.rules_out_earlier_transaction(stamp) || follows_last_marker());
+                && (log.rules_out_earlier_transaction(stamp)
+                    || follows_last_marker()
+                    || told.is_some_and(follows_last_abort));
         if !is_timely {
             barrier.refused = closes_at_abort.then_some(connection);
             // An abort that it has carried must not spare it at the next.
@@ -235,6 +318,9 @@ impl LateWrites {
         barrier.trusted = Some(Trusted { connection, closes_at_abort, tally });
         if stamp.sequence.is_none() {
             barrier.at = Some(now);
+        }
+        if closes_at_abort && known.writer != Some(connection) {
+            self.producer(stamp.id).writer = Some(connection);
         }
         Ok(())
     }

@@ -105,8 +105,10 @@ impl Connections {
         let source = Source {
             connection: id.0,
             opened_at: since,
+            opened_after: view.clock.cluster_now().earliest,
             abort_awaits_add: false,
             is_probed: false,
+            insists: false,
             follows: None,
         };
         let (silent_at, held_up_until, profile, software, rights) = Default::default();

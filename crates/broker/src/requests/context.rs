@@ -354,7 +354,7 @@ impl Context<'_> {
             leading,
             partition.written_off.is_some() || partition.retained_skips().next().is_some(),
         );
-        self.coordinators.late_writes().admit(log, arrival, write, self.view.now())
+        self.coordinators.late_writes().admit(log, arrival, write, self.view.clock.cluster_now())
     }
 
     /// A transaction's offsets are stored, and their client is being told so.

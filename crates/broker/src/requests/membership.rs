@@ -62,7 +62,7 @@ impl Member {
             (_, Reply::Refused(code)) => {
                 respond(SyncGroupResponse::default().with_error_code(code.code()))
             }
-            (_, Reply::Granted(_) | Reply::Claims(_)) => {
+            (_, Reply::Granted(_) | Reply::GrantedAfterAbort(..) | Reply::Claims(_)) => {
                 unreachable!("only a transaction coordinator replies so")
             }
         }
@@ -72,12 +72,17 @@ impl Member {
 pub fn join(
     cx: &mut Context,
     rights: &Rights,
-    host: IpAddr,
+    &Connection { client: host, source, .. }: &Connection,
     header: &Header,
     request: JoinGroupRequest,
 ) -> Progress<Member> {
     let joining = Member::Joining { member_id: request.member_id.clone() };
-    if let Err(code) = rights.check(Read, Resource::Group(&request.group_id)) {
+    // A static member's late first try has no member id, and would fence the one that followed it.
+    let member = request.group_instance_id.as_ref().unwrap_or(&request.member_id);
+    let (member, now) = ((request.group_id.as_str(), member.as_str()), cx.view.now());
+    let admitted = (rights.check(Read, Resource::Group(&request.group_id)))
+        .and_then(|()| cx.late_commits().admit_member(member, source, now));
+    if let Err(code) = admitted {
         return joining.answer(Reply::Refused(code));
     }
     cx.call_deferred(&request.group_id, |groups: &mut Groups, context, ticket| {
@@ -192,7 +197,7 @@ pub fn consumer_heartbeat(
         return refuse_heartbeat(why.code, Some(text(why.message)));
     }
     let (member, now) = ((request.group_id.as_str(), request.member_id.as_str()), cx.view.now());
-    if let Err(code) = cx.late_commits().admit_heartbeat(member, source, now) {
+    if let Err(code) = cx.late_commits().admit_member(member, source, now) {
         return refuse_heartbeat(code.code(), None);
     }
     let joins_or_leaves = request.member_epoch <= 0;

@@ -336,12 +336,16 @@ fn store(
     let least = if_changed.forward.min(Doubt::Overtaken);
     let (advanced_at, stored_at) =
         (late.advanced_at(source), commit.offsets.first().map(|it| it.1.at));
+    let is_after_election = least != Doubt::None && commit.member.is_empty();
+    let places = (0..commit.offsets.len()).filter(|_| is_after_election);
+    let changed_here =
+        Vec::from_iter(places.map(|it| late.has_changed_since(&subjects, it, elected_at)));
     let (mut doubt, mut is_rewind) = (Doubt::None, false);
     let stored =
         cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
             let (mut undoes, mut doubts) = (false, if_unchanged);
-            for (partition, new) in &commit.offsets {
-                let Position { committed: old, pending } =
+            for (place, (partition, new)) in commit.offsets.iter().enumerate() {
+                let Position { committed: old, pending, is_by_member } =
                     groups.position(commit.group, *partition, context.cluster);
                 is_rewind |= old.is_some_and(|old| new.offset < old.offset);
                 // It would take the place of an open transaction's offset.
@@ -357,8 +361,13 @@ fn store(
                 {
                     doubt = Doubt::Overtaken;
                 }
-                // Another coordinator may have changed it.
-                if pending || old.is_some_and(|old| Some(old.at) > advanced_at) {
+                // Its own client may have changed it at another coordinator.
+                let is_author_known = changed_here.get(place).is_some_and(|&it| it || is_by_member);
+                let is_recent = |old: &Committed| {
+                    Some(old.at) > advanced_at
+                        && !source.was_opened_after(context.now.corrected(old.at), context.now)
+                };
+                if pending || !is_author_known && old.is_some_and(is_recent) {
                     doubts = if_changed;
                 }
             }

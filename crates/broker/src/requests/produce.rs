@@ -95,7 +95,7 @@ pub struct Produce {
 
 #[derive(Debug)]
 enum Stage {
-    /// May be meant for a deleted topic of the same name, and waits for proof that its client still waits.
+    /// May be meant for a deleted topic of the same name, or be fenced, and waits for proof that its client still waits.
     /// It comes with its writer if it is of a transaction.
     Probing(Submitted, Option<Box<Writer>>),
     /// Waits for the partition to be added to the producer's transaction.
@@ -114,6 +114,8 @@ enum Stage {
         log_append_time: Option<Timestamp>,
         is_retry: bool,
     },
+    /// Is a retry of a committed batch, and waits for the disk to tell whether that has an append time.
+    Dating(Written),
     Done(Result<Written, Refusal>),
 }
 
@@ -158,6 +160,7 @@ impl Producers {
                 version,
                 waits_for_archive,
                 keyless,
+                can_be_probed: acks != 0,
             };
             let permitted = (transactional_id.iter())
                 .try_for_each(|it| rights.check(Write, Resource::TransactionalId(it)))
@@ -218,6 +221,7 @@ impl Producers {
     ) -> Progress<Produce> {
         let unset = Stage::Rejecting(ErrorCode::UnknownServerError, None);
         let stage = std::mem::replace(&mut request.batches[place].1, unset);
+        request.batches[place].0.can_be_probed &= !matches!(stage, Stage::Probing(..));
         let origin = &request.batches[place].0;
         let next = match (stage, outcome) {
             (Stage::Probing(batch, writer), Outcome::Probed(true)) => match writer {
@@ -265,14 +269,30 @@ impl Producers {
                 Err(ErrorCode::NotLeaderOrFollower)
             }
             (
-                Stage::Committing { replica_id, base, log_append_time, .. },
+                Stage::Committing { replica_id, base, log_append_time, is_retry },
                 Outcome::Committed(Ok(())),
             ) => {
                 // A former leader may know of a log start offset that the current leader does not
                 // know yet, so it reports none.
                 let log_start = cx.replicas().as_leading(replica_id).map(|it| it.log.earliest());
-                Ok(Stage::Done(Ok(Written { base, log_start, log_append_time })))
+                let written = Written { base, log_start, log_append_time };
+                if is_retry && retries::must_read_time(cx, origin, replica_id, base) {
+                    let query = Query::Batches { max_bytes: 1, priority: Priority::Client };
+                    cx.read(place, replica_id, base..base + 1, query);
+                    Ok(Stage::Dating(written))
+                } else {
+                    Ok(Stage::Done(Ok(written)))
+                }
             }
+            (Stage::Dating(mut written), Outcome::Read(chunk)) => {
+                if let Some(original) =
+                    chunk.batches.iter().find(|it| it.header.base == written.base)
+                {
+                    written.log_append_time = original.log_append_time();
+                }
+                Ok(Stage::Done(Ok(written)))
+            }
+            (Stage::Dating(written), Outcome::ReadFailed(_)) => Ok(Stage::Done(Ok(written))),
             (Stage::Committing { replica_id, is_retry, .. }, Outcome::Committed(Err(doubt))) => {
                 // Neither code for "in doubt" makes Java or librdkafka refresh its metadata, so it
                 // would retry for minutes at a leader that has been replaced without knowing it.
@@ -313,7 +333,9 @@ impl Producers {
             && request.batches.iter().any(|it| !it.0.keyless.is_empty());
         let mut admission = cx.refuse_if_late(partition, *arrival, (stamp, serial));
         // After an error its client takes back the sequences of all the batches, so all must fail or none.
-        let has_passed = |it: &Stage| matches!(it, Stage::Committing { .. } | Stage::Done(Ok(_)));
+        let has_passed = |it: &Stage| {
+            matches!(it, Stage::Committing { .. } | Stage::Dating(_) | Stage::Done(Ok(_)))
+        };
         for (other, stage) in request.batches.iter().take_while(|it| fails && !has_passed(&it.1)) {
             if let (Ok(named), Some(stamp)) = (cx.view.find(&other.topic, other.index), other.stamp)
                 && matches!(stage, Stage::Joining(_) | Stage::Done(Err(_)))
@@ -372,6 +394,12 @@ impl Producers {
             Break(Found::Original { base, log_append_time }) => {
                 self.counters.batches_duplicate += 1;
                 (base, log_append_time)
+            }
+            Break(Found::MaybeFenced) => {
+                // The batches behind it inherit this.
+                self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
+                cx.probe(place);
+                return Ok(Stage::Probing(batch, None));
             }
             // A wait would let the producer's later batches overtake this one, and be refused. So only
             // a client that has one in flight waits, and never a batch that is behind another.

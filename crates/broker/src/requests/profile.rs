@@ -5,7 +5,7 @@
 //! A profile follows from the greeting and the request's version, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`] trusts it.
+//! records from the leader. Only [`Profile::counts_offset_commits`] and [`Profile::repeats_doubtful_end`] trust it.
 
 use hawser_protocol::kafka::messages::ApiKey;
 
@@ -54,6 +54,8 @@ pub struct Profile {
     /// An abort leaves a connection trusted if each AddOffsetsToTxn was followed by offsets that were
     /// answered there. kafka-python 2 never reconnects to a coordinator.
     pub counts_offset_commits: bool,
+    /// An EndTxn that a new coordinator doubts gets retriable errors, and no closure. Also for kafka-python 2.
+    pub repeats_doubtful_end: bool,
     /// A write waits while its producer is read from the archive, which spares KafkaJS a retry.
     pub waits_for_archive: bool,
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
@@ -88,6 +90,7 @@ impl Software {
                     ignores_rack: is_like_kafkajs,
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
+                    repeats_doubtful_end: (key, version) == (ApiKey::EndTxn, 1),
                     ..none
                 }
             }

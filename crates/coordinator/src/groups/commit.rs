@@ -14,25 +14,36 @@ use crate::{Context, Entry};
 /// The group's id and the topic's name are in every record, so a small request could write a huge batch.
 const MAX_COMMIT_BYTES: usize = 16 << 20;
 const LEFT_AT_SINCE: FeatureLevel = FeatureLevel::new(5);
+const BY_MEMBER_SINCE: FeatureLevel = FeatureLevel::new(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position<'a> {
     pub committed: Option<&'a Committed>,
     /// An open transaction has written an offset that may replace the committed one.
     pub pending: bool,
+    /// The committed offset is known to be a member's.
+    pub is_by_member: bool,
 }
 
 impl Groups {
     pub fn commit(&mut self, context: &mut Context, mut commit: Commit) -> Result<(), ErrorCode> {
         self.drop_overtaken(&mut commit, context.cluster);
         let is_copied = commit.is_copied();
+        let is_by_member =
+            !commit.member.is_empty() && context.cluster.feature_level() >= BY_MEMBER_SINCE;
         // An offset whose topic has been deleted while the request waited is of no use to anyone.
         let offsets = Vec::from_iter(commit.offsets.iter().filter_map(|(partition, committed)| {
             let key = TopicPartition::of(*partition, context.cluster)?;
             let left_at = self.left_at(context, commit.group, *partition).filter(|_| !is_copied);
             Some((
                 key,
-                Stored { topic: partition.topic, committed: committed.clone(), is_copied, left_at },
+                Stored {
+                    topic: partition.topic,
+                    committed: committed.clone(),
+                    is_copied,
+                    left_at,
+                    is_by_member,
+                },
             ))
         }));
         let names = offsets.iter().map(|(key, _)| commit.group.len() + key.topic.len());
@@ -86,11 +97,13 @@ impl Groups {
     pub fn position(&self, group: &str, partition: PartitionId, cluster: &Cluster) -> Position<'_> {
         let offsets = self.groups.get(group).and_then(Group::offsets);
         let Some((offsets, key)) = offsets.zip(TopicPartition::of(partition, cluster)) else {
-            return Position { committed: None, pending: false };
+            return Position { committed: None, pending: false, is_by_member: false };
         };
         let is_current = |offset: &&Stored| offset.topic == partition.topic;
+        let stored = offsets.get(&key).filter(is_current);
         Position {
-            committed: offsets.get(&key).filter(is_current).map(|offset| &offset.committed),
+            is_by_member: stored.is_some_and(|offset| offset.is_by_member),
+            committed: stored.map(|offset| &offset.committed),
             pending: offsets.pending(&key).any(|offset| is_current(&offset)),
         }
     }

@@ -66,6 +66,8 @@ pub struct Stored {
     pub is_copied: bool,
     /// For a client's offset in a mirror's copy: the last that the mirror wrote, where the group left the source.
     pub left_at: Option<Offset>,
+    /// Whether a member of the group is known to have committed it.
+    pub is_by_member: bool,
 }
 
 /// The offsets are under the same keys as their records, so one replaces another exactly when

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! None becomes dormant while the live ids take little memory. Beyond that a sweep goes round them, and takes those that
-//! have been idle for a whole round. One that wakes trusts no earlier connection, as after a load.
+//! have been idle for a whole round. One that wakes trusts no earlier connection but that of its last EndTxn.
 
 use std::ops::Bound::{Included, Unbounded};
 use std::time::Duration;
@@ -75,7 +75,8 @@ impl Transactions {
             transaction.release(&mut self.shared);
             self.shared.alarms.cancel(&id);
             let losses = self.losses - u32::from(self.stale.remove(&id));
-            Row::new(id, transaction.into_state(), losses, now.map(Instant::get))
+            let ender = transaction.ender();
+            Row::new(id, transaction.into_state(), losses, now.map(Instant::get), ender)
         });
         let rows = rows.collect();
         self.dormant.insert(&mut self.shared.memory_budget, rows);
@@ -86,8 +87,8 @@ impl Transactions {
     pub(super) fn rouse(&mut self, context: &mut Context, id: &str) {
         let Some(row) = self.dormant.remove(&mut self.shared.memory_budget, id) else { return };
         context.workload.spend(PAGE_WORK);
-        let late_calls =
-            LateCalls::after_load(row.since.map_or(self.sweep.loaded_at, Instant::new));
+        let since = row.since.map_or(self.sweep.loaded_at, Instant::new);
+        let late_calls = LateCalls::after_dormancy(since, row.ender);
         let (id, is_stale) = (row.id.clone(), row.losses < self.losses);
         let roused = Transaction::new(id.clone(), row.into_state(), late_calls);
         let roused = self.ids.entry(id).or_insert(roused);

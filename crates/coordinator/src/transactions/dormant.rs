@@ -12,6 +12,7 @@ use std::time::Duration;
 use hawser_format::FeatureLevel;
 use hawser_model::{ProducerId, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome;
+use hawser_protocol::peer::transaction::Ended;
 
 use super::state::{Outcomes, Phase, Retired, State};
 use crate::memory_budget::{Account, MemoryBudget};
@@ -50,6 +51,8 @@ pub struct Row {
     pub losses: u32,
     /// The instant since which it is dormant, or `None` if it has been since the load.
     pub since: Option<u64>,
+    /// The connection that brought its last EndTxn.
+    pub ender: Option<u64>,
     pub updated_at: Timestamp,
     producer: ProducerIdentity,
     former: Option<ProducerIdentity>,
@@ -59,6 +62,8 @@ pub struct Row {
     retired: Vec<Retired>,
     last: Option<Outcome>,
     has_repeated_no_end: bool,
+    last_repeatable_end: Option<Ended>,
+    last_abort: Option<Ended>,
     owner: Option<Name>,
 }
 
@@ -67,13 +72,20 @@ hawser_format::schema! {
         id: Name, updated_at: Timestamp, producer: ProducerIdentity, former: Option<ProducerIdentity>,
         losses: u32, since: Option<u64>, timeout: Duration, serial: TransactionSerial,
         outcomes: Outcomes, retired: Vec<Retired>, last: Option<Outcome>, has_repeated_no_end: bool,
-        owner: Option<Name>
+        last_repeatable_end: Option<Ended>, last_abort: Option<Ended>, owner: Option<Name>,
+        ender: Option<u64>
     }
 }
 
 impl Row {
     /// The state must be idle.
-    pub fn new(id: Name, state: State, losses: u32, since: Option<u64>) -> Self {
+    pub fn new(
+        id: Name,
+        state: State,
+        losses: u32,
+        since: Option<u64>,
+        ender: Option<u64>,
+    ) -> Self {
         let last = state.outcome();
         let State {
             producer,
@@ -85,6 +97,8 @@ impl Row {
             updated_at,
             owner,
             has_repeated_no_end,
+            last_repeatable_end,
+            last_abort,
             earlier_truncations: _,
             earlier_gaps: _,
             phase: _,
@@ -103,6 +117,9 @@ impl Row {
             retired,
             last,
             has_repeated_no_end,
+            last_repeatable_end,
+            last_abort,
+            ender,
             owner,
         }
     }
@@ -118,6 +135,8 @@ impl Row {
             updated_at: self.updated_at,
             owner: self.owner,
             has_repeated_no_end: self.has_repeated_no_end,
+            last_repeatable_end: self.last_repeatable_end,
+            last_abort: self.last_abort,
             earlier_truncations: BTreeMap::new(),
             earlier_gaps: BTreeMap::new(),
             phase: Phase::Idle { last: self.last },

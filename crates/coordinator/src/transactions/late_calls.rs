@@ -11,14 +11,14 @@
 //! still uses it repeats the call on a new one, and nobody repeats a late call.
 //!
 //! A new coordinator does not know which connection that was. On one that is older than its load, it
-//! takes an EndTxn only if that connection has brought a request of the open transaction, or if the producer is
-//! [known to have repeated none](State::has_repeated_no_end). Other calls can commit nothing, so a
-//! probe is enough for them.
+//! takes an EndTxn only if that connection has brought a request of the open transaction, or is
+//! [past](Source::is_past) every EndTxn that the producer [may have repeated](State::has_repeated_no_end).
+//! Other calls can commit nothing, so a probe is enough for them.
 
-use hawser_model::{Instant, ProducerIdentity};
+use hawser_model::{ClusterNow, Instant, ProducerIdentity, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::Protocol;
+use hawser_protocol::peer::transaction::{Ended, Protocol};
 
 use super::state::{Call, Phase, State};
 use crate::Granted;
@@ -29,17 +29,40 @@ pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 /// The call is taken if a probe shows that its client still waits. This is never sent either.
 pub const NEEDS_PROBE: ErrorCode = ErrorCode::StaleControllerEpoch;
 
+/// A new coordinator cannot tell an EndTxn from a late one. This is never sent either.
+pub const NEEDS_REPEATS: ErrorCode = ErrorCode::StaleBrokerEpoch;
+
 /// The client's connection on which a request has come.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Source {
     pub connection: u64,
     pub opened_at: Instant,
+    /// A lower bound on the same moment, in cluster time.
+    pub opened_after: Timestamp,
     /// Whether its client aborts without waiting for the answer to its AddPartitionsToTxn.
     pub abort_awaits_add: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
-    /// For an EndTxn: the last transaction that is known to have written on the connection.
+    /// Whether its client has repeated an EndTxn after each of many refusals.
+    pub insists: bool,
+    /// The last transaction of which the connection is known to have carried a request.
     pub follows: Option<Granted>,
+}
+
+impl Source {
+    /// Whether it was opened after a [corrected](ClusterNow::corrected) stamp was made.
+    pub fn was_opened_after(self, stamp: Timestamp, now: ClusterNow) -> bool {
+        // The cluster time may have gone back since.
+        self.opened_after.min(now.latest - (now.instant - self.opened_at)) > stamp
+    }
+
+    /// Whether whatever it brings now was sent after that transaction of this producer had ended.
+    pub fn is_past(self, producer: ProducerIdentity, ended: Ended, now: ClusterNow) -> bool {
+        self.was_opened_after(ended.at, now)
+            || self
+                .follows
+                .is_some_and(|it| it.producer == producer && it.serial.follows(ended.serial))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +70,8 @@ pub struct LateCalls {
     /// `None` if the transactional id has had no other coordinator.
     loaded_at: Option<Instant>,
     last_end: Option<End>,
+    /// All that is left of `last_end` once the id has been dormant.
+    earlier_ender: Option<u64>,
     /// The connection that has opened the latest transaction, and has brought all its calls since.
     opener: Option<u64>,
     /// The connection that has last added partitions.
@@ -77,6 +102,15 @@ impl LateCalls {
         Self { loaded_at: Some(now), ..Self::default() }
     }
 
+    pub fn after_dormancy(since: Instant, earlier_ender: Option<u64>) -> Self {
+        Self { earlier_ender, ..Self::after_load(since) }
+    }
+
+    /// The connection that brought the last EndTxn.
+    pub fn ender(&self) -> Option<u64> {
+        self.last_end.as_ref().map(|it| it.connection).or(self.earlier_ender)
+    }
+
     /// Whether an abort is known to be for a later transaction than the last that was committed.
     pub fn has_begun(&self) -> bool {
         self.has_begun
@@ -92,14 +126,16 @@ impl LateCalls {
         state: &mut State,
         call: &Call,
         source: Source,
-        now: Instant,
+        time: ClusterNow,
     ) -> Result<(), ErrorCode> {
-        let current = state.producer;
+        let (current, now) = (state.producer, time.instant);
         let follows_load = Some(source.opened_at) > self.loaded_at;
         let follows = |end: &End| end.connection == source.connection || source.opened_at > end.at;
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let own = Some(source.connection);
-        let is_unknown = last_end.is_none() && !follows_load;
+        let is_unknown = last_end.is_none() && !follows_load && self.earlier_ender != own;
+        let is_past =
+            |it: Ended| source.is_past(current, Ended { at: time.corrected(it.at), ..it }, time);
         match *call {
             Call::Init { former: None, .. } if source.is_probed => self.newest_start = now,
             Call::Init { former: None, .. } => {
@@ -118,9 +154,11 @@ impl LateCalls {
                 if is_unknown
                     && self.adder != own
                     && source.follows != Some(state.granted())
-                    && !state.has_repeated_no_end =>
+                    && !state.has_repeated_no_end
+                    && !state.last_repeatable_end.is_some_and(is_past)
+                    && !source.insists =>
             {
-                return Err(MAY_BE_LATE);
+                return Err(NEEDS_REPEATS);
             }
             Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
                 if is_unknown && !source.is_probed =>
@@ -135,6 +173,10 @@ impl LateCalls {
             Call::End { producer, outcome, protocol } => {
                 self.opener = own.filter(|_| self.opener == own);
                 state.has_repeated_no_end &= self.opener.is_some();
+                if (self.opener, protocol) == (None, Protocol::V1) {
+                    state.last_repeatable_end =
+                        Some(Ended { serial: state.serial, at: time.latest });
+                }
                 self.has_begun &= outcome == Outcome::Abort;
                 if protocol == Protocol::V1 {
                     if outcome == Outcome::Abort && self.awaits_add(state, source, now) {

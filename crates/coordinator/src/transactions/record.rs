@@ -7,7 +7,7 @@ use hawser_model::metadata::{Cluster, Truncation};
 use hawser_model::{ClusterNow, PartitionId, ProducerIdentity, Timestamp, TransactionSerial};
 use hawser_protocol::batch::Outcome::{Abort, Commit};
 use hawser_protocol::kafka::wire::{Reader, Writer};
-use hawser_protocol::peer::transaction::Marker;
+use hawser_protocol::peer::transaction::{Ended, Marker};
 
 use super::state::{Outcomes, Phase, Retired, State};
 use crate::Name;
@@ -36,6 +36,8 @@ struct TransactionExtras {
     /// `None` below feature level 5.
     outcomes: Option<Outcomes>,
     has_repeated_no_end: bool,
+    last_repeatable_end: Option<Ended>,
+    last_abort: Option<Ended>,
 }
 
 hawser_format::schema! {
@@ -53,6 +55,8 @@ hawser_format::schema! {
         10 since: Option<Timestamp> [optional],
         15 outcomes: Option<Outcomes> [since 5, ignorable],
         20 has_repeated_no_end: bool [since 5, ignorable],
+        21 last_repeatable_end: Option<Ended> [since 5, ignorable],
+        22 last_abort: Option<Ended> [since 5, ignorable],
     }
 }
 
@@ -75,6 +79,8 @@ pub fn write(id: &str, state: &State, cluster: &Cluster, now: ClusterNow) -> Rec
         since: state.unfinished().map(|(since, _)| since),
         outcomes: Some(state.outcomes.clone()),
         has_repeated_no_end: state.has_repeated_no_end,
+        last_repeatable_end: state.last_repeatable_end,
+        last_abort: state.last_abort,
     };
     let key = tombstone(id).written_at(now);
     let extras = Some(hawser_format::encode(&extras, cluster.feature_level()));
@@ -125,6 +131,8 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
         since,
         outcomes,
         has_repeated_no_end,
+        last_repeatable_end,
+        last_abort,
     } = extras;
     let producer = ProducerIdentity::from_wire(from.i64()?, from.i16()?)?;
     let (timeout, status) = (milliseconds(from.i32()?)?, from.i8()?);
@@ -152,6 +160,8 @@ fn read_value(from: &mut Reader, record: &Record, extras: TransactionExtras) -> 
     Some(State {
         outcomes,
         has_repeated_no_end,
+        last_repeatable_end,
+        last_abort,
         producer,
         former,
         timeout,

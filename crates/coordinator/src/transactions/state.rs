@@ -17,7 +17,7 @@ use hawser_model::{
 };
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Marker, OpenTransaction, Protocol};
+use hawser_protocol::peer::transaction::{Ended, Marker, OpenTransaction, Protocol};
 
 pub use self::outcomes::Outcomes;
 use crate::{Context, Granted, Name};
@@ -83,6 +83,10 @@ pub struct State {
     /// Whether each EndTxn of this epoch is known to have come on the connection that brought all of its
     /// transaction's calls. Then no first try of one can be left on another.
     pub has_repeated_no_end: bool,
+    /// The last EndTxn that came on another connection, if that is known.
+    pub last_repeatable_end: Option<Ended>,
+    /// The last abort, if that is known. Only an aborted transaction can leave new records on their way.
+    pub last_abort: Option<Ended>,
     /// The date on which the unfinished transaction began, as clients are told it.
     pub start_date: Timestamp,
     pub updated_at: Timestamp,
@@ -139,6 +143,8 @@ impl State {
             start_date: Timestamp::default(),
             phase: Phase::Idle { last: None },
             has_repeated_no_end: true,
+            last_repeatable_end: None,
+            last_abort: None,
             updated_at: context.now.latest,
             owner: context.user.clone(),
         }

@@ -7,7 +7,7 @@ use hawser_model::metadata::Topic;
 use hawser_model::{Instant, PartitionId, Timestamp};
 use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::transaction::{Claim, Delivery, OpenTransaction, Protocol};
+use hawser_protocol::peer::transaction::{Claim, Delivery, Ended, OpenTransaction, Protocol};
 
 use super::late_calls::{LateCalls, Source};
 use super::marker_window::{Flight, MarkerWindow};
@@ -91,6 +91,10 @@ impl Transaction {
         self.late_calls = LateCalls::after_load(context.now.instant);
     }
 
+    pub fn ender(&self) -> Option<u64> {
+        self.late_calls.ender()
+    }
+
     pub fn into_state(self) -> State {
         self.state
     }
@@ -149,6 +153,10 @@ impl Transaction {
                     Reply::Granted(self.state.granted()),
                 ));
             }
+            Ok(_) if let (Call::Verify { .. }, Some(abort)) = (&call, self.state.last_abort) => {
+                let abort = Ended { at: context.now.corrected(abort.at), ..abort };
+                Reply::GrantedAfterAbort(self.state.granted(), abort)
+            }
             Ok(Verdict::Changed | Verdict::Unchanged) => Reply::Granted(self.state.granted()),
             Err(code) => Reply::Refused(code),
             // Waiting here spares the client a back-off between one transaction and the next.
@@ -168,7 +176,7 @@ impl Transaction {
         call: &Call,
     ) -> Result<Verdict, ErrorCode> {
         if let Some(source) = source {
-            self.late_calls.admit(&mut self.state, call, source, context.now.instant)?;
+            self.late_calls.admit(&mut self.state, call, source, context.now)?;
         }
         // The call that would have opened the aborted transaction has come, and was refused.
         if let Call::End { producer, outcome: Outcome::Abort, protocol: Protocol::V1 } = *call
@@ -241,6 +249,10 @@ impl Transaction {
     fn finish_if_delivered(&mut self, context: &mut Context, shared: &mut Shared) -> bool {
         let is_finished = self.state.finish();
         if is_finished {
+            if self.state.outcome() == Some(Outcome::Abort) {
+                self.state.last_abort =
+                    Some(Ended { serial: self.state.serial, at: context.now.latest });
+            }
             self.offset_adds.clear();
             self.save(context, shared);
             context.out.replies.extend(self.held_aborts.drain(..).map(|it| (it.1, it.2)));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hawser_coordinator::transactions::{Call, Filter};
+use hawser_coordinator::transactions::{Call, Filter, NEEDS_PROBE, Source};
 use hawser_coordinator::{Cursor, Machine, Reply, Transactions};
 use hawser_model::ProducerIdentity;
 use hawser_protocol::batch::Outcome::{Abort, Commit};
@@ -21,8 +21,19 @@ fn call(
     id: usize,
     call: Call,
 ) -> Result<ProducerIdentity, ErrorCode> {
+    call_on(stage, None, id, call)
+}
+
+/// The connection is as old as the coordinator.
+fn call_on(
+    stage: &mut Stage<Transactions>,
+    connection: Option<u64>,
+    id: usize,
+    call: Call,
+) -> Result<ProducerIdentity, ErrorCode> {
+    let source = connection.map(|connection| Source { connection, ..Source::default() });
     let id = format!("billing-sink-{}-{}", id % 8, id / 8);
-    let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, None, call));
+    let ticket = stage.ask(|ids, context, ticket| ids.call(context, &id, ticket, source, call));
     match stage.reply(ticket) {
         Some(Reply::Granted(granted)) => Ok(granted.producer),
         Some(Reply::Refused(code)) => Err(*code),
@@ -147,4 +158,17 @@ fn a_loss_fences_just_the_dormant_producers_that_came_before_it() {
         let expected = if id < 68_000 { Err(ProducerFenced) } else { Ok(producer) };
         assert_eq!(call(&mut stage, id, end(producer, Commit, V1)), expected, "{id}");
     }
+}
+
+/// A call that needs a probe would not vouch for the write behind it.
+#[test]
+fn a_dormant_id_still_trusts_the_connection_of_its_last_end() {
+    let (mut stage, _) = with_ids(0);
+    let producer = call(&mut stage, 0, Call::Init { timeout: SECOND, former: None }).unwrap();
+    call_on(&mut stage, Some(1), 0, end(producer, Abort, V1)).unwrap();
+    checkpoint(&mut stage, 1..3000);
+
+    let add = Call::Add { producer, partitions: Vec::new() };
+    let answers = [2, 1].map(|on| call_on(&mut stage, Some(on), 0, add.clone()));
+    assert_eq!(answers, [Err(NEEDS_PROBE), Ok(producer)]);
 }

@@ -75,6 +75,8 @@ pub struct Topic {
     /// Whether its policy has ever included compaction. Each replica compacts at its own pace and
     /// stops when the policy changes, so replicas may differ for good in their superseded records.
     pub ever_compacted: bool,
+    /// Whether its timestamp type has changed at feature level 5 or later. Then only a batch's body tells its own.
+    pub has_mixed_timestamps: bool,
     pub partitions: Vec<Partition>,
     /// Set if a mirror has created it.
     pub origin: Option<Box<Origin>>,
@@ -165,6 +167,10 @@ impl Cluster {
         let tier_generation = self.next_tier_generation(id, settings.tiering.is_enabled);
         self.last_topic = self.last_topic.max(id);
         self.topic_ids.insert(name.to_owned(), id);
+        let has_mixed_timestamps = self.feature_level >= FeatureLevel::new(5)
+            && self.topic(id).is_some_and(|old| {
+                old.has_mixed_timestamps || old.settings.timestamps != settings.timestamps
+            });
         let (recreation, was_compacted, partitions, origin) =
             match self.topics.remove(&id).map(Arc::unwrap_or_clone) {
                 Some(old) => (old.recreation, old.ever_compacted, old.partitions, old.origin),
@@ -180,6 +186,7 @@ impl Cluster {
                 recreation,
                 settings,
                 ever_compacted,
+                has_mixed_timestamps,
                 partitions,
                 origin,
                 tier_generation,

@@ -70,6 +70,9 @@ pub(super) trait Encode {
 impl<T: Decodable> Decode for T {
     fn decode_body(bytes: Bytes, header: &Header, checks: &mut Checks) -> Result<Self, Malformed> {
         let mut field_limited = FieldLimited::new(bytes);
+        // Applications put any bytes in an offset's metadata.
+        field_limited.mends_text =
+            matches!(header.key, ApiKey::OffsetCommit | ApiKey::TxnOffsetCommit);
         let body = T::decode(&mut field_limited, header.version);
         checks.field_bytes = field_limited.field_bytes();
         check_longest_field(header.key, field_limited.longest_field)?;

@@ -22,11 +22,13 @@ pub struct FieldLimited {
     pub longest_field: usize,
     /// How many strings and byte arrays have been read, empty ones included.
     pub strings: usize,
+    /// Only for a request that has no byte arrays, since they cannot be told from strings here.
+    pub mends_text: bool,
 }
 
 impl FieldLimited {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, fields_left: MAX_FIELDS, longest_field: 0, strings: 0 }
+        Self { bytes, fields_left: MAX_FIELDS, longest_field: 0, strings: 0, mends_text: false }
     }
 
     pub fn field_bytes(&self) -> usize {
@@ -62,13 +64,22 @@ impl ByteBuf for FieldLimited {
     /// alive.
     fn get_bytes(&mut self, size: usize) -> Bytes {
         let copy = Bytes::copy_from_slice(&self.bytes[..size]);
+        let copy = if self.mends_text { mend_text(copy) } else { copy };
         self.bytes.advance(size);
-        self.longest_field = self.longest_field.max(size);
+        self.longest_field = self.longest_field.max(copy.len());
         self.strings += 1;
         copy
     }
 
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
         if size <= self.bytes.len() { Ok(self.get_bytes(size)) } else { Err(NotEnoughBytesError) }
+    }
+}
+
+/// Replaces whatever is not UTF-8 with U+FFFD, as Kafka does.
+pub fn mend_text(bytes: Bytes) -> Bytes {
+    match str::from_utf8(&bytes) {
+        Ok(_) => bytes,
+        Err(_) => String::from_utf8_lossy(&bytes).into_owned().into(),
     }
 }

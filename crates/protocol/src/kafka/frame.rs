@@ -101,7 +101,7 @@ fn write_heading(buffer: &[u8]) -> Option<(i16, Reader)> {
     if key != ApiKey::Produce as i16 {
         return None;
     }
-    let _client_id = reader.nullable_string()?;
+    let _client_id = reader.nullable_text()?;
     reader.flexible = ApiKey::Produce.request_header_version(version) >= FLEXIBLE_REQUEST_HEADER;
     reader.skip_tags()?;
     let _transactional_id = reader.nullable_string()?;
@@ -144,7 +144,7 @@ impl Request {
                 .then_some(Self { header, body })
                 .ok_or_else(unsupported);
         }
-        header.client_id = reader.nullable_string().ok_or(Malformed::Header)?;
+        header.client_id = reader.nullable_text().ok_or(Malformed::Header)?;
         reader.flexible = key.request_header_version(version) >= FLEXIBLE_REQUEST_HEADER;
         reader.skip_tags().ok_or(Malformed::Header)?;
         if key != ApiKey::Produce {

@@ -27,7 +27,7 @@ pub fn rewrite(mut old: Reader) -> Option<Bytes> {
             let (index, offset, _time) = (old.i32()?, old.i64()?, old.i64()?);
             new.i32(index);
             new.i64(offset);
-            new.string(old.nullable_string()?.as_deref());
+            new.string(old.nullable_text()?.as_deref());
         }
     }
     Some(bytes.freeze())

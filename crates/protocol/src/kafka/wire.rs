@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use uuid::Uuid;
 
+use super::field_limited::mend_text;
 use super::{LeaderHint, MAX_STRING_BYTES, StrBytes, TopicRef};
 use crate::varint;
 
@@ -40,8 +41,17 @@ impl Reader {
     }
 
     pub fn nullable_string(&mut self) -> Option<Option<StrBytes>> {
+        self.string_after(|bytes| bytes)
+    }
+
+    /// For text that names nothing, such as a client id. See [`mend_text`].
+    pub fn nullable_text(&mut self) -> Option<Option<StrBytes>> {
+        self.string_after(mend_text)
+    }
+
+    fn string_after(&mut self, mend: impl FnOnce(Bytes) -> Bytes) -> Option<Option<StrBytes>> {
         let length = if self.flexible { self.varint()? - 1 } else { self.i16()?.into() };
-        match self.take_nullable(length)? {
+        match self.take_nullable(length)?.map(mend) {
             Some(bytes) if bytes.len() > MAX_STRING_BYTES => None,
             Some(bytes) => StrBytes::from_utf8(bytes).ok().map(Some),
             None => Some(None),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use hawser_format::FeatureLevel;
 use hawser_model::{
-    LeaderEpoch, Offset, PartitionId, ProducerId, ProducerIdentity, TransactionSerial,
+    LeaderEpoch, Offset, PartitionId, ProducerId, ProducerIdentity, Timestamp, TransactionSerial,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,20 @@ pub enum Message {
     OwnersFound(AskId, u32, Vec<(OpenTransaction, Claim)>),
     /// It is sent once, and not answered.
     Hint(Hint),
+    /// Goes ahead of the answer about this open transaction, if its producer has aborted an earlier one.
+    LastAbort(ProducerIdentity, TransactionSerial, Ended),
+}
+
+/// The end of a transaction. Its requests were all sent before that, however late they arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ended {
+    pub serial: TransactionSerial,
+    /// An upper bound, in cluster time.
+    pub at: Timestamp,
+}
+
+impl Ended {
+    pub const SENT_FROM: FeatureLevel = FeatureLevel::new(5);
 }
 
 /// What a client has told a former coordinator, and will not tell the new one.
@@ -149,7 +163,9 @@ hawser_format::schema! {
         11 FindOwners(id: AskId, coordinator: (u32, LeaderEpoch), open: Vec<OpenTransaction>),
         12 OwnersFound(id: AskId, index: u32, claims: Vec<(OpenTransaction, Claim)>),
         20 Hint(hint: Hint) [since 5],
+        21 LastAbort(producer: ProducerIdentity, open: TransactionSerial, abort: Ended) [since 5],
     }
+    struct Ended { 0 serial: TransactionSerial, 1 at: Timestamp }
     enum Hint {
         0 WentOn { 0 transactional_id: Arc<str>, 1 producer: ProducerIdentity, 2 after: TransactionSerial },
         1 Left { 0 group: Arc<str>, 1 member: Arc<str> },

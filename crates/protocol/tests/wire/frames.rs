@@ -269,10 +269,23 @@ fn the_documentation_lists_exactly_what_is_served() {
     }
 }
 
-// A known bug: journal/bugs/text-that-is-not-utf-8-closes-a-connection.md
 #[test]
-#[should_panic = "its connection is closed"]
 fn a_client_id_need_not_be_utf_8() {
     let greeting = Bytes::from_static(b"\0\x12\0\0\0\0\0\x01\0\x04caf\xe9");
-    assert!(Request::decode(greeting).is_ok(), "its connection is closed");
+    assert_eq!(Request::decode(greeting).unwrap().header.client_id.as_deref(), Some("caf\u{fffd}"));
+}
+
+#[test]
+fn an_offsets_metadata_need_not_be_utf_8() {
+    for (version, retention, time) in [(1, &[][..], &[0; 8][..]), (2, &[0; 8], &[])] {
+        let header = [0, 8, 0, version, 0, 0, 0, 1, 0, 0];
+        let (group, partition) = (b"\0\x01g\0\0\0\0\0\0", b"\0\0\0\x01\0\x01t\0\0\0\x01\0\0\0\0");
+        let frame = [&header[..], group, retention, partition, &[0; 8], time, b"\0\x04caf\xe9"];
+
+        let body = Request::decode(frame.concat().into()).unwrap().body;
+
+        let RequestBody::OffsetCommit(commit) = body else { panic!("it is another request") };
+        let metadata = commit.topics[0].partitions[0].committed_metadata.as_deref();
+        assert_eq!(metadata, Some("caf\u{fffd}"));
+    }
 }

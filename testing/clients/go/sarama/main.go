@@ -35,10 +35,12 @@ func produce(brokers []string, config *sarama.Config, topic, codec string, trans
 	config.Net.MaxOpenRequests = 1
 	config.Producer.Idempotent = true
 	config.Producer.Return.Successes = true
-	// By default it gives up after three retries, 100 ms apart.
-	config.Producer.Retry.Max = 600
-	// It also fails a batch if three lookups, 250 ms apart, find no leader for it.
-	config.Metadata.Retry.Max = 240
+	if os.Getenv("DEFAULT_RETRIES") == "" {
+		// By default it gives up after three retries, 100 ms apart.
+		config.Producer.Retry.Max = 600
+		// It also fails a batch if three lookups, 250 ms apart, find no leader for it.
+		config.Metadata.Retry.Max = 240
+	}
 	for _, id := range transactionalID {
 		config.Producer.Transaction.ID = id
 	}

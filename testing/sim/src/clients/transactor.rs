@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hawser_model::metadata::{Partition, Topic};
 use hawser_model::{PartitionId, ProducerIdentity, Sequence, Timestamp};
 use hawser_protocol::batch::{Builder, Outcome, Stamp};
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -45,6 +46,8 @@ struct Transactor {
     /// The partitions in which it uses a sequence again, after giving up on a write that may have
     /// been stored.
     reused: BTreeSet<PartitionId>,
+    /// Whether it has aborted in this epoch, or may have got the epoch by a timeout's abort.
+    has_aborted: bool,
     /// A rival's InitProducerId may fence it at any time.
     is_contested: bool,
 }
@@ -87,6 +90,7 @@ pub fn transactor(name: &str, claim: Claim, dice: &mut Dice) -> Script {
             sequences,
             open_since,
             reused,
+            has_aborted: false,
             is_contested,
         };
         transactor.play(claim == Claim::Rival).await;
@@ -183,7 +187,7 @@ impl Transactor {
         self.note_use(identity, sent_at).await;
         self.sequences.clear();
         self.reused.clear();
-        self.open_since = None;
+        (self.open_since, self.has_aborted) = (None, former.is_some());
         self.read_offset().await;
         Ok(identity)
     }
@@ -254,12 +258,14 @@ impl Transactor {
         let first = *self.sequences.entry(partition).or_default();
         let may_pipeline = !self.reused.contains(&partition) && self.actor.dice.chance(0.3);
         let count = if may_pipeline { self.actor.dice.number(2..=5) } else { 1 };
-        let mut requests = Vec::new();
+        let (mut requests, mut lacks_keys) = (Vec::new(), false);
         for place in 0..count {
             let sequence = Some(first.plus(place));
             let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence };
             let value = format!("{id:?}-{number}-{place}");
-            requests.push(self.pack((partition, &target), stamp, id, value).await);
+            let key = self.actor.with(move |port| port.draw_key(partition)).await;
+            lacks_keys |= key.is_none();
+            requests.push(self.pack(&target, stamp, id, (key, value)).await);
         }
         let (leader, version) = (Role::Leader(partition), self.version(3, 12));
         if self.actor.dice.chance(0.05) {
@@ -268,14 +274,7 @@ impl Transactor {
                 requests.extend_from_within(..);
             }
             self.actor.abandon(&leader, requests, version).await;
-            // If the write before this was stored, the leader refuses this one, and then believes
-            // the next under the same sequence, as it does for KafkaJS.
-            if !self.reused.insert(partition) && version < UNCHANGED_RETRIES_VERSION {
-                let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: Some(first) };
-                self.actor
-                    .with(move |port| port.sim.checks.expect_out_of_turn(partition, stamp))
-                    .await;
-            }
+            self.reuse_sequence(partition, producer, version).await;
             return Ok(false);
         }
         self.sequences.insert(partition, first.plus(count));
@@ -285,14 +284,27 @@ impl Transactor {
             let stored = responses.iter().map_while(|it| it.as_ref().filter(|it| code(it) == 0));
             requests.drain(..stored.count());
         }
-        for request in &requests {
+        let stored = count - requests.len() as u32;
+        for (place, request) in (stored..).zip(&requests) {
             match self.actor.insist(&leader, request, version, code).await {
                 Ok(_) => _ = self.reused.remove(&partition),
                 Err(ErrorCode::OutOfOrderSequenceNumber) if self.reused.contains(&partition) => {
                     return Err(Stop::Crashed);
                 }
-                Err(ErrorCode::InvalidTxnState) if self.looks_like_kafkajs(version == 7) => {
-                    return Err(Stop::Crashed);
+                Err(ErrorCode::InvalidTxnState)
+                    if self.looks_like_kafkajs(version == 7) && lacks_keys =>
+                {
+                    assert!(
+                        self.has_aborted || self.has_leader_moved(partition).await,
+                        "a write to {partition} is doubted, with no abort of {producer:?} or move before it"
+                    );
+                    // KafkaJS takes its sequence back, but pipelines nothing.
+                    if place + 1 < count {
+                        return Err(Stop::Crashed);
+                    }
+                    self.sequences.insert(partition, first.plus(place));
+                    self.reuse_sequence(partition, producer, version).await;
+                    return Ok(false);
                 }
                 Err(
                     code @ (ErrorCode::OutOfOrderSequenceNumber | ErrorCode::UnknownProducerId),
@@ -307,15 +319,41 @@ impl Transactor {
         Ok(true)
     }
 
+    /// If the write before the one that it gives up was stored, the leader refuses that one, and then
+    /// believes the next under the same sequence, as it does for KafkaJS.
+    async fn reuse_sequence(
+        &mut self,
+        partition: PartitionId,
+        producer: ProducerIdentity,
+        version: i16,
+    ) {
+        if !self.reused.insert(partition) && version < UNCHANGED_RETRIES_VERSION {
+            let sequence = Some(self.sequences[&partition]);
+            let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence };
+            self.actor.with(move |port| port.sim.checks.expect_out_of_turn(partition, stamp)).await;
+        }
+    }
+
+    async fn has_leader_moved(&self, id: PartitionId) -> bool {
+        let has_moved = |it: &Partition| it.epoch > Default::default();
+        self.actor.with(move |port| port.sim.cluster().partition(id).is_none_or(has_moved)).await
+    }
+
+    async fn has_group_coordinator_moved(&self) -> bool {
+        let has_moved = |it: &Topic| it.partitions.iter().any(|it| it.epoch > Default::default());
+        self.actor
+            .with(move |port| port.sim.cluster().topic_named(Topic::GROUPS).is_none_or(has_moved))
+            .await
+    }
+
     async fn pack(
         &mut self,
-        (partition, target): (PartitionId, &Target),
+        target: &Target,
         stamp: Stamp,
         id: TransactionId,
-        value: String,
+        (key, value): (Option<Vec<u8>>, String),
     ) -> ProduceRequest {
         let time: Timestamp = self.actor.with(|port| port.sim.true_wall_time()).await;
-        let key = self.actor.with(move |port| port.draw_key(partition)).await;
         let builder = Builder::new().transactional(stamp);
         let batch = builder.record(time, key.as_deref(), Some(value.as_bytes())).finish();
         let fingerprint = Fingerprint::of(&batch.body);
@@ -380,6 +418,10 @@ impl Transactor {
             self.actor.insist(&role, &request, version, |it| it.topics[0].partitions[0].error_code);
         match stored.await {
             Err(ErrorCode::InvalidTxnState) if self.looks_like_kafkajs(version == 1) => {
+                assert!(
+                    self.has_aborted || self.has_group_coordinator_moved().await,
+                    "offsets of {producer:?} are doubted, with no abort or move before them"
+                );
                 return Ok(false);
             }
             stored => stored.map_err(stopped_by)?,
@@ -406,6 +448,7 @@ impl Transactor {
             .with_producer_epoch(producer.epoch.to_wire())
             .with_committed(outcome == Outcome::Commit);
         let (role, version) = (self.coordinator(), self.version(0, 5));
+        self.has_aborted |= outcome == Outcome::Abort;
         let sent_at = self.actor.now();
         let ended = self.actor.insist(&role, &request, version, |it| it.error_code).await;
         if (self.actor.software, outcome) == (requests::LIBRDKAFKA, Outcome::Abort)

@@ -151,6 +151,28 @@ fn kafka_python_2s_late_offsets_are_kept_out_of_its_next_transaction() {
     assert_eq!(producer.committed(&mut sim), Ok(-1));
 }
 
+#[test]
+fn kafka_python_2_commits_by_repeating_although_two_transactions_have_spanned_a_move() {
+    let (mut sim, mut truck) = under_way();
+    let coordinator = sim.leader(truck.log).unwrap();
+    let [proxied, kept] = [(); 2].map(|()| sim.open_with_id(coordinator, DEFAULT_ID, 2));
+    let end = truck.end_request(Commit);
+    lead_elsewhere(&mut sim, truck.log, |sim| {
+        truck.end(sim, Commit).unwrap();
+        truck.begin(sim);
+        truck.write(sim, "second").unwrap();
+    });
+    for _ in 0..3 {
+        sim.begin_on(&proxied, &end, 1);
+        assert_eq!(truck.bounds(&mut sim), [2, 3], "a late copy has ended the next transaction");
+        assert!(sim.is_open(&proxied), "the producer would hang on a closed connection");
+    }
+
+    let mut answers = (0..20).map(|_| result(sim.request_on(&kept, &end, 1)?.error_code));
+    assert_eq!(answers.find(|it| *it != Err(ErrorCode::CoordinatorLoadInProgress)), Some(Ok(())));
+    assert_eq!(truck.bounds(&mut sim), [4, 4]);
+}
+
 /// Its admin client looks the coordinator's id up among the brokers.
 fn admin_client_finds_a_group(client_id: &'static str) {
     let (mut sim, mut admin) = Producer::new(client_id);

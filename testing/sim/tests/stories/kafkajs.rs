@@ -1,7 +1,9 @@
 //! KafkaJS can lose and double records when it retries a `send`, so a sound broker does not make it.
 
+mod moves;
+
 use hawser_model::metadata::Topic;
-use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::batch::Outcome::{self, Abort, Commit};
 use hawser_protocol::batch::{Builder, Stamp};
 use hawser_protocol::kafka::messages::{MetadataRequest, ProduceRequest};
 use hawser_protocol::peer::transaction::Protocol;

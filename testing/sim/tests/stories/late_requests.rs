@@ -2,6 +2,8 @@
 //! does nothing to the next transaction. A producer that still uses such a connection goes on.
 
 mod abandoned;
+mod joins;
+mod operators;
 
 use std::time::Duration;
 

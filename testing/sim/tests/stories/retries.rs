@@ -556,9 +556,7 @@ fn a_retry_is_told_no_append_time_if_its_original_got_none() {
     retry_once_the_topic_stamps(Setup::default());
 }
 
-// A known bug: journal/bugs/old-retry-goes-by-the-present-timestamp-type.md
 #[test]
-#[should_panic(expected = "its own time is called an append time")]
 fn a_retry_is_told_no_append_time_although_its_original_has_left_memory() {
     retry_once_the_topic_stamps(short_memory(3));
 }

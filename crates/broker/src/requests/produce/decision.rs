@@ -43,6 +43,17 @@ pub fn decide(
     let aliases = origin.aliases.expect("a batch with a stamp has them");
     let is_in_doubt = may_have_lost_state(cx, aliases.sent, named);
     let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
+    if finding == Finding::Judged(Verdict::Next)
+        && batch.contents.kind == Kind::Plain
+        && let Some(later) = aliases.later_epoch((&cx.view.cluster, log), stamp)
+        && let writer = (named.id, stamp.id, stamp.epoch)
+        && refusals.strangers_epochs.get(writer).is_none_or(|it| *it < later)
+    {
+        if origin.can_be_probed {
+            return Ok((replica_id, Break(Found::MaybeFenced)));
+        }
+        refusals.strangers_epochs.insert(writer, later);
+    }
     // The log is searched for one of a producer's batches at a time.
     if finding == Finding::StateLost
         && let Some(code) = refusals.inherited(origin, cx.view.now()).filter(|_| search.is_none())

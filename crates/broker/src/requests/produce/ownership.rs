@@ -13,7 +13,7 @@
 
 use hawser_access::{Proof, User};
 use hawser_model::metadata::Cluster;
-use hawser_model::{FeatureLevel, ProducerId};
+use hawser_model::{FeatureLevel, ProducerEpoch, ProducerId};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_replication::{Finding, Log, Verdict};
 
@@ -102,6 +102,23 @@ impl Aliases {
             .unwrap_or((finding, own))
     }
 
+    /// A later epoch in which another login has written since this one last did. That is either a
+    /// stranger's, or the producer's own, which has then closed this batch's connection.
+    pub fn later_epoch(
+        self,
+        (cluster, log): (&Cluster, &Log),
+        stamp: Stamp,
+    ) -> Option<ProducerEpoch> {
+        let (own, secret) = (stamp.id, cluster.secret().filter(|_| log.has_families())?);
+        let family = if own.has_family() { own.family() } else { self.sent.of_any_user(secret) };
+        let others = log.members_of(family).chain([self.sent]).filter(|&it| it != own);
+        let later = others.filter_map(|it| log.producer(it)).filter(|it| {
+            it.epoch > stamp.epoch
+                && it.latest_batch() > log.producer(own).and_then(|it| it.latest_batch())
+        });
+        later.map(|it| it.epoch).max()
+    }
+
     /// The ids that a newcomer is looked up under, besides its own.
     pub fn ids(self) -> impl Iterator<Item = ProducerId> {
         self.former.into_iter().chain([self.sent])
@@ -126,7 +143,7 @@ mod tests {
     use hawser_access::Rights;
     use hawser_coordinator::transactions::Source;
     use hawser_model::metadata::{ClusterSecret, Record};
-    use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
+    use hawser_model::{Offset, Sequence, Timestamp};
     use hawser_protocol::batch::Builder;
     use hawser_protocol::kafka::TopicRef;
     use hawser_protocol::kafka::produce::{PartitionData, Request};
@@ -136,9 +153,11 @@ mod tests {
     use crate::coordinators::Coordinators;
     use crate::fixtures::{SECOND, manager, shared};
     use crate::requests::Context;
+    use crate::waiter::Outcome;
 
     /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
-    /// only for the thief. The feature level rises to 5 before the row `upgrade`.
+    /// only for the thief. The feature level rises to 5 before the row `upgrade`. A user whose name ends in
+    /// `?` has closed its connection.
     #[track_caller]
     fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         let mut shared = shared();
@@ -151,6 +170,7 @@ mod tests {
             if row == upgrade {
                 shared.view.cluster.apply(&Record::FeatureLevel(FAMILIES));
             }
+            let (waits, name) = (!name.ends_with('?'), name.trim_end_matches('?'));
             let user = User { name: name.into(), proof: Proof::Certificate, is_super: true };
             let user = if name.is_empty() { &anonymous } else { &user };
             let value: &[u8] = if name == "thief" { b"forged" } else { b"scan" };
@@ -160,17 +180,17 @@ mod tests {
             let topic = TopicRef::Name("scans".into());
             let partitions = vec![PartitionData { topic, index: 0, batch }];
             let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-            let source = Source {
-                connection: 1,
-                opened_at,
-                abort_awaits_add: false,
-                is_probed: false,
-                follows: None,
-            };
+            let source = Source { connection: 1, opened_at, ..Source::default() };
             let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
             let sender = (user, rights.as_ref().unwrap());
             let connection = (source, Default::default(), Default::default());
-            let answer = match producers.handle(cx, connection, sender, 9, request) {
+            let progress = match producers.handle(cx, connection, sender, 9, request) {
+                Progress::Wait(it) if matches!(it.batches[0].1, Stage::Probing(..)) => {
+                    producers.resume(cx, it, 0, Outcome::Probed(waits))
+                }
+                progress => progress,
+            };
+            let answer = match progress {
                 Progress::Wait(it) if let Stage::Committing { base, .. } = it.batches[0].1 => {
                     Some(base)
                 }
@@ -225,10 +245,24 @@ mod tests {
         check(1, &rows.map(|(epoch, sequence, due)| ("truck", epoch, sequence, due)));
     }
 
+    #[test]
+    fn a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login() {
+        check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue?", 0, 1, None)]);
+    }
+
+    #[test]
+    fn anothers_later_epoch_costs_a_producer_only_one_probe() {
+        let writes = [("thief", 1, 0), ("truck", 0, 0), ("thief", 1, 1), ("truck?", 0, 1)];
+        check(
+            0,
+            &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))),
+        );
+    }
+
     // A known bug: journal/bugs/no-login-fences-another.md
     #[test]
     #[should_panic = "in row 2\n  left: Some("]
-    fn a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login() {
+    fn a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure() {
         check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
     }
 

@@ -29,6 +29,8 @@ pub struct Origin {
     pub version: i16,
     pub waits_for_archive: bool,
     pub keyless: Keyless,
+    /// False once a probe has shown that its client waits, and if that expects no answer.
+    pub can_be_probed: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub struct Refusals {
     errors: RetriableErrors,
     pub newcomers: Newcomers,
     pub unfinished_searches: Searches,
+    /// For a producer, the latest epoch of another login that a probe has shown not to be its own.
+    pub strangers_epochs: Generations<hawser_model::ProducerEpoch>,
 }
 
 impl Origin {

@@ -9,17 +9,23 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
 use hawser_model::metadata::Partition;
-use hawser_model::{Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TimestampKind};
+use hawser_model::{
+    Offset, ProducerEpoch, ProducerId, ReplicaId, Sequence, Timestamp, TimestampKind,
+};
 use hawser_protocol::batch::{Batch, Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
+use super::refusals::Origin;
 use super::searches::Searches;
+use crate::requests::context::Context;
 use crate::view::Named;
 
 pub enum Found {
     /// The batch is a retry of the one that is in the log at `base`.
     Original { base: Offset, log_append_time: Option<Timestamp> },
+    /// The batch is due, but its producer may have left its epoch behind under another login.
+    MaybeFenced,
     /// Nothing can be said until this page of the archive has been read for this id.
     UnreadPage(u32, ProducerId),
     /// The search needs the headers of this range. Unless the batch is known to have a used
@@ -147,6 +153,15 @@ fn find_original(
         (None, None) if is_being_repaired(log, partition) => Err(ErrorCode::RequestTimedOut),
         (None, None) => Ok(None),
     }
+}
+
+/// Whether only the disk can tell the timestamp type of the batch at `base`.
+pub fn must_read_time(cx: &Context, origin: &Origin, replica_id: ReplicaId, base: Offset) -> bool {
+    cx.view.find_topic(&origin.topic).is_ok_and(|it| it.has_mixed_timestamps)
+        && cx
+            .replicas()
+            .as_leading(replica_id)
+            .is_some_and(|it| base >= it.log.start() && it.log.in_memory(base..base + 1).is_none())
 }
 
 /// Settles a [`Finding::StateLost`], by a search that is over.

@@ -18,11 +18,13 @@ struct OffsetExtras {
     topic: TopicId,
     is_copied: bool,
     left_at: Option<Offset>,
+    is_by_member: bool,
 }
 
 hawser_format::schema! {
     struct OffsetExtras {
         0 topic: TopicId, 10 is_copied: bool [optional], 11 left_at: Option<Offset> [since 5],
+        12 is_by_member: bool [since 5],
     }
 }
 
@@ -45,6 +47,7 @@ impl Stored {
             topic: self.topic,
             is_copied: self.is_copied,
             left_at: self.left_at,
+            is_by_member: self.is_by_member,
         })
     }
 
@@ -58,7 +61,7 @@ impl Stored {
             let retention = if expires { Some(Timestamp::new(from.i64()?) - at) } else { None };
             Some(Committed { offset, leader_epoch, metadata, at: record.stamp_of(at), retention })
         })?;
-        let OffsetExtras { topic, is_copied, left_at } = record.read_extras()?;
-        Ok(Self { topic, committed, is_copied, left_at })
+        let OffsetExtras { topic, is_copied, left_at, is_by_member } = record.read_extras()?;
+        Ok(Self { topic, committed, is_copied, left_at, is_by_member })
     }
 }

@@ -17,7 +17,12 @@ use crate::groups::{GROUP, billing, commit_offset, commits_of_a_member, coordina
 use crate::stage::*;
 use crate::transactions::result;
 
-fn commit_on(sim: &mut Sim, on: &Connection, read: PartitionId, at: i64) -> Result<(), ErrorCode> {
+pub fn commit_on(
+    sim: &mut Sim,
+    on: &Connection,
+    read: PartitionId,
+    at: i64,
+) -> Result<(), ErrorCode> {
     let request = requests::offset_commit(&GROUP, &sim.target(read), at);
     result(sim.request_on(on, &request, 9)?.topics[0].partitions[0].error_code)
 }
@@ -275,7 +280,10 @@ fn a_late_end_is_kept_out_although_its_client_has_kept_the_connection_open() {
         truck.write(sim, "half of the second").unwrap();
     });
 
-    assert_eq!(sim.request_on(&kept, &late, KAFKAJS).err(), Some(ErrorCode::NetworkException));
+    let refused = sim.request_on(&kept, &late, KAFKAJS).unwrap();
+    assert_eq!(result(refused.error_code), Err(ErrorCode::CoordinatorLoadInProgress));
+    assert_eq!(sim.request_on(&kept, &late, 3).err(), Some(ErrorCode::NetworkException));
+    assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
 }
 
 #[test]
@@ -383,7 +391,7 @@ fn a_late_reset_does_not_go_forward_over_what_a_member_has_committed_since() {
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73));
 }
 
-fn create_anew(sim: &mut Sim, old: PartitionId) -> PartitionId {
+pub fn create_anew(sim: &mut Sim, old: PartitionId) -> PartitionId {
     let (name, admin) = (sim.target(old).topic, sim.open(A));
     let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
     assert_eq!(sim.request_on(&admin, &deletion, 4).unwrap().responses[0].error_code, 0);

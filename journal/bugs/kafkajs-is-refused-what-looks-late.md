@@ -1,0 +1,26 @@
+# KafkaJS is refused a timely request that looks just like a late one
+
+Open in part. Found by testers of the clients. Nothing is lost, and Kafka takes these requests.
+
+**How it shows.** `send` or `sendOffsets` fails with `INVALID_TXN_STATE`, and succeeds in the next transaction. Or `commit` fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the producer must be created anew.
+
+**Fixed: refusals for what a broker had forgotten.** The tests are in `kafkajs/moves.rs`.
+
+| forgotten | now |
+|---|---|
+| A new leader knew that the producer had aborted, but not when | [The coordinator stores that, and tells it](../abandoned-requests.md#what-outlasts-a-move) |
+| A new coordinator knew that some EndTxn may have been repeated, but not which | That is stored too |
+| An abort closed a connection only if it had written to that very partition | It closes the producer's last one to that broker |
+
+**Open: a connection that has carried nothing of a later transaction.** Each of these expected failures has a twin. There the same request is late, the broker has seen the same until then, and taking it tears a transaction.
+
+| timely, and refused | its late twin |
+|---|---|
+| `its_first_write_after_an_abort_that_wrote_nothing_is_taken`, `its_first_write_after_an_abort_is_taken_although_another_send_is_behind_it` | `a_write_that_has_timed_out_on_an_open_connection_is_known_by_the_one_behind_it` |
+| `the_connection_that_brought_its_abort_takes_a_write_after_the_coordinator_has_moved` | `a_write_that_came_ahead_of_the_next_transactions_first_request_is_not_part_of_it` |
+| `a_new_leader_takes_its_first_write_on_a_connection_that_has_been_idle_since_an_abort` | `a_new_leader_takes_no_late_write_although_a_proxy_hides_the_closure` |
+| `its_commit_is_taken_at_a_second_move_on_a_connection_that_has_been_idle_since_the_first` | `a_late_end_is_kept_out_although_its_client_has_kept_the_connection_open` |
+
+Offsets at a new group coordinator are refused unless their connection has carried a request of a later transaction than the last that had offsets.
+
+Other clients repeat such a request unseen. KafkaJS repeats no EndTxn, and loses records when it repeats a `send` without keys.
