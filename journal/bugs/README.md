@@ -9,6 +9,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
+- [A change that was delayed between broker and controller undid its connection's next one](delayed-link-undoes-a-connections-next-change.md)
 - [Writes with `acks=0` were dropped if their client exited](acks-0-writes-of-a-client-that-has-gone.md)
 - [KafkaJS's next write crossed the closure at an abort, and its retry lost records](write-crosses-the-closure-at-an-abort.md)
 - [A copy of a cluster that first ran `f8a60b92` deleted the original's objects](rehearsal-with-the-old-release-owns-the-store.md)

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! A client's change is served only if none of its *subjects*, such as a topic or a user, has been
-//! changed by another connection since that client was last known to wait for it. A request counts as a change even if it
+//! changed by another connection, or by a later request of its own, since that client was last known to wait for it. A request counts as a change even if it
 //! left everything as it was. So however long a request lies in a socket, a paused broker or a queue,
 //! it takes no effect behind one that was made after its client had given up.
 //!
@@ -39,6 +39,8 @@ struct Change {
     contents: u64,
     /// A hash of the broker's process and the client's connection.
     author: Option<u64>,
+    /// Orders one author's changes. A broken link can deliver one that has timed out behind the next.
+    serial: u64,
 }
 
 /// A hash. If two subjects share one, a client is asked once more whether it waits.
@@ -72,13 +74,13 @@ impl Overtaking {
         let Subjects { changed, named } = Subjects::of(cluster, request);
         let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
         let author = as_of.and_then(|it| it.connection).map(|it| hash((id.boot, it)));
-        let change = Change { index, contents, author };
+        let change = Change { index, contents, author, serial: id.serial };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
         let may_repeat = !matches!(request, Request::Operate { .. } | Request::Mirror(..));
         let last_change = |subject| match self.changes.get(subject) {
             Some(last) if may_repeat && last.contents == contents => 0,
-            Some(last) if author.is_some() && last.author == author => 0,
+            Some(last) if author.is_some() && last.author == author && last.serial < id.serial => 0,
             Some(last) => last.index,
             None => self.forgotten,
         };
@@ -107,7 +109,7 @@ impl Overtaking {
     /// Whether its client has sent this change before. The broker's own repeat has the same `id`.
     fn is_repeat(&mut self, id: AskId, change: Change) -> bool {
         let refusal = self.changes.entry(hash(("refusal", change.author, change.contents)));
-        refusal.or_insert(Change { contents: id.serial, ..change }).contents != id.serial
+        refusal.or_insert(change).serial != id.serial
     }
 }
 
@@ -199,6 +201,21 @@ mod tests {
     use hawser_model::metadata::{self, Acl, Matching, Pattern, Permission, ResourceKind, Rule};
 
     use super::*;
+
+    #[test]
+    fn a_change_that_a_link_has_held_up_is_overtaken_by_the_next_of_its_connection() {
+        let mut overtaking = Overtaking::after(0);
+        let mut ask = |serial: u64, index| {
+            let id = AskId { boot: Nonce::default(), serial };
+            let request = Request::ChangeAccess(vec![Vec::new(); serial as usize]);
+            let as_of = AsOf { index: 0, connection: Some(1) };
+            overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), index)
+        };
+
+        assert!(ask(2, 1).is_none());
+        assert!(matches!(ask(1, 2), Some(Reply::Overtaken(1))));
+        assert!(ask(3, 2).is_none());
+    }
 
     #[test]
     fn a_grant_is_overtaken_by_a_revocation_that_matched_nothing() {
