@@ -6,20 +6,21 @@ Open. A client's fault that Kafka shares. A refusal of a correct client, as in K
 
 **Cause.** librdkafka aborts without waiting for the answer to its AddPartitionsToTxn. If that request is lost, no transaction is open. After an earlier abort the EndTxn used to pass for a repeat. But each abort now begins a new epoch, which has no earlier outcome.
 
-**Fix.** In four parts.
+**Fix.** In five parts.
 
 - An abort succeeds in an epoch that has had no transaction, unless the coordinator's log has skipped and may have lost one.
 - It succeeds after a commit if an AddPartitionsToTxn or AddOffsetsToTxn has come since, even one that was refused. That shows that the producer had gone on.
 - If none has come, and librdkafka's abort is on another connection than its commit, the abort may have overtaken that request. It is answered with `CONCURRENT_TRANSACTIONS`, and so retried, for at most the producer's transaction timeout.
 - A broker that refuses such a request, behind an EndTxn that it has granted on the same connection, tells the present coordinator that the producer has gone on. It names the ended transaction, so a late word excuses no other.
   This was K31. Sixteen producers of librdkafka 2.16.1, which aborted every other transaction, died 50 times in 15 controlled restarts before, and never in 20 after.
+- A producer that is idle while its coordinator restarts and returns stays connected to the interim one, on a connection that has carried no EndTxn. A tester found that, and Kafka 4.4 shares it.
+  A broker now keeps the commits that a former shard had loaded, at about 50 bytes each. A request on a connection that was opened after that shard began follows them.
+  Ten of ten such producers died before, and none after.
 
 **Why the rest is open.** The request never arrives if it went to a coordinator that has since died. The coordinator then sees a commit, and an abort on a new connection. It sees the same when the abort is meant for the committed transaction.
 That was run with librdkafka 2.16: the answer to its commit was lost, and the broker's name did not resolve for a moment. It told its application to abort, and sent the abort on a new connection. Success would have been a lie, since the records were committed.
 The application must create a new producer. Kafka 4.4 was asked, and answers such an abort with `INVALID_TXN_STATE` too.
 So it remains if the coordinator is killed with that request unread, and below feature level 5.
-A tester of the fourth part showed that it also remains for a producer that is idle while its coordinator restarts and returns, in 12 of 12 runs, as with Kafka 4.4. By reading, its request goes to the interim coordinator, on a connection that has carried no EndTxn, so nothing says which transaction it follows.
-Untried: that broker could remember the serial number that it had loaded, for connections that were opened later.
 librdkafka 2.17 repeats the request before it aborts: none of its producers died in 20 restarts without the fourth part.
 
 **Cost.** Where the request never arrives and the coordinator has stayed, the fatal error comes one transaction timeout later than before.
@@ -27,6 +28,7 @@ librdkafka 2.17 repeats the request before it aborts: none of its producers died
 **Tests.** `librdkafka_may_abort_a_transaction_of_which_its_new_epoch_has_heard_nothing`, `librdkafka_may_abort_a_transaction_whose_add_was_refused` and `librdkafka_may_abort_a_transaction_whose_add_its_abort_has_overtaken` fail without their parts of the fix.
 Their controls are `librdkafka_is_never_told_that_it_has_aborted_what_it_committed` and `an_abort_is_refused_if_the_coordinator_may_have_lost_its_transactions_commit`.
 The fourth has `librdkafka_may_abort_a_transaction_of_which_only_its_former_coordinator_has_heard`, and the control `a_late_add_at_its_former_coordinator_excuses_no_abort_of_what_was_committed_since`.
+The fifth has `librdkafka_may_abort_a_transaction_of_which_only_an_interim_coordinator_has_heard`, and the control `a_late_add_at_an_interim_coordinator_excuses_no_abort_of_what_was_committed_since`.
 `librdkafka_may_abort_a_transaction_of_which_nothing_was_heard_since_a_commit` is expected to fail.
 In one run each of the workload that showed it, 6 of 12 producers died without the second and third parts, and one with them, when its coordinator moved.
 

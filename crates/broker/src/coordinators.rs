@@ -382,8 +382,12 @@ impl Coordinators {
     pub fn review_shards(&mut self, env: &mut Env, replicas: &mut ReplicaManager) {
         if std::mem::take(&mut self.needs_review) | replicas.take_internal_topic_change() {
             let (shards, host) = &mut self.split(replicas);
-            shards.groups.review(env, host);
-            shards.transactions.review(env, host);
+            let mut unloaded = Vec::new();
+            shards.groups.review(env, host, |_, _, _| {});
+            shards.transactions.review(env, host, |index, at, it| unloaded.push((index, at, it)));
+            for (index, began_at, it) in unloaded {
+                self.hints.keep_commits(index, began_at, it.into_loaded_commits());
+            }
         }
     }
 

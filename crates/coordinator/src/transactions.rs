@@ -27,6 +27,7 @@ pub use state::Call;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::Instant;
+use hawser_protocol::batch::Outcome;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::transaction::{Delivery, OpenTransaction};
 
@@ -45,6 +46,8 @@ pub struct Transactions {
     stale: BTreeSet<Name>,
     /// How many losses the log has had. After one, an id that is unknown may not just have expired.
     losses: u32,
+    /// The last transaction of each id whose loaded state was a commit.
+    loaded_commits: Vec<Granted>,
     dormant: Dormant,
     sweep: Sweep,
     shared: Shared,
@@ -134,6 +137,10 @@ impl Transactions {
         self.ids.get_mut(id).into_iter().for_each(|it| it.note_went_on(after));
     }
 
+    pub fn into_loaded_commits(self) -> Vec<Granted> {
+        self.loaded_commits
+    }
+
     /// The leaders of these partitions have committed a transaction's marker.
     pub fn delivered(&mut self, context: &mut Context, receipt: &Delivery) {
         if let Some(transaction) = self.ids.get_mut(&receipt.transactional_id) {
@@ -194,6 +201,9 @@ impl Machine for Transactions {
     fn resume(&mut self, context: &mut Context) {
         for (id, transaction) in &mut self.ids {
             transaction.distrust_open_connections(context);
+            if transaction.state().outcome() == Some(Outcome::Commit) {
+                self.loaded_commits.push(transaction.state().granted());
+            }
             match self.stale.remove(id) {
                 true => transaction.resume_after_loss(context, &mut self.shared),
                 false => transaction.resume(context, &mut self.shared),

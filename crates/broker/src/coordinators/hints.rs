@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hawser_coordinator::transactions::Source;
 use hawser_coordinator::{Granted, Groups, Transactions};
-use hawser_model::{Instant, LeaderEpoch, Map, PartitionId};
+use hawser_model::{Instant, LeaderEpoch, Map, PartitionId, ProducerId, ProducerIdentity};
 use hawser_protocol::peer::transaction::{Hint, Message};
 
 use super::{Coordinators, Intent, coordinating_partition};
@@ -25,6 +25,8 @@ const MOST_WAITING: usize = 1000;
 pub struct Hints {
     /// The last transaction that was ended on each open connection of librdkafka's.
     ended: Map<ConnectionId, Option<Granted>>,
+    /// The commits that each former shard had loaded, and by when they had been asked for.
+    loaded: Map<u32, Map<ProducerId, (Granted, Instant)>>,
     waiting: Vec<Waiting>,
 }
 
@@ -55,10 +57,34 @@ impl Hints {
         }
     }
 
-    /// What a request proves that has just come on this connection, to add to a transaction.
-    pub fn of_add(&self, source: Source, transactional_id: &str) -> Option<Hint> {
-        let Granted { producer, serial } = (*self.ended.get(&ConnectionId(source.connection))?)?;
-        Some(Hint::WentOn { transactional_id: transactional_id.into(), producer, after: serial })
+    /// An idle producer stays connected to a broker that was its coordinator only for a while.
+    pub fn keep_commits(&mut self, shard: u32, began_at: Instant, commits: Vec<Granted>) {
+        let earlier = self.loaded.remove(&shard).unwrap_or_default();
+        let dated = commits.into_iter().map(|commit| {
+            let known = earlier.get(&commit.producer.id).filter(|it| it.0 == commit);
+            (commit.producer.id, known.copied().unwrap_or((commit, began_at)))
+        });
+        self.loaded.insert(shard, dated.collect());
+    }
+
+    /// What a request proves that has just come on this connection, to add to a transaction. It was
+    /// sent after the connection was opened, and librdkafka adds nothing once it has asked to commit.
+    pub fn of_add(
+        &self,
+        view: &View,
+        source: Source,
+        (id, sender): (&str, ProducerIdentity),
+    ) -> Option<Hint> {
+        let loaded = || {
+            let shard = coordinating_partition::<Transactions>(view, id).ok()?.index;
+            let &(commit, by) = self.loaded.get(&shard)?.get(&sender.id)?;
+            (commit.producer == sender && source.opened_at > by).then_some(commit)
+        };
+        let Granted { producer, serial } = match self.ended.get(&ConnectionId(source.connection)) {
+            None if source.abort_awaits_add => loaded()?,
+            ended => (*ended?)?,
+        };
+        Some(Hint::WentOn { transactional_id: id.into(), producer, after: serial })
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {

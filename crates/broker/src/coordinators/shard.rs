@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser_coordinator::{Context, Entry, Output, Reply, Ticket, Workload};
 use hawser_model::metadata::Partition;
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::batch::{Batch, up_to_bytes};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Log, is_given_up};
@@ -47,6 +47,7 @@ pub struct Shards<M> {
 
 pub struct Shard<M> {
     id: ShardId,
+    began_at: Instant,
     is_loaded: bool,
     /// The offset before which compaction had purged tombstones when the load began.
     purged: Offset,
@@ -110,9 +111,18 @@ impl<M: Kind> Shards<M> {
         Some((ShardId { index, replica_id, epoch }, leading))
     }
 
-    pub fn review(&mut self, env: &mut Env, host: &mut Host) {
-        for (_, ended) in self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none()) {
+    /// Gives `unloaded` the index, the beginning and the state of each shard that has ended.
+    pub fn review(
+        &mut self,
+        env: &mut Env,
+        host: &mut Host,
+        mut unloaded: impl FnMut(u32, Instant, M),
+    ) {
+        for (index, ended) in
+            self.shards.extract_if(.., |_, it| it.leading(host.replicas).is_none())
+        {
             env.out.cancel(ended.wake_timer);
+            unloaded(index, ended.began_at, ended.machine);
             for waiter in ended.tickets.into_values() {
                 env.out.wake(
                     waiter,
@@ -127,6 +137,7 @@ impl<M: Kind> Shards<M> {
                 let ((machine, tickets), purged) = (Default::default(), log.marks().purged);
                 let shard = Shard {
                     id,
+                    began_at: env.view.now(),
                     is_loaded: false,
                     purged,
                     machine,

@@ -200,7 +200,10 @@ impl Transaction {
             cx.late_writes().watch(self.source);
             self.again = Some((user.clone(), id.into(), call.clone()));
             match call {
-                Call::Add { .. } => self.hint = cx.hints().of_add(self.source, id),
+                &Call::Add { producer, .. } => {
+                    let view = cx.view;
+                    self.hint = cx.hints().of_add(view, self.source, (id, producer))
+                }
                 Call::End { .. } if self.source.abort_awaits_add => {
                     cx.hints().expect_end(self.source)
                 }

@@ -103,6 +103,43 @@ fn a_late_add_at_its_former_coordinator_excuses_no_abort_of_what_was_committed_s
     });
 }
 
+/// Returns a connection to a broker that has been the coordinator for a while, after the truck's commit.
+fn idle_through_a_restart(sim: &mut Sim, truck: &Truck) -> Connection {
+    let mut interim = None;
+    committed_by_librdkafka(sim, truck);
+    lead_elsewhere(sim, truck.log, |sim| interim = Some(connect_librdkafka(sim, truck.log)));
+    interim.unwrap()
+}
+
+fn abort_after_add_on(sim: &mut Sim, on: &Connection, truck: &Truck) -> Result<(), ErrorCode> {
+    sim.request_on(on, &truck.add_request(sim), 0).unwrap();
+    sim.run_for(millis(100));
+    let control = connect_librdkafka(sim, truck.log);
+    end_on(sim, &control, truck, Abort)
+}
+
+#[test]
+fn librdkafka_may_abort_a_transaction_of_which_only_an_interim_coordinator_has_heard() {
+    let (mut sim, truck) = under_way();
+    let interim = idle_through_a_restart(&mut sim, &truck);
+    lead_elsewhere(&mut sim, truck.log, |_| {});
+
+    assert_eq!(abort_after_add_on(&mut sim, &interim, &truck), Err(InvalidProducerIdMapping));
+}
+
+#[test]
+fn a_late_add_at_an_interim_coordinator_excuses_no_abort_of_what_was_committed_since() {
+    let (mut sim, truck) = under_way();
+    let interim = idle_through_a_restart(&mut sim, &truck);
+    let control = connect_librdkafka(&mut sim, truck.log);
+    sim.request_on(&control, &truck.add_request(&sim), 0).unwrap();
+    assert_eq!(end_on(&mut sim, &control, &truck, Commit), Ok(()));
+    assert_eq!(abort_after_add_on(&mut sim, &interim, &truck), Err(ConcurrentTransactions));
+
+    lead_elsewhere(&mut sim, truck.log, |_| {});
+    assert_eq!(abort_after_add_on(&mut sim, &interim, &truck), Err(InvalidTxnState));
+}
+
 // A known bug: journal/bugs/empty-abort-kills-librdkafka.md
 #[test]
 #[should_panic(expected = "the abort is fatal")]
