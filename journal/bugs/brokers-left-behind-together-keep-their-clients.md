@@ -16,5 +16,5 @@ Among 150 brokers it takes 19 s to ask them all.
 
 **Review.** At first a broker connected to all others at once, even in a slow failover of the controller, pinged them for good, and named their broken links in its heartbeats.
 `a_short_outage_of_the_controllers_does_not_connect_every_broker_to_every_other` and `brokers_that_share_nothing_ping_each_other_only_while_no_controller_answers` showed the first two. All three are fixed.
-[Brokers that are left behind with most others](brokers-left-behind-with-most-others.md) still keep their clients.
+[Brokers that are left behind with most others](brokers-left-behind-with-most-others.md) needed one more fix.
 That change was read, and its stories were run. In a large cluster a broker then [judged by those that it had asked so far](broker-judges-by-the-first-that-it-asks.md), which is fixed.

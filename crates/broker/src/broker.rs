@@ -301,6 +301,7 @@ impl Broker {
         self.shared.view.standing = match env.controller.is_unreachable(env.view.now()) {
             true if self.links.show_exclusion(env.view) => Standing::LeftBehind,
             true if self.replicas.has_cut_off_leader() => Standing::Doubtful,
+            true if self.links.may_hide_a_leader(env.view) => Standing::Doubtful,
             _ => Standing::InTouch,
         };
         self.shared.view.unreachable = self.links.unreachable();

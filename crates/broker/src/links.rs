@@ -37,6 +37,8 @@ pub struct Links {
     detours: usize,
     /// The position of another broker's metadata that has this one fenced.
     fenced_by: Option<Position>,
+    /// The last verdict of [`Self::may_hide_a_leader`], with the metadata and the brokers that it was for.
+    far_side: Option<(Position, BTreeSet<NodeId>, bool)>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,27 @@ impl Links {
     pub fn show_exclusion(&self, view: &View) -> bool {
         self.links.values().filter(|it| it.is_broken).count() * 2 > running_others(view).count()
             || self.fenced_by > Some(view.cluster.position)
+    }
+
+    /// Whether the brokers that are out of reach would be enough to take a partition's writes, if they
+    /// and the controllers were running. From here that looks the same as if they had all died.
+    pub fn may_hide_a_leader(&mut self, view: &View) -> bool {
+        let (cluster, position) = (&view.cluster, view.cluster.position);
+        let far =
+            BTreeSet::from_iter(self.links.iter().filter(|it| it.1.is_broken).map(|it| *it.0));
+        match &self.far_side {
+            _ if far.is_empty() => false,
+            Some((at, nodes, verdict)) if (*at, nodes) == (position, &far) => *verdict,
+            _ => {
+                // A broker that was down may have come back on the other side.
+                let brokers = far.len() + cluster.brokers().filter(|it| !it.is_up()).count();
+                let verdict = cluster.partitions().any(|(_, it)| {
+                    usize::from(it.min_isr) <= brokers
+                        && it.holders().any(|it| far.contains(&it.node))
+                });
+                self.far_side.insert((position, far, verdict)).2
+            }
+        }
     }
 
     pub fn learn_of_fencing(&mut self, position: Position) {

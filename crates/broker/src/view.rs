@@ -27,7 +27,8 @@ pub struct View {
 pub enum Standing {
     /// A controller answers, or nothing shows that one could.
     InTouch,
-    /// No controller answers, and one of the broker's leaders is deposed or stuck.
+    /// No controller answers, and one of the broker's leaders is deposed or stuck, or the brokers that are
+    /// out of its reach could take a partition's writes.
     Doubtful,
     /// No controller answers, and the other brokers are out of reach or say that it is fenced.
     LeftBehind,

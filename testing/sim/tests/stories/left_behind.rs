@@ -166,7 +166,6 @@ fn a_broker_that_is_cut_off_from_a_large_cluster_finds_out_within_five_seconds()
 
 /// [`B`] leads nothing, and what it sees would be the same if the controllers, [`C`] and [`D`] had died.
 #[test]
-#[should_panic(expected = "it keeps its clients")]
 fn a_broker_that_is_left_behind_with_most_others_sends_its_clients_elsewhere() {
     let mut sim = Sim::with(Setup { brokers: 5, ..Setup::default() });
     let scans = sim.create_partition([A, C, D]);
