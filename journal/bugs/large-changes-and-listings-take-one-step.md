@@ -10,6 +10,8 @@ Creating 45,000 partitions on three brokers took 0.2 s of the controller's proce
 **Fix.** One step creates at most 10,000 partitions of three replicas, which is Kafka's own limit. It is checked in the controller, so it holds for CreatePartitions and the `hawser` command too.
 The other way was a topic that is hidden while it grows. That needs a new state in the metadata, and a rule for a creation that a failover cuts short, to serve a request that Kafka refuses.
 
-**What is left.** A Metadata request that names at most 100 topics, or asks for authorized operations, is still built in one step, as long as its answer.
+**Listings.** A Metadata request that named at most 100 topics, or a denied one, or asked for authorized operations, was built in one step however large. Those are now built in slices too: the first kind from 32,000 partitions on.
+One topic is still described in one step, and so is an answer that finds 16 others waiting. Such steps are rationed by the time that they take.
 
 **Tests.** `a_topic_whose_creation_would_take_one_long_step_is_refused_at_once` fails without the fix. It replaces an expected failure that asked for slices.
+The listings have `a_few_vast_topics_are_described_in_slices_with_the_parts_that_depend_on_who_asks`.

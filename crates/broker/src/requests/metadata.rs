@@ -3,6 +3,7 @@
 mod cache;
 mod departed;
 mod describe;
+mod extras;
 pub mod pages;
 mod slices;
 
@@ -19,7 +20,8 @@ use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
 use self::departed::Departed;
-use self::describe::{Question, describe, refusal};
+use self::describe::{Question, describe};
+use self::extras::Extras;
 use self::slices::{Asking, SharedAnswer, Slices};
 use super::connections::Connection;
 use super::context::{Context, Progress, respond};
@@ -110,17 +112,18 @@ impl Responder {
         };
         if !names.is_empty() {
             self.create(cx, question, names, extras, sender).map(Awaiting::Creation)
-        } else if extras.are_none() {
+        } else {
             let key = (version, question, audience);
-            if let Some(known) = self.cache.get(&key) {
+            let mut extras = Some(extras).filter(|it| !it.are_none());
+            if let Some(known) = self.cache.get(&key).filter(|_| extras.is_none()) {
                 respond(Response::Encoded(known))
-            } else if let Some(shared) = self.slices.wait_for(cx, &key, asking) {
+            } else if let Some(shared) = self.slices.wait_for(cx, &key, asking, &mut extras) {
                 Progress::Wait(Awaiting::Slices(shared))
+            } else if let Some(extras) = extras {
+                respond(extras.add_to(describe(view, &key.1, &key.2, &BTreeMap::new())))
             } else {
                 respond(Response::Encoded(self.cache.build(view, key)))
             }
-        } else {
-            respond(extras.add_to(describe(view, &question, &audience, &BTreeMap::new())))
         }
     }
 
@@ -252,35 +255,6 @@ fn remove_denied(
             let visible = view.cluster.topics().filter(|topic| is_visible(&topic.name));
             (Some(visible.map(|topic| TopicRef::Name(text(&topic.name))).collect()), Vec::new())
         }
-    }
-}
-
-/// The parts of a response that depend on who asks, and so cannot be cached.
-#[derive(Debug)]
-struct Extras {
-    rights: Rights,
-    denied: Vec<(TopicRef, ErrorCode)>,
-    topic_operations: bool,
-    cluster_operations: bool,
-}
-
-impl Extras {
-    fn are_none(&self) -> bool {
-        self.denied.is_empty() && !self.topic_operations && !self.cluster_operations
-    }
-
-    fn add_to(self, mut response: MetadataResponse) -> MetadataResponse {
-        let Self { rights, denied, topic_operations, cluster_operations } = self;
-        for topic in &mut response.topics {
-            let name = topic.name.as_ref().map_or("", |name| name.as_str());
-            topic.topic_authorized_operations =
-                rights.operations(topic_operations, Resource::Topic(name));
-        }
-        let denied = denied.iter().map(|(topic, code)| refusal(topic, *code));
-        response.topics.extend(denied);
-        response.with_cluster_authorized_operations(
-            rights.operations(cluster_operations, Resource::Cluster),
-        )
     }
 }
 

@@ -21,6 +21,7 @@ use hawser_protocol::kafka::{Response, Rows, TopicRef};
 use super::cache::{ENCODES, Key, MetadataCache};
 use super::departed::Departed;
 use super::describe::{Question, describe_brokers, describe_topic, refusal, without_topics};
+use super::extras::Extras;
 use crate::requests::context::{Context, Progress, respond};
 use crate::view::View;
 use crate::waiter::{Outcome, RequestItem};
@@ -34,6 +35,8 @@ const MOST_WAITING: usize = 16;
 /// A request that names at most this many topics is answered at once, so that no producer of a large
 /// topic waits behind listings.
 const FEW_TOPICS: usize = 100;
+/// Unless those topics would fill this many slices.
+const MOST_SLICES_AT_ONCE: usize = 8;
 
 /// The first answer is being built.
 #[derive(Default)]
@@ -54,6 +57,7 @@ pub struct Asking {
 struct Answer {
     key: Key,
     asking: Asking,
+    extras: Option<Extras>,
     shared: SharedAnswer,
     /// The requests that wait for it, but for the one whose timer runs the slices.
     requests: Vec<RequestItem>,
@@ -74,29 +78,35 @@ impl Slices {
         }
     }
 
-    /// `None` if the answer is to be built at once.
+    /// `None` if the answer is to be built at once. Otherwise it takes the `extras`.
     pub fn wait_for(
         &mut self,
         cx: &mut Context,
         key: &Key,
         asking: Asking,
+        extras: &mut Option<Extras>,
     ) -> Option<SharedAnswer> {
-        if !asking.is_for_all && key.1.as_ref().is_some_and(|named| named.len() <= FEW_TOPICS) {
+        let named = key.1.as_ref().filter(|_| !asking.is_for_all).map(|it| it.len());
+        let is_vast = || has_over(cx.view, &key.1, MOST_SLICES_AT_ONCE * ITEMS_PER_STEP);
+        if named.is_some_and(|it| it == 1 || it <= FEW_TOPICS && !is_vast()) {
             return None;
         }
-        let is_same = |it: &Answer| it.asking == asking && it.key == *key;
+        let is_same = |it: &Answer| {
+            it.asking == asking && it.key == *key && it.extras.is_none() && extras.is_none()
+        };
         let is_current = |it: &Answer| it.draft.as_ref().is_none_or(|it| !it.spans_a_change);
         if let Some(answer) = self.0.iter_mut().find(|it| is_same(it) && is_current(it)) {
             answer.requests.push(cx.begin_wait(0));
             return Some(answer.shared.clone());
         }
-        if self.0.len() >= MOST_WAITING || !is_large(cx.view, &key.1) {
+        if self.0.len() >= MOST_WAITING || !has_over(cx.view, &key.1, ITEMS_PER_STEP) {
             return None;
         }
         let (shared, requests) = (SharedAnswer::default(), vec![cx.begin_wait(0)]);
         self.0.push_back(Answer {
             key: key.clone(),
             asking,
+            extras: extras.take(),
             shared: shared.clone(),
             requests,
             draft: None,
@@ -133,9 +143,13 @@ impl Slices {
             cx.sleep(0, PAUSE);
             return Progress::Wait(shared);
         }
-        let rest = without_topics(cx.view, draft.brokers.into_values().collect());
+        let mut rest = without_topics(cx.view, draft.brokers.into_values().collect());
+        if let Some(extras) = &answer.extras {
+            rest = extras.add_to(rest);
+            rest.topics.drain(..).for_each(|denied| draft.rows.push(&denied).expect(ENCODES));
+        }
         let body = shared.0.get_or_init(|| draft.rows.finish(&rest).expect(ENCODES));
-        if !draft.spans_a_change {
+        if !draft.spans_a_change && answer.extras.is_none() {
             cache.insert(answer.key, body.clone());
         }
         answer.requests.into_iter().for_each(|request| cx.out().wake(request, Outcome::Due));
@@ -162,7 +176,8 @@ impl Draft {
         Self { remaining, rows, brokers: BTreeMap::new(), spans_a_change: false }
     }
 
-    fn add_slice(&mut self, view: &View, Answer { key: (_, _, audience), asking, .. }: &Answer) {
+    fn add_slice(&mut self, view: &View, answer: &Answer) {
+        let Answer { key: (_, _, audience), asking, extras, .. } = answer;
         self.brokers.extend(describe_brokers(view, audience).map(|it| (it.node_id, it)));
         let mut items = 0;
         while items < ITEMS_PER_STEP
@@ -170,14 +185,17 @@ impl Draft {
         {
             let topic = view.find_topic(&named);
             items += topic.map_or(1, items_of);
-            match topic {
-                Ok(topic) => {
-                    self.rows.push(&describe_topic(view, topic, audience.listener)).expect(ENCODES)
-                }
+            let mut row = match topic {
+                Ok(topic) => describe_topic(view, topic, audience.listener),
                 // It has been deleted since the request came.
-                Err(_) if asking.is_for_all => self.spans_a_change = true,
-                Err(code) => self.rows.push(&refusal(&named, code)).expect(ENCODES),
-            }
+                Err(_) if asking.is_for_all => {
+                    self.spans_a_change = true;
+                    continue;
+                }
+                Err(code) => refusal(&named, code),
+            };
+            extras.iter().for_each(|it| it.add_to_topic(&mut row));
+            self.rows.push(&row).expect(ENCODES);
         }
     }
 }
@@ -191,11 +209,11 @@ fn items_of(topic: &Topic) -> usize {
     1 + topic.partitions.len()
 }
 
-fn is_large(view: &View, question: &Question) -> bool {
+fn has_over(view: &View, question: &Question, most_items: usize) -> bool {
     let mut items = 0;
     topics(view, question).any(|topic| {
         items += items_of(topic);
-        items > ITEMS_PER_STEP
+        items > most_items
     })
 }
 
@@ -203,14 +221,20 @@ fn is_large(view: &View, question: &Question) -> bool {
 mod tests {
     use hawser_model::metadata::{Address, Broker, BrokerState, Record};
     use hawser_model::{NodeId, PartitionId, TopicId};
+    use hawser_protocol::kafka::ErrorCode;
 
+    use super::super::describe::describe;
     use super::*;
     use crate::coordinators::Coordinators;
     use crate::fixtures::{OWN, SCANS, manager, partition, shared};
 
     fn add_vast_topic(view: &mut View) {
-        let (id, cluster) = (TopicId::new(2), &mut view.cluster);
-        cluster.apply(&Record::Topic { id, name: "vast".to_owned(), settings: Box::default() });
+        add_topic(view, 2, "vast");
+    }
+
+    fn add_topic(view: &mut View, id: u32, name: &str) {
+        let (id, cluster) = (TopicId::new(id), &mut view.cluster);
+        cluster.apply(&Record::Topic { id, name: name.to_owned(), settings: Box::default() });
         for index in 0..ITEMS_PER_STEP as u32 {
             cluster.apply(&Record::Partition(PartitionId { topic: id, index }, partition()));
         }
@@ -228,7 +252,7 @@ mod tests {
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
         let asking = Asking { is_for_all: true, is_told_of_departed: false };
-        let answer = slices.wait_for(cx, &key, asking).expect("it is large");
+        let answer = slices.wait_for(cx, &key, asking, &mut None).expect("it is large");
         shared.view.cluster.apply(&Record::RemoveTopic(SCANS.topic));
         slices.note_change();
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
@@ -236,6 +260,37 @@ mod tests {
         assert!(matches!(progress, Progress::Respond(_)));
 
         assert!(cache.get(&key).is_none(), "it lacks the row that says that the topic is unknown");
+    }
+
+    #[test]
+    fn a_few_vast_topics_are_described_in_slices_with_the_parts_that_depend_on_who_asks() {
+        let mut shared = shared();
+        let mut manager = manager(&mut shared);
+        let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+        let ids = 2..2 + MOST_SLICES_AT_ONCE as u32;
+        ids.clone().for_each(|id| add_topic(&mut shared.view, id, &id.to_string()));
+        let named = ids.map(|id| TopicRef::Name(id.to_string().into())).collect();
+        let key = (10, Some(named), Default::default());
+        let extras = Extras {
+            rights: hawser_access::Rights::UNLIMITED,
+            denied: vec![(TopicRef::Name("secret".into()), ErrorCode::TopicAuthorizationFailed)],
+            topic_operations: true,
+            cluster_operations: true,
+        };
+        let at_once = extras.add_to(describe(&shared.view, &key.1, &key.2, &BTreeMap::new()));
+        let (mut slices, mut cache) = (Slices::default(), MetadataCache::default());
+
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        let asking = Asking { is_for_all: false, is_told_of_departed: false };
+        let own = slices.wait_for(cx, &key, asking, &mut Some(extras)).expect("it is vast");
+        let plain = slices.wait_for(cx, &key, asking, &mut None).expect("it is vast");
+        for _ in 0..MOST_SLICES_AT_ONCE {
+            assert_eq!(own.0.get(), None);
+            slices.resume(cx, &mut cache, &Departed::default(), own.clone());
+        }
+
+        assert!(own.0.get() == Some(&Response::from(at_once).encode_body(key.0).unwrap()));
+        assert!(plain.0.get().is_none() && cache.get(&key).is_none(), "another client gets it");
     }
 
     #[test]
@@ -255,7 +310,7 @@ mod tests {
 
         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
         let asking = Asking { is_for_all: false, is_told_of_departed: true };
-        let answer = slices.wait_for(cx, &key, asking).expect("it is large");
+        let answer = slices.wait_for(cx, &key, asking, &mut None).expect("it is large");
         let dead = Broker { state: BrokerState::Fenced, ..other };
         shared.view.cluster.apply(&Record::Broker(dead.into()));
         departed.review(&shared.view);
