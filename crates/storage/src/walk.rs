@@ -45,6 +45,10 @@ pub struct Walk {
     pub access: Access,
     /// The walk stops before exceeding this many bytes, but goes through at least one batch.
     max_bytes: u64,
+    /// It may read and skip this much to find its first batch, if that is more than usual.
+    pub seek_bytes: u64,
+    /// Whether its visitor takes no time. It then goes through all that it has read, even after its turn.
+    pub only_collects: bool,
     /// Batches with no record this late are passed over.
     pub earliest: Timestamp,
     pub purpose: Purpose,
@@ -123,6 +127,8 @@ impl Walk {
             range,
             access: Access::Buffered,
             max_bytes,
+            seek_bytes: 0,
+            only_collects: false,
             earliest: BEFORE_ALL_TIME,
             purpose: Purpose::Reading,
             cursor: None,
@@ -208,7 +214,7 @@ impl Walker<'_> {
     /// The uncommitted batches end the log, so the walk is always over after them.
     fn walk_memory(&mut self, batches: Vec<Batch>) -> Flow {
         for batch in batches {
-            if self.wants(&batch.header, batch.size() as u64)? {
+            if self.wants(&batch.header, batch.size() as u64, true)? {
                 self.hand_over(batch)?;
             }
         }
@@ -235,7 +241,7 @@ impl Walker<'_> {
         let (name, bytes) = (segment.name(self.walk.replica_id), segment.sorted.bytes);
         let mut scanner = Scanner::open(&self.files.folder, name, self.walk.access, bytes)?;
         let mut cursor = self.cursor_in(segment, false, 0..bytes, segment.start);
-        while cursor.high - cursor.low > self.files.options.seek_bytes() {
+        while cursor.high - cursor.low > self.files.options.seek_bytes().max(self.walk.seek_bytes) {
             self.bisect_file(&mut scanner, &mut cursor)?;
             if self.is_turn_over() {
                 self.walk.cursor = Some(cursor);
@@ -444,11 +450,12 @@ impl Walker<'_> {
         site: Site,
     ) -> io::Result<Flow> {
         while self.next() < end {
-            let mut after = rest.clone();
+            let (mut after, loaded) = (rest.clone(), scanner.loaded());
             let flow = match scanner.step(&mut after)? {
                 Step::Batch(header, frame) if header.base < end => {
                     let size = PREFIX_BYTES as u64 + frame.body.end - frame.body.start;
-                    match self.wants(&header, size) {
+                    let is_loaded = loaded.start <= frame.position && frame.body.end <= loaded.end;
+                    match self.wants(&header, size, is_loaded) {
                         ControlFlow::Break(()) => return Ok(Flow::Break(())),
                         ControlFlow::Continue(false) => Flow::Continue(()),
                         ControlFlow::Continue(true) => match scanner.batch(header, &frame)? {
@@ -506,12 +513,13 @@ impl Walker<'_> {
     }
 
     /// Whether to hand over the next batch (true), to skip it (false), or to stop before it (break).
-    fn wants(&mut self, header: &BatchHeader, size: u64) -> ControlFlow<(), bool> {
+    fn wants(&mut self, header: &BatchHeader, size: u64, is_loaded: bool) -> ControlFlow<(), bool> {
         if header.end() <= self.next() {
             return ControlFlow::Continue(false);
         }
         self.pass(header.base);
-        let has_enough = || size > self.walk.bytes_left() || self.is_turn_over();
+        let is_free = is_loaded && self.walk.only_collects;
+        let has_enough = || size > self.walk.bytes_left() || !is_free && self.is_turn_over();
         if self.walk.range.is_empty() || self.walk.bytes > 0 && has_enough() {
             return ControlFlow::Break(());
         }

@@ -76,6 +76,11 @@ impl Scanner {
         Ok(self.window.slice(within))
     }
 
+    /// The bytes that can be had without another read.
+    pub fn loaded(&self) -> Range<u64> {
+        self.covered.clone()
+    }
+
     /// The frame at this position, if its header is intact.
     pub fn frame_at(&mut self, position: u64) -> io::Result<Option<Frame>> {
         let header = self.load(position..position.saturating_add(MOST_HEADER_BYTES as u64))?;

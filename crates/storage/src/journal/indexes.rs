@@ -124,9 +124,9 @@ impl Indexes {
         Ok(())
     }
 
-    /// Frees the memory of the lookups that have not been repeated since the last tick.
+    /// Frees the memory of the lookups that have not been repeated for a while.
     pub fn tick(&self) {
-        self.cache.lock().age();
+        self.cache.lock().tick();
     }
 
     /// Indexes a journal file afresh, up to the position `end`.

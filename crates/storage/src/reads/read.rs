@@ -142,6 +142,11 @@ impl Read {
         }
         (walk.cursor, walk.bytes) = (self.cursor, self.bytes);
         walk.access = if self.is_for_client() { Access::Buffered } else { Access::Direct };
+        walk.only_collects = true;
+        // A search for a retry seeks once for each window, and each step of a bisection is a read.
+        if matches!(self.wanted, Wanted::Headers(_)) {
+            walk.seek_bytes = BYTES_PER_READ_OF_HEADERS.min(4 * max_bytes);
+        }
         Some(walk)
     }
 

@@ -45,6 +45,8 @@ pub struct ReadAhead {
     trails: Map<ReplicaId, Trail>,
     /// How many reads the last step took that was asked for.
     reads_per_step: usize,
+    /// How long the last read of a sweep took.
+    pub last_read: Duration,
 }
 
 struct Trail {
@@ -160,6 +162,7 @@ impl ReadAhead {
     /// Notes when a sweep's read began and ended. If it was slow, the kernel may have dropped what was
     /// asked for, and each run would then be read by itself. Returns true if all is to be asked for again.
     pub fn doubts_after(&mut self, read: Range<Duration>) -> bool {
+        self.last_read = read.end - read.start;
         let is_due = self.doubted_at.is_none_or(|it| read.end >= it + DOUBT_INTERVAL);
         let doubts = is_due && read.end >= read.start + SLOW_READ;
         if doubts {

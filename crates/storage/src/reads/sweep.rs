@@ -15,6 +15,7 @@
 //! for one run each.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -36,6 +37,8 @@ const STEPS_OF_LEAD: u64 = 3;
 const LARGEST_GAP_BYTES: u64 = 8 << 10;
 /// What is read at once should stay in a core's own cache.
 const BUFFER_BYTES: u64 = 256 << 10;
+/// While each read takes this long, any gap within the buffer costs less than another read.
+const SICK_READ: Duration = Duration::from_millis(50);
 
 pub struct Reading {
     pub read: Read,
@@ -219,9 +222,11 @@ impl Gathering<'_> {
         let (Visit { step, file, .. }, clock) = (self.visit, &self.files.folder.fs);
         self.read_ahead.come_to(self.files, self.visit)?;
         while let Some(start) = stops.first().map(|(run, _)| run.bytes.start) {
+            let is_sick = self.read_ahead.last_read >= SICK_READ;
+            let gap_bytes = if is_sick { BUFFER_BYTES } else { LARGEST_GAP_BYTES };
             let is_near = |pair: &&[Stop]| {
                 let (last, next) = (&pair[0].0.bytes, &pair[1].0.bytes);
-                next.start <= last.end + LARGEST_GAP_BYTES && next.end - start <= BUFFER_BYTES
+                next.start <= last.end + gap_bytes && next.end - start <= BUFFER_BYTES
             };
             let together;
             (together, stops) = stops.split_at(1 + stops.windows(2).take_while(is_near).count());

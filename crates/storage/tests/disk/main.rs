@@ -26,6 +26,7 @@ mod rig;
 mod search;
 mod settled;
 mod sharing;
+mod slow_reads;
 mod sorting;
 mod sweeps;
 mod table;

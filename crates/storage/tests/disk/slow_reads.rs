@@ -1,0 +1,91 @@
+//! What a read costs on a disk whose every operation is slow.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hawser_model::{Offset, ReplicaId};
+use hawser_storage::fs::FileSystem;
+use hawser_storage::{Change, Command, Completion, Options, Priority, ReadId, WorkQueue};
+
+use crate::rig::{REPLICA, Rig, batch, offsets, partition, quiet};
+
+/// One segment of 200 batches, and a megabyte.
+fn with_a_segment() -> Rig {
+    let Options { journal_file_bytes, segment_bytes, .. } = Options::default();
+    let large_run_bytes = u32::MAX.into();
+    let mut rig =
+        Rig::with(Options { journal_file_bytes, segment_bytes, large_run_bytes, ..quiet() });
+    let batches = (0..200).map(|it| batch(Offset::new(it), &[0], &[7; 5000])).collect();
+    rig.write(Change::Append { replica_id: REPLICA, batches, committed: Offset::new(200) });
+    rig.checkpoint();
+    assert!(rig.bytes_in(".segment") > 1_000_000);
+    rig
+}
+
+/// Ten small batches in a sealed journal file, with another replica's larger ones between them.
+fn with_scattered_batches() -> Rig {
+    let journal_file_bytes = Options::default().journal_file_bytes;
+    let mut rig = Rig::keeping_in(".journal", Options { journal_file_bytes, ..quiet() });
+    let replica_id = ReplicaId::new(100);
+    rig.write(Change::Create { replica_id, partition: partition(replica_id) });
+    for base in 0..10 {
+        let batches = vec![batch(Offset::new(base), &[0], &[7; 10_000])];
+        rig.write(Change::Append { replica_id, batches, committed: Offset::new(base + 1) });
+        rig.append(base..base + 1);
+    }
+    rig.checkpoint();
+    rig
+}
+
+fn operations_to_read_headers(rig: &mut Rig, mut range: Range<u64>, each_ms: u64) -> u128 {
+    let each = Duration::from_millis(each_ms);
+    rig.memory.set_time_per_operation(each);
+    let began = rig.memory.stopwatch();
+    while !range.is_empty() {
+        let (id, replica_id, priority) = (ReadId(1), REPLICA, Priority::Client);
+        rig.submit(Command::ReadHeaders {
+            id,
+            replica_id,
+            range: offsets(range.clone()),
+            priority,
+        });
+        while rig.work(WorkQueue::Reads) {}
+        let Some(Completion::ReadHeaders { result: Ok(read), .. }) = rig.heard.pop() else {
+            panic!("the read has failed");
+        };
+        assert!(read.headers.iter().map(|it| it.base.get()).eq(range.start..read.end.get()));
+        range.start = read.end.get();
+    }
+    (rig.memory.stopwatch() - began).as_millis() / each.as_millis()
+}
+
+#[test]
+fn what_a_slow_disk_has_read_is_not_read_again_because_the_turn_is_over() {
+    let [quick, slow] =
+        [1, 300].map(|it| operations_to_read_headers(&mut with_a_segment(), 0..200, it));
+    assert_eq!(slow, quick);
+}
+
+#[test]
+fn headers_amid_a_small_segment_take_no_more_operations_than_its_first() {
+    let [first, amid] =
+        [0..10, 120..130].map(|it| operations_to_read_headers(&mut with_a_segment(), it, 1));
+    assert_eq!(amid, first);
+}
+
+#[test]
+fn a_very_slow_disk_reads_scattered_batches_together() {
+    let [quick, slow] =
+        [1, 60].map(|it| operations_to_read_headers(&mut with_scattered_batches(), 0..10, it));
+    assert!(slow + 4 <= quick, "{slow} slow operations, and {quick} quick ones");
+}
+
+#[test]
+fn an_index_is_not_read_again_by_a_read_that_has_waited_a_few_ticks_for_its_turn() {
+    let mut rig = with_scattered_batches();
+    let [first, at_once] = [(); 2].map(|()| operations_to_read_headers(&mut rig, 0..1, 1));
+    assert!(at_once < first);
+
+    rig.pass(5 * rig.options.tick);
+    assert_eq!(operations_to_read_headers(&mut rig, 0..1, 1), at_once);
+}
