@@ -42,6 +42,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Failure detection](failure-detection.md)
 - [One lease](one-lease.md)
 - [Links that stay broken between running brokers](broken-links.md)
+- [Tunnels for blocked links](tunnels.md)
 - [Who may lead](who-may-lead.md)
 - [One rule for every restart](one-restart-rule.md)
 - [When the last replica is corrupt](last-replica.md)

@@ -496,6 +496,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A producer kept retrying at a leader that was cut off, and never looked for its successor](cut-off-leader-keeps-a-retrying-producer.md)
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [Two brokers that were left behind together kept their clients](brokers-left-behind-together-keep-their-clients.md)
+- [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
+- [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
+- [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [A healthy broker sent its clients away if the brokers with the next ids had died with the controllers](broker-judges-by-the-first-that-it-asks.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
 - [A full disk with a damaged journal did not open, if its standby file was used up](damaged-full-disk-does-not-open.md)
@@ -687,9 +690,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A restore shows a transaction in one partition, and lacks it in another](restore-is-not-atomic-across-partitions.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
-- [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
-- [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [Reckless seeds of the simulator still fail now and then](reckless-seeds-fail.md)
 - [With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [A transaction of which a batch was given up can still be shown in part](torn-transaction-shows-in-other-partitions.md)

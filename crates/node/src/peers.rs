@@ -14,6 +14,7 @@ mod pacing;
 mod proof;
 mod protection;
 mod spares;
+mod tunnel;
 mod unsent;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use self::outbound::Link;
 use self::protection::Protection;
@@ -109,6 +111,10 @@ struct Peer {
     spares: Spares,
     /// Whether the peer was reachable, as last reported in the log.
     is_in_reach: bool,
+    /// Since when no attempt to connect has had an answer.
+    blocked_since: Option<Instant>,
+    /// How many messages it has sent on the live channel.
+    live_messages: u64,
 }
 
 impl Peers {
@@ -248,7 +254,16 @@ impl Peers {
 
     fn hello(&self, to: NodeId, channel: Channel) -> Hello {
         let (cluster, address) = (self.cluster.clone(), self.address.clone());
-        Hello { cluster, node: self.id, boot: self.boot, to, address, channel, is_probe: false }
+        Hello {
+            cluster,
+            node: self.id,
+            boot: self.boot,
+            to,
+            address,
+            channel,
+            is_probe: false,
+            tunnel_to: None,
+        }
     }
 
     fn spawn_sender(
@@ -284,6 +299,8 @@ impl Peer {
             links: Map::default(),
             spares: Spares::default(),
             is_in_reach: true,
+            blocked_since: None,
+            live_messages: 0,
         }
     }
 }

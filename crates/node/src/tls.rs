@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -103,7 +103,10 @@ impl Tls {
         shake_hands(&self.handshakes, acceptor.accept(stream)).await
     }
 
-    pub async fn accept_peer(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
+    pub async fn accept_peer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
+        &self,
+        stream: S,
+    ) -> io::Result<server::TlsStream<S>> {
         shake_hands(&self.peer_handshakes, self.for_peers().0.accept(stream)).await
     }
 
@@ -113,11 +116,11 @@ impl Tls {
     }
 
     /// The peer's certificate must name `host`.
-    pub async fn connect_to_peer(
+    pub async fn connect_to_peer<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         host: &str,
-        stream: Socket,
-    ) -> io::Result<client::TlsStream<Socket>> {
+        stream: S,
+    ) -> io::Result<client::TlsStream<S>> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         timeout(HANDSHAKE_TIMEOUT, self.for_peers().1.connect(name, stream)).await?
     }

@@ -18,6 +18,8 @@ scripts! { expect_success:
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
     idle_transactional_ids_fill_a_coordinator
+    no_controller_reaches_every_broker
     repair_gives_way_to_other_programs
+    ring_of_one_way_links_stops_writes
     run_of_losses_fences_a_broker
 }

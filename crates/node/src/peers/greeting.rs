@@ -1,6 +1,6 @@
 //! How a link opens: its two ends agree on the feature level of its messages, and then a hello is read.
 
-use std::io;
+use std::io::{self, Cursor};
 
 use anyhow::Result;
 use bytes::BytesMut;
@@ -33,4 +33,17 @@ pub async fn read_hello(
             None => socket::read_more(stream, unread, HELLO_CHUNK_BYTES).await?,
         }
     }
+}
+
+pub async fn say(stream: &mut impl Stream, hello: &Hello, level: FeatureLevel) -> io::Result<()> {
+    let mut bytes = BytesMut::new();
+    hello.encode(level, &mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+/// The stream, with these bytes put back in front.
+pub fn put_back(bytes: &[u8], stream: Box<dyn Stream>) -> Box<dyn Stream> {
+    let (input, output) = tokio::io::split(stream);
+    Box::new(tokio::io::join(Cursor::new(bytes.to_vec()).chain(input), output))
 }

@@ -18,10 +18,9 @@ use bytes::BytesMut;
 use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::{Channel, Hello};
-use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
-use super::greeting::read_hello;
+use super::greeting::{read_hello, say};
 use super::{Peer, Peers, Stream};
 
 /// A process that answers no probe for this long is taken for dead. By default the controller has
@@ -31,8 +30,15 @@ const PROBE_RETRY: Duration = Duration::from_millis(50);
 
 impl Peers {
     /// Whether the sender of `hello` is the process that speaks for its node.
-    pub(super) fn is_heard(&self, hello: &Hello) -> bool {
+    fn is_heard(&self, hello: &Hello) -> bool {
         self.known.lock().get(&hello.node).is_some_and(|peer| peer.boot == Some(hello.boot))
+    }
+
+    /// Like [`Self::is_heard`], for a message that has just come.
+    pub(super) fn hear(&self, hello: &Hello) -> bool {
+        let mut known = self.known.lock();
+        let peer = known.get_mut(&hello.node).filter(|peer| peer.boot == Some(hello.boot));
+        peer.map(|it| it.live_messages += u64::from(hello.channel == Channel::Live)).is_some()
     }
 
     /// Makes the sender of `hello` the process that speaks for its node, unless another still does.
@@ -91,7 +97,7 @@ impl Peers {
         self.metrics.active_controller.get() > 0
     }
 
-    fn address_of(&self, node: NodeId) -> Option<Address> {
+    pub(super) fn address_of(&self, node: NodeId) -> Option<Address> {
         self.known.lock().get(&node).map(|peer: &Peer| peer.address.borrow().clone())
     }
 
@@ -112,19 +118,12 @@ impl Peers {
         timeout(PROBE_TIMEOUT, search).await.ok().flatten()
     }
 
-    async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
+    pub(super) async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
         let (mut stream, level) = self.dial(node, address, PROBE_TIMEOUT).await?;
         let probe = Hello { is_probe: true, ..self.hello(node, Channel::Control) };
         say(&mut stream, &probe, level).await?;
         read_hello(&mut stream, &mut BytesMut::new()).await.context("no answer")
     }
-}
-
-async fn say(stream: &mut impl Stream, hello: &Hello, level: FeatureLevel) -> io::Result<()> {
-    let mut bytes = BytesMut::new();
-    hello.encode(level, &mut bytes);
-    stream.write_all(&bytes).await?;
-    stream.flush().await
 }
 
 /// Sends a final [`Hello`] and waits for the other end to close, since closing with bytes unread

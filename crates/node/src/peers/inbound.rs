@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::{Bytes, BytesMut};
+use hawser_model::FeatureLevel;
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
@@ -23,7 +24,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use super::greeting::{agree_on_level, read_hello};
+use super::greeting::{agree_on_level, put_back, read_hello};
 use super::{Peers, Stream};
 use crate::eviction_pool::EvictionPool;
 use crate::socket::{self, Socket};
@@ -88,21 +89,40 @@ impl Peers {
         }
     }
 
-    /// Authenticates an incoming connection. `None` if the connection was only a probe.
+    /// `None` if the connection was only a probe, or a tunnel to another node.
     async fn open(&self, socket: Socket, from: SocketAddr) -> Result<Option<Link>> {
+        let (mut link, mut level) = self.authenticate(Box::new(socket), from).await?;
+        if let Some(to) = link.hello.tunnel_to {
+            let inner = put_back(&link.unread, link.stream);
+            if to != self.id {
+                // A node that is out of reach from here too is no reason to warn of the caller.
+                drop(self.relay(inner, to, link.hello.channel).await);
+                return Ok(None);
+            }
+            (link, level) = self.authenticate(inner, from).await?;
+            ensure!(link.hello.tunnel_to.is_none(), "it asks for a tunnel within a tunnel");
+        }
+        if link.hello.is_probe {
+            self.answer_probe(&link.hello, level, &mut link.stream).await;
+            return Ok(None);
+        }
+        self.admit(&link.hello, level, &mut link.stream).await?;
+        Ok(Some(link))
+    }
+
+    async fn authenticate(
+        &self,
+        stream: Box<dyn Stream>,
+        from: SocketAddr,
+    ) -> Result<(Link, FeatureLevel)> {
         let (certificate, mut stream) =
-            self.protect_answer(socket, from.ip().to_canonical()).await?;
+            self.protect_answer(stream, from.ip().to_canonical()).await?;
         let level = agree_on_level(&mut stream).await?;
         let mut unread = BytesMut::new();
         let hello = read_hello(&mut stream, &mut unread).await?;
         self.check_parties(&hello)?;
         certificate.map_or(Ok(()), |certificate| self.check_name(&hello, &certificate))?;
-        if hello.is_probe {
-            self.answer_probe(&hello, level, &mut stream).await;
-            return Ok(None);
-        }
-        self.admit(&hello, level, &mut stream).await?;
-        Ok(Some(Link { hello, stream, unread }))
+        Ok((Link { hello, stream, unread }, level))
     }
 
     /// Checks that the certificate names the host of the node that the caller claims to be. So a
@@ -141,7 +161,7 @@ impl Peers {
                 unshare(&mut message, memory_bytes);
             }
             // If the sender is alive, it reconnects and goes through admission again.
-            ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
+            ensure!(self.hear(&hello), "its node has moved, or has another process now");
             let is_shed = memory_bytes > CHUNK_BYTES
                 && is_clients_ask(&message)
                 && self.large_asks.fetch_add(1, Ordering::Relaxed) >= MOST_LARGE_ASKS;

@@ -26,7 +26,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::greeting::{agree_on_level, read_hello};
 use super::pacing::{self, Pacing};
+use super::protection::Protection;
 use super::spares::{Losses, is_heartbeat};
+use super::tunnel::{self, Tries};
 use super::unsent::Unsent;
 use super::{Peers, Stream};
 use crate::mailbox::Mailbox;
@@ -57,6 +59,7 @@ pub struct Link {
     failures: usize,
     /// Whether a connection to the peer has succeeded since the peer was last reported down.
     was_up: bool,
+    tunnels: Tries,
 }
 
 struct Connection {
@@ -86,6 +89,7 @@ impl Link {
             sent_bytes: peers.metrics.traffic.bytes_sent_to(to),
             failures: 0,
             was_up: false,
+            tunnels: Tries::default(),
         };
         let outbox = link.outbox.clone();
         peers.spawn_sender(to, channel, link.run());
@@ -102,7 +106,10 @@ impl Link {
             let address = self.address.borrow_and_update().clone();
             match self.connect(&address).await {
                 Ok(connection) => self.run_connection(connection).await,
-                Err(error) => self.note_unreachable(address, &error),
+                Err(error) => {
+                    self.note_unreachable(address.clone(), &error);
+                    self.try_tunnel(&address).await;
+                }
             }
             self.batch.clear();
             self.outbox.receive_now(&mut self.batch);
@@ -142,6 +149,21 @@ impl Link {
         tracing::debug!(node = %self.to, channel = ?self.channel, %error, "a link broke");
         if connected_at.elapsed() >= SETTLED {
             self.failures = 0;
+        }
+    }
+
+    async fn try_tunnel(&mut self, address: &Address) {
+        let (peers, node, channel) = (Arc::clone(&self.peers), self.to, self.channel);
+        let Some(relay) = peers.next_relay(node, channel, &mut self.tunnels) else { return };
+        let Ok(tunnel) = peers.call_through(&relay, node, address, channel).await else { return };
+        tracing::warn!(
+            ?channel,
+            "connections to node {node} at {address} are blocked; going through node {}",
+            relay.0
+        );
+        tokio::select! {
+            Err(_) = self.carry(tunnel) => drop(peers.metrics.peer_links_broken.inc()),
+            () = peers.outlive_tunnel(relay.0, node) => {}
         }
     }
 
@@ -219,21 +241,47 @@ impl Peers {
             channel == Channel::Control && self.roles.broker.is_some() && self.is_controller(to);
         let mut first_error = None;
         for protection in self.protections() {
-            let stream = self.reach(address, limit, is_paced).await?;
+            let stream = self.reach(address, limit, is_paced).await;
+            self.note_attempt(to, stream.as_ref().err());
+            let stream = stream?;
             let pacing = is_paced.then(|| Pacing::of(&stream)).transpose()?;
             let losses = has_heartbeats.then(|| Losses::of(&stream)).transpose()?;
-            let socket = Socket::new(stream);
-            let opening = async {
-                let mut stream = self.protect_call(socket, (to, &address.host), protection).await?;
-                let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
-                Ok(Connection { stream, level, pacing, losses })
-            };
-            match opening.await {
+            match self.introduce(Box::new(Socket::new(stream)), to, address, protection).await {
                 Err(error) => first_error = first_error.or(Some(error)),
-                opened => return opened,
+                Ok((stream, level)) => return Ok(Connection { stream, level, pacing, losses }),
             }
         }
         Err(first_error.expect("what is configured is always tried"))
+    }
+
+    async fn call_through(
+        &self,
+        (relay, at): &(NodeId, Address),
+        to: NodeId,
+        address: &Address,
+        channel: Channel,
+    ) -> io::Result<Connection> {
+        for protection in self.protections() {
+            let mut outer = self.call(*relay, at, tunnel::CONNECT_TIMEOUT, channel).await?;
+            self.extend_tunnel((&mut outer.stream, outer.level), *relay, to, channel).await?;
+            if let Ok((stream, level)) = self.introduce(outer.stream, to, address, protection).await
+            {
+                return Ok(Connection { stream, level, ..outer });
+            }
+        }
+        Err(io::ErrorKind::HostUnreachable.into())
+    }
+
+    async fn introduce(
+        &self,
+        stream: Box<dyn Stream>,
+        to: NodeId,
+        address: &Address,
+        protection: Protection,
+    ) -> io::Result<(Box<dyn Stream>, FeatureLevel)> {
+        let mut stream = self.protect_call(stream, (to, &address.host), protection).await?;
+        let level = timeout(SILENCE_TIMEOUT, agree_on_level(&mut stream)).await??;
+        Ok((stream, level))
     }
 
     async fn reach(

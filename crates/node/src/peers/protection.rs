@@ -5,7 +5,7 @@
 //! A link does without one of them only if this node's own configuration calls that one optional.
 //! Nothing that the other end sends can make it so.
 
-use std::io::{self, Cursor};
+use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use hawser_model::NodeId;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 
+use super::greeting::put_back;
 use super::{Peers, Stream, proof};
-use crate::socket::Socket;
 use crate::tls;
 
 const TLS_ADVICE: &str = "its TLS handshake failed; set tls.peer_ca alike on every node";
@@ -41,13 +41,13 @@ impl Peers {
 
     pub(super) async fn protect_call(
         &self,
-        socket: Socket,
+        socket: Box<dyn Stream>,
         (to, host): (NodeId, &str),
         wanted: Protection,
     ) -> io::Result<Box<dyn Stream>> {
         let mut stream: Box<dyn Stream> = match self.tls.as_ref().filter(|_| wanted.tls) {
             Some(tls) => Box::new(tls.connect_to_peer(host, socket).await?),
-            None => Box::new(socket),
+            None => socket,
         };
         if let Some(secret) = self.secret.as_ref().filter(|_| wanted.secret) {
             timeout(PROOF_TIMEOUT, proof::call(&mut stream, secret, to)).await??;
@@ -58,23 +58,26 @@ impl Peers {
     /// Also returns the caller's certificate.
     pub(super) async fn protect_answer(
         &self,
-        socket: Socket,
+        mut socket: Box<dyn Stream>,
         from: IpAddr,
     ) -> Result<(Option<Vec<u8>>, Box<dyn Stream>)> {
-        let lacks_tls = self.optional.tls && socket.peek().await? != tls::HANDSHAKE_BYTE;
+        let mut lacks_tls = false;
+        if self.optional.tls {
+            let first = socket.read_u8().await?;
+            (lacks_tls, socket) = (first != tls::HANDSHAKE_BYTE, put_back(&[first], socket));
+        }
         let (certificate, mut stream): (_, Box<dyn Stream>) = match &self.tls {
             Some(tls) if !lacks_tls => {
                 let stream = tls.accept_peer(socket).await.context(TLS_ADVICE)?;
                 (tls::certificate_of(&stream), Box::new(stream))
             }
-            _ => (None, Box::new(socket)),
+            _ => (None, socket),
         };
         let mut secret = self.secret.as_ref();
         if self.optional.secret {
             let start = stream.read_u32().await?.to_be_bytes();
             secret = secret.filter(|_| start == proof::MAGIC);
-            let (input, output) = tokio::io::split(stream);
-            stream = Box::new(tokio::io::join(Cursor::new(start).chain(input), output));
+            stream = put_back(&start, stream);
         }
         if let Some(secret) = secret {
             // Each address counts as a user of its own. In one queue for all, strangers could delay every link.

@@ -347,3 +347,50 @@ async fn a_peer_with_no_feature_level_in_common_is_sent_nothing_and_both_ranges_
     );
     assert_eq!(received, Greeting::BYTES as u64);
 }
+
+const RELAY: NodeId = NodeId::new(3);
+
+#[tokio::test]
+async fn a_blocked_link_goes_through_a_controller_with_tls_and_the_secret() {
+    let tls = Arc::new(tls::tests::tls());
+    let secret = Some("one secret that all three of the nodes know");
+    let start = |id| Node::at("localhost", Some(Arc::clone(&tls)), secret, "depot", id);
+    let (a, mut b, mut relay) = (start(A).await, start(B).await, start(RELAY).await);
+    // The kernel ignores the callers of a port whose backlog is full.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let (blocked, _listener) = (socket.local_addr().unwrap(), socket.listen(0).unwrap());
+    let _backlog = TcpStream::connect(blocked).await.unwrap();
+    a.peers.locate(B, &Address { host: "localhost".to_owned(), port: blocked.port() });
+    a.peers.locate(RELAY, &relay.peers.address);
+    *a.peers.controllers.lock() = vec![RELAY];
+    relay.peers.locate(B, &b.peers.address);
+
+    let repeat = async {
+        loop {
+            a.say(B, "hello");
+            sleep(A_WHILE).await;
+        }
+    };
+    tokio::select! {
+        () = repeat => {}
+        heard = b.hear() => assert_eq!(heard, (A, "hello".into())),
+    }
+    relay.expect_nothing().await;
+}
+
+#[tokio::test]
+async fn a_relay_passes_nothing_on_to_a_server_that_is_not_a_node() {
+    let (a, relay) = (Node::start("depot", A).await, Node::start("depot", RELAY).await);
+    let (listener, address) = listen().await;
+    relay.peers.locate(B, &address);
+    let (mut stream, level) =
+        a.peers.dial(RELAY, &relay.peers.address, TEST_TIMEOUT).await.unwrap();
+    a.peers.extend_tunnel((&mut stream, level), RELAY, B, Channel::Live).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.0").await.unwrap();
+
+    let ((mut server, _), mut received) = (listener.accept().await.unwrap(), Vec::new());
+    server.write_all(&[b'?'; Greeting::BYTES]).await.unwrap();
+    server.read_to_end(&mut received).await.unwrap();
+    assert_eq!(received, Greeting::OURS.encode());
+}

@@ -219,6 +219,7 @@ mod tests {
             channel: Channel::Bulk,
             boot: Default::default(),
             is_probe: false,
+            tunnel_to: None,
         };
         let (mut unsent, mut expected) = (Unsent::starting_with(&hello, LEVEL), BytesMut::new());
         hello.encode(LEVEL, &mut expected);
@@ -245,6 +246,7 @@ mod tests {
             channel: Channel::Control,
             boot: Default::default(),
             is_probe: false,
+            tunnel_to: None,
         };
         let (mut unsent, mut cluster) = (Unsent::starting_with(&hello, LEVEL), Cluster::default());
         let (id, name) = (cluster.next_topic(), "x".repeat(100_000));

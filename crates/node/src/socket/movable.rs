@@ -5,7 +5,6 @@
 //! A socket is watched by the event loop of the thread that last used it, so what arrives wakes
 //! that thread alone.
 
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -32,14 +31,6 @@ thread_local! {
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
         Self(Mutex::new(Watched { stream: Some(stream), by: THIS_THREAD.with(|id| *id) }).into())
-    }
-
-    /// The next byte, which stays unread. It is 0 if the stream has ended.
-    pub async fn peek(&self) -> io::Result<u8> {
-        let mut byte = [0];
-        poll_fn(|context| self.poll_here(|it| it.poll_peek(context, &mut ReadBuf::new(&mut byte))))
-            .await?;
-        Ok(byte[0])
     }
 
     fn poll_here<T>(

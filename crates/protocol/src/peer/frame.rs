@@ -51,6 +51,8 @@ pub struct Hello {
     pub channel: Channel,
     /// No messages follow. The sender only asks for the other end's own [`Hello`].
     pub is_probe: bool,
+    /// What follows is a whole connection to this node, which the receiver passes on unless it is that node.
+    pub tunnel_to: Option<NodeId>,
 }
 
 /// A frame that cannot be read. Nothing after it on the connection can be trusted.
@@ -103,6 +105,8 @@ impl Greeting {
 }
 
 impl Hello {
+    pub const TUNNELS_FROM: FeatureLevel = FeatureLevel::new(5);
+
     pub fn encode(&self, level: FeatureLevel, out: &mut BytesMut) {
         write_head(self, level, &[], out).expect("a node's own name and address are short");
     }
@@ -239,6 +243,6 @@ fn checksum(lengths: &[u8], head: &[u8]) -> [u8; 4] {
 hawser_format::schema! {
     struct Hello {
         0 cluster: String, 1 node: NodeId, 2 boot: Nonce, 3 to: NodeId, 4 address: Address,
-        5 channel: Channel, 6 is_probe: bool,
+        5 channel: Channel, 6 is_probe: bool, 7 tunnel_to: Option<NodeId> [since 5],
     }
 }

@@ -20,6 +20,7 @@ fn hello() -> Hello {
         channel: Channel::Bulk,
         boot: Default::default(),
         is_probe: false,
+        tunnel_to: None,
     }
 }
 

@@ -419,28 +419,3 @@ fn a_broker_whose_snapshot_never_arrives_gets_in_under_another_controller() {
 
     assert_eq!(sim.write_at(B, &Parcel::plain(scans, "first")), Ok(0));
 }
-
-// A known bug: journal/bugs/no-controller-reaches-every-needed-broker.md
-#[test]
-#[should_panic(expected = "a partition is under min ISR")]
-fn writes_go_on_although_each_broker_has_lost_its_link_to_another_controller() {
-    let mut sim = Sim::with(Setup::default());
-    let partitions = [[A, B], [B, C], [C, A]].map(|brokers| sim.create_partition(brokers));
-    let cuts = Vec::from_iter(Setup::default().controllers().zip([A, B, C]));
-    sim.lose(move |it| cuts.contains(&(it.from, it.to)) || cuts.contains(&(it.to, it.from)));
-    sim.run_for(seconds(30));
-
-    let is_stopped = |sim: &Sim| partitions.iter().any(|&id| !sim.partition(id).meets_min_isr());
-    assert!(!sim.run_at_most(seconds(60), |sim| is_stopped(sim)), "a partition is under min ISR");
-}
-
-// A known bug: journal/bugs/ring-of-one-way-links.md
-#[test]
-#[should_panic(expected = "still answers NotEnoughReplicas")]
-fn writes_go_on_in_a_ring_of_one_way_links() {
-    let (mut sim, _, mut truck) = three_replicas();
-    sim.lose(|it| [(A, B), (B, C), (C, A)].contains(&(it.from, it.to)));
-    sim.run_for(seconds(30));
-
-    sim.write(&truck.pack("first"));
-}

@@ -1,0 +1,120 @@
+//! Opens a link through a third node, if no direct connection can be made and writes may depend on it.
+//!
+//! The controller routes replication around a link that is cut between two brokers. It cannot route around
+//! its own links, or around brokers of which each can connect to the next in only one direction.
+//!
+//! # Invariant
+//!
+//! The third node, the *relay*, only copies bytes, and only between nodes that have greeted it. The two ends give
+//! each other every proof that they would on a direct connection. Nothing that happens to a tunnel
+//! counts as evidence that its peer's process has ended.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hawser_model::metadata::Address;
+use hawser_model::{FeatureLevel, NodeId};
+use hawser_protocol::peer::{Channel, Hello};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::greeting::say;
+use super::{Peer, Peers, Stream};
+
+/// A shorter cut is left to failovers, which cost no third node anything.
+const USED_AFTER: Duration = Duration::from_secs(10);
+/// Between a link's tries of a tunnel, and between the checks of one that is open.
+const INTERVAL: Duration = Duration::from_secs(2);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// One link's tries.
+#[derive(Default)]
+pub struct Tries {
+    last: Option<Instant>,
+    count: usize,
+    /// [`Peer::live_messages`] at the last.
+    live_messages: u64,
+}
+
+impl Peers {
+    /// The node to try next, if a try is due. They take turns, since any may lack the onward link.
+    pub(super) fn next_relay(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        tries: &mut Tries,
+    ) -> Option<(NodeId, Address)> {
+        if tries.last.is_some_and(|it| it.elapsed() < INTERVAL) {
+            return None;
+        }
+        let (controllers, known) = (self.controllers(), self.known.lock());
+        let &Peer { live_messages, blocked_since, .. } = known.get(&to)?;
+        let is_calling = tries.last.is_some() && live_messages > tries.live_messages;
+        *tries = Tries { last: Some(Instant::now()), count: tries.count + 1, live_messages };
+        blocked_since.filter(|it| it.elapsed() >= USED_AFTER)?;
+        let may_relay = |(id, peer): &(&NodeId, &Peer)| match channel {
+            _ if **id == to || **id == self.id => false,
+            Channel::Control => controllers.contains(id),
+            Channel::Live | Channel::Bulk => {
+                is_calling && peer.is_in_reach && peer.links.contains_key(&Channel::Live)
+            }
+        };
+        let relays = Vec::from_iter(known.iter().filter(may_relay));
+        let (&id, relay) = relays[tries.count.checked_rem(relays.len())?];
+        Some((id, relay.address.borrow().clone()))
+    }
+
+    /// Notes how an attempt to connect has ended. A refusal shows that nothing blocks the way.
+    pub(super) fn note_attempt(&self, to: NodeId, error: Option<&io::Error>) {
+        let is_blocked = error.is_some_and(|it| it.kind() != io::ErrorKind::ConnectionRefused);
+        if let Some(Peer { blocked_since, .. }) = self.known.lock().get_mut(&to) {
+            *blocked_since = is_blocked.then(|| blocked_since.unwrap_or_else(Instant::now));
+        }
+    }
+
+    /// Makes a new connection to `next` a part of a tunnel to `to`.
+    pub(super) async fn extend_tunnel(
+        &self,
+        (stream, level): (&mut impl Stream, FeatureLevel),
+        next: NodeId,
+        to: NodeId,
+        channel: Channel,
+    ) -> io::Result<()> {
+        if level < Hello::TUNNELS_FROM {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        say(stream, &Hello { tunnel_to: Some(to), ..self.hello(next, channel) }, level).await
+    }
+
+    /// The relay's part.
+    pub(super) async fn relay(
+        &self,
+        mut caller: Box<dyn Stream>,
+        to: NodeId,
+        channel: Channel,
+    ) -> Result<()> {
+        let address = self.address_of(to).context("the node is unknown")?;
+        let (mut onward, level) = self.dial(to, &address, CONNECT_TIMEOUT).await?;
+        self.extend_tunnel((&mut onward, level), to, to, channel).await?;
+        self.spawn(channel, async move {
+            let (one, other) = (&mut caller, &mut onward);
+            _ = tokio::io::copy_bidirectional_with_sizes(one, other, BUFFER_BYTES, BUFFER_BYTES)
+                .await;
+        });
+        Ok(())
+    }
+
+    /// Returns once a tunnel should be given up. A paused relay's kernel would go on taking bytes.
+    pub(super) async fn outlive_tunnel(&self, relay: NodeId, to: NodeId) {
+        loop {
+            sleep(INTERVAL).await;
+            let Some((near, far)) = self.address_of(relay).zip(self.address_of(to)) else { return };
+            if self.dial(to, &far, CONNECT_TIMEOUT).await.is_ok()
+                || !matches!(timeout(INTERVAL, self.probe(relay, &near)).await, Ok(Ok(_)))
+            {
+                return;
+            }
+        }
+    }
+}
