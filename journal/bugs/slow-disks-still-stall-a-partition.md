@@ -1,6 +1,6 @@
-# With slow disks and one more fault, a partition can still get no new write acknowledged for 30 s
+# With slow disks and one more fault, a partition got no new write acknowledged for 30 s
 
-Open, and it has no test yet. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-mirrored`, with four rounds, on an overloaded machine. Neither was run again.
+Fixed. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-mirrored`, with four rounds, on an overloaded machine. Both pass on a quieter one, also without this fix, so they do not show it.
 
 **How it shows.** Every disk takes 100 ms for each operation, a broker is paused or a disk hangs, and 16 or more replicas are moving. The partition has a leader and meets min ISR, and others take writes.
 
@@ -11,5 +11,19 @@ Open, and it has no test yet. A stall. Seen in torture's seeds 42458 and 30767 o
 
 **Staged.** The tester of the record showed the second cause on real processes: 24 producers repeat an old batch one time in five, and one of them gets no new write for 64 to 70 s. Plain writers waited 7 s at most.
 
-**An attempt.** Tries now [share one search](impatient-client-never-hears-of-a-long-search.md), and its windows grow faster past large batches (`a_search_past_a_few_large_batches_takes_few_reads`). That was not enough: 63 s in one run, and 28 s in a shorter one.
-A trace of the disk's reads shows each window bisecting its segment anew, in five reads of 100 ms, and in turns with the moves' reads. Untried: remember those bisections.
+**Cause.** A search made far more reads than it needed, and a disk's searches take turns.
+
+| fix, each on top of the last | the longest wait, in one run |
+|---|---|
+| Tries [share one search](impatient-client-never-hears-of-a-long-search.md), whose windows grow faster past large batches | 63 s |
+| A read of headers stops bisecting at 4 MiB, which it would read anyway. A read goes through all that it has in memory even after its turn, where it used to return one batch and read the rest again | 31 s |
+| Parts of journal indexes stay cached for 15 to 30 s, and not for 1 to 2, which was less than the wait for a turn. After a read of 50 ms, a sweep reads runs together that lie within 256 KiB | 13 s |
+
+**Wrong guess.** That remembering the bisections would do. Once they were gone, a trace showed four fifths of the time going to a few dozen small batches in the journal.
+
+**Cost.** A read of headers may read up to 4 MiB more to find its first batch. The index cache keeps its 16 MiB at most for longer. Each batch that is read takes two more comparisons. None was measured.
+
+**Limit.** A search still takes time in proportion to how far back its batch is.
+And a writer that waits for less than a commit takes gets no acknowledgement.
+
+**Tests.** The four in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`.
