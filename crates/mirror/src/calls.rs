@@ -58,7 +58,8 @@ pub struct GroupChange {
 /// What a group has here.
 #[derive(Debug)]
 pub struct Holding {
-    pub copied: Vec<PartitionId>,
+    /// The partitions whose offsets are the mirror's, with those offsets.
+    pub copied: Vec<(PartitionId, Option<Offset>)>,
     /// See [`crate::progress::Moved`].
     pub own: Vec<(PartitionId, Option<Offset>)>,
 }

@@ -20,6 +20,7 @@
 
 pub mod bans;
 pub mod calls;
+pub mod caution;
 pub mod compaction;
 pub mod comparison;
 pub mod excerpts;

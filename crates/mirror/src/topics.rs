@@ -214,20 +214,7 @@ pub fn differs(cluster: &Cluster, wanted: &SourceTopic) -> bool {
     })
 }
 
-/// Whether a copy with these configs might remove a record that it keeps now.
-pub fn would_keep_less(
-    cluster: &Cluster,
-    copy: &Topic,
-    configs: &BTreeMap<String, String>,
-) -> bool {
-    let Ok(new) = defaults_of(cluster).overridden(configs.clone()) else { return true };
-    let [(age, bytes), (old_age, old_bytes)] = [&new, &copy.settings].map(|it| {
-        (it.retention.age.unwrap_or(Duration::MAX), it.retention.bytes.unwrap_or(u64::MAX))
-    });
-    age < old_age || bytes < old_bytes || new.cleanup != copy.settings.cleanup
-}
-
-fn defaults_of(cluster: &Cluster) -> TopicSettings {
+pub(crate) fn defaults_of(cluster: &Cluster) -> TopicSettings {
     let defaults = cluster.topic_defaults().cloned().unwrap_or_default();
     TopicSettings::default().overridden(defaults).unwrap_or_default()
 }

@@ -20,7 +20,7 @@ const RENEWAL: Duration = Duration::from_secs(3600);
 
 /// A group, the partitions whose offsets are a mirror's, and those in which it goes its own way, each with the last
 /// offset that was copied.
-type Holding = (String, Vec<PartitionId>, Vec<(PartitionId, Option<Offset>)>);
+type Holding = (String, Vec<(PartitionId, Option<Offset>)>, Vec<(PartitionId, Option<Offset>)>);
 
 impl Groups {
     pub fn copy_offsets(
@@ -87,7 +87,7 @@ impl Groups {
                 {
                     own.push((id, stored.last_copied()));
                 } else {
-                    copied.push(id);
+                    copied.push((id, stored.last_copied()));
                 }
             }
             (group, copied, own)

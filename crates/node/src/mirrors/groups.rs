@@ -36,7 +36,7 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         *worker.moved.lock() = moved(cluster, &held);
         held.retain(|_, Holding { copied, own }| {
             // A member may be reading from a copied offset.
-            copied.extend(own.iter().filter(|(_, left_at)| left_at.is_some()).map(|(id, _)| id));
+            copied.extend(own.iter().filter(|(_, left_at)| left_at.is_some()));
             !copied.is_empty()
         });
         source.doubt_listing();
@@ -51,7 +51,7 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             BTreeSet::from_iter(found.values().flat_map(|it| it.keys().map(String::as_str)));
         held.values()
             .flat_map(|it| &it.copied)
-            .filter_map(name_of)
+            .filter_map(|(id, _)| name_of(id))
             .for_each(|it| _ = names.insert(it));
         let catalog = source.catalog(Some(&Vec::from_iter(names)))?;
         let is_copied = |name: &str| {
@@ -61,7 +61,8 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let missed_before = std::mem::take(&mut missed);
         let mut changes = Vec::from_iter(found.into_iter().map(|(group, all)| {
             let has_moved = held.get(&group).is_some_and(|it| !it.own.is_empty());
-            let mut gone = held.remove(&group).map(|it| it.copied).unwrap_or_default();
+            let copied = held.get(&group).into_iter().flat_map(|it| &it.copied);
+            let mut gone = Vec::from_iter(copied.map(|(id, _)| *id));
             gone.retain(|id| {
                 name_of(id).is_some_and(|name| {
                     is_copied(name) && all.get(name).is_none_or(|it| !it.contains_key(&id.index))
@@ -75,13 +76,25 @@ pub fn copy(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         let partitions =
             changes.iter().flat_map(|it| it.offsets.iter().map(|it| &it.partition).chain(&it.gone));
         let ends = confirmed::ends(worker, cluster, partitions.copied())?;
+        let mut history = None;
         changes.retain_mut(|it| {
             groups::clamp(&mut it.offsets, &ends);
             it.gone.retain(|it| ends.contains_key(it));
+            let mut may_go_back = || {
+                history
+                    .get_or_insert_with(|| confirmed::check_all(worker, &mut source, cluster))
+                    .is_ok()
+            };
+            let copied =
+                BTreeMap::from_iter(held.remove(&it.group).into_iter().flat_map(|it| it.copied));
+            it.offsets
+                .retain(|it| copied.get(&it.partition) <= Some(&Some(it.offset)) || may_go_back());
+            it.gone.retain(|_| may_go_back());
             !it.offsets.is_empty() || !it.gone.is_empty()
         });
         store(worker, cluster, changes)
             .and(listed)
+            .and(history.unwrap_or(Ok(())).context("no offset is set back or deleted"))
             .and(failure.or(other_failure).map_or(Ok(()), Err))
     });
 }

@@ -10,16 +10,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
 use hawser_broker::AclFields;
-use hawser_mirror::bans;
 use hawser_mirror::topics::{self, Selector};
+use hawser_mirror::{bans, caution};
 use hawser_model::metadata::{
-    Cluster, Entity, EntityName, Operation, Permission, Permits, Quota, QuotaKind, ResourceKind,
-    Selection,
+    Cluster, Entity, EntityName, Mirror, Operation, Permission, Permits, Quota, QuotaKind,
+    ResourceKind, Selection,
 };
 use hawser_model::mirroring;
 use hawser_protocol::kafka::messages::DescribeClientQuotasRequest;
 use hawser_protocol::peer::admin::MirrorChange;
 
+use super::confirmed;
 use super::topics::repeat;
 use super::worker::Worker;
 use crate::client::{Remote, check};
@@ -32,10 +33,21 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
     repeat(worker, "following the source's ACLs and quotas", |cluster| {
         source.doubt_listing();
         if topics::steward(cluster) == Some(worker.home.id)
+            && let Some(mirror) = cluster.mirror(name)
             && let Some(permits) = uncopied(&mut source, cluster, name)?
         {
-            let outcomes = worker.home.change(name, MirrorChange::Permit(permits))?;
-            outcomes.into_iter().try_for_each(|it| it.map_err(|why| anyhow!(why.message)))?;
+            let history = confirmed::check_all(worker, &mut source, cluster);
+            let due = match history {
+                Ok(()) => Some(permits),
+                Err(_) => {
+                    unless_copied(cluster, mirror, caution::permits(&mirror.permits, permits))
+                }
+            };
+            if let Some(permits) = due {
+                let outcomes = worker.home.change(name, MirrorChange::Permit(permits))?;
+                outcomes.into_iter().try_for_each(|it| it.map_err(|why| anyhow!(why.message)))?;
+            }
+            history.context("only revocations and new denials are followed")?;
         }
         Ok(())
     });
@@ -44,13 +56,16 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
 /// The source's ACLs and quotas, unless this cluster is up to date with them.
 pub fn uncopied(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<Option<Permits>> {
     let Some(mirror) = cluster.mirror(mirror) else { return Ok(None) };
-    let (mut permits, _) = read(source, &mirror.selection)?;
+    Ok(unless_copied(cluster, mirror, read(source, &mirror.selection)?.0))
+}
+
+fn unless_copied(cluster: &Cluster, mirror: &Mirror, mut permits: Permits) -> Option<Permits> {
     permits.acls.retain(|it| !bans::is_left_behind(cluster, it));
     let copies = Vec::from_iter(topics::copies(cluster, &mirror.name).map(|(it, _)| &*it.name));
     permits.bans = bans::after(&mirror.permits, &permits, &copies, clock::now().wall);
     let (followed, records) = mirroring::follow(mirror, cluster, permits.clone());
     let is_copied = followed == mirror.permits && records.is_empty();
-    Ok((!is_copied).then_some(permits))
+    (!is_copied).then_some(permits)
 }
 
 /// Also says what cannot be copied.

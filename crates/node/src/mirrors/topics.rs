@@ -8,11 +8,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use hawser_mirror::caution;
 use hawser_mirror::progress::NO_TOPIC;
 use hawser_mirror::survey::Catalog;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
-use hawser_model::metadata::{Cluster, Findings, HaltCause, Origin, Topic};
+use hawser_model::metadata::{Cluster, Findings};
 use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
 
 use super::confirmed;
@@ -87,7 +88,8 @@ fn follow_each(
             Err(why) => _ = faults.insert(name, format!("not copied: {why:#}")),
         }
     }
-    keep_unconfirmed_configs(worker, cluster, &mut changed)?;
+    let held_back = hold_back_configs(worker, source, cluster, &mut changed);
+    worker.note("following the source's retention and cleanup policies", held_back);
     if changed.is_empty() {
         return Ok(());
     }
@@ -109,30 +111,25 @@ fn follow_each(
     Ok(())
 }
 
-/// See [`confirmed`]. Of the partitions that have halted, only one whose source has lost records speaks against it.
-fn keep_unconfirmed_configs(
+/// See [`confirmed`]. Says why, if it holds any back.
+fn hold_back_configs(
     worker: &Worker,
+    source: &mut Remote,
     cluster: &Cluster,
     changed: &mut Vec<SourceTopic>,
 ) -> Result<()> {
-    let copies = changed.iter().filter_map(|it| cluster.topic_named(&it.name));
-    let ends =
-        confirmed::ends(worker, cluster, copies.flat_map(Topic::partitions).map(|(id, _)| id))?;
+    let mut history = None;
     changed.retain_mut(|wanted| {
-        let Some(copy) = cluster.topic_named(&wanted.name) else { return true };
-        let is_confirmed = copy.partitions().all(|(id, _)| {
-            match copy.mirrored().and_then(|it| it.halts.get(&id.index)) {
-                Some(halt) => !matches!(halt.cause, HaltCause::Truncated(_)),
-                None => ends.contains_key(&id),
-            }
-        });
-        if !is_confirmed && topics::would_keep_less(cluster, copy, &wanted.configs) {
-            wanted.configs.clone_from(&copy.settings.overrides);
-            wanted.configs.retain(|name, _| Origin::dictates(name));
+        let copy = cluster.topic_named(&wanted.name);
+        if let Some(safe) =
+            copy.and_then(|it| caution::configs(cluster, &it.settings, &wanted.configs))
+            && history.get_or_insert_with(|| confirmed::check_all(worker, source, cluster)).is_err()
+        {
+            wanted.configs = safe;
         }
         topics::differs(cluster, wanted)
     });
-    Ok(())
+    history.unwrap_or(Ok(())).context("some copies have configs that keep more than the source's")
 }
 
 /// Fails if a copy lacks a config of its source, perhaps since the controller refuses it.

@@ -7,7 +7,7 @@
 //! controller's, which refuses it if the mirror has changed since, and keeps what it says is missing. So this command
 //! may be killed and run again at any moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -320,9 +320,13 @@ fn last_known(running: &[Report], reports: &[Report], why: &anyhow::Error) -> Ve
     let halts = reports[0].topics.iter().flat_map(|(name, origin)| {
         origin.halts.iter().map(move |(index, halt)| format!("{name}-{index}: {halt}"))
     });
+    let troubles = reports[0].about.iter().flat_map(|it| it.findings.troubles.values().flatten());
+    let troubles = BTreeSet::from_iter(
+        troubles.map(|it| format!("whatever the mirror missed, since it had trouble {it}")),
+    );
     let unknown =
         format!("whatever was created, written or committed after the copy{when} ({why:#})");
-    [unknown].into_iter().chain(faults).chain(halts).collect()
+    [unknown].into_iter().chain(faults).chain(halts).chain(troubles).collect()
 }
 
 fn open_transactions(

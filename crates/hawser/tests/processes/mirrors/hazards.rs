@@ -262,3 +262,59 @@ fn a_longer_retention_reaches_the_copy_while_a_partition_is_offline() -> Result<
     })?;
     copy.finish().and(source.finish())
 }
+
+#[test]
+fn a_quiet_topic_keeps_its_offsets_and_configs_when_its_source_goes_back_to_a_backup() -> Result<()>
+{
+    let (mut source, copy) = pair()?;
+    let backup = tempfile::tempdir()?;
+    say(&source, "topic create busy --partitions 1")?;
+    say(&source, "group reset billing --topic scans --to 2")?;
+    source.down().and_then(|()| copy_nodes(&source, source.dir(), backup.path()))?;
+    source.up().and_then(|()| feed(&mut command(&source, "produce busy"), "lost\n"))?;
+    say(&source, "topic settings scans --set retention.ms=77777777777")?;
+    for group in ["billing", "audit"] {
+        say(&source, &format!("group reset {group} --topic scans --to 7"))?;
+    }
+    catch_up(&copy)?;
+
+    source.down().and_then(|()| copy_nodes(&source, backup.path(), source.dir()))?;
+    source.up().and_then(|()| expect_status(&copy, "the source was truncated"))?;
+    say(&source, "topic settings scans --set max.message.bytes=55555")?;
+    // A deletion takes two looks.
+    for group in ["later", "latest"] {
+        say(&source, &format!("group reset {group} --topic scans --to 1"))?;
+        wait_until(group, || say(&copy, "group list").is_ok_and(|it| it.contains(group)))?;
+    }
+    let settings = || say(&copy, "topic settings scans");
+    wait_until("a harmless config", || settings().is_ok_and(|it| it.contains("55555")))?;
+    say(&copy, "mirror promote old --force")?;
+
+    assert_eq!([position(&copy, "billing")?, position(&copy, "audit")?], ["7", "7"]);
+    assert!(settings()?.contains("77777777777"));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn the_end_of_compaction_reaches_the_copy_while_a_partition_is_offline() -> Result<()> {
+    let mut source = Cluster::builder().controllers(1).start()?;
+    say(
+        &source,
+        "topic create scans --partitions 3 --replication-factor 1 --set cleanup.policy=compact",
+    )?;
+    for index in 0..3 {
+        feed(&mut command(&source, &format!("produce scans --key a --partition {index}")), "1\n")?;
+    }
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror delete old").and_then(|_| source.kill(3))?;
+    say(&source, "topic settings scans --set cleanup.policy=delete")?;
+
+    say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
+
+    let settings = || say(&copy, "topic settings scans");
+    wait_until("the policy", || settings().is_ok_and(|it| !it.contains("compact")))?;
+    expect_status(&copy, "configs that keep more than the source's")?;
+    source.restart(3).and_then(|()| catch_up(&copy))?;
+    assert!(!settings()?.contains("-1"), "{}", settings()?);
+    copy.finish().and(source.finish())
+}

@@ -114,24 +114,32 @@ fn one_that_stays_for_other_topics_is_not_called_undone() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the backup's right is back")]
-fn a_revoked_right_stays_away_from_a_copy_whose_source_is_restored() {
-    let (mut source, copy) = pair_with_writers().unwrap();
-    let (backup, home) = (tempfile::tempdir().unwrap(), source.cluster.dir().to_owned());
+fn a_revoked_right_stays_away_from_a_copy_whose_source_is_restored() -> Result<()> {
+    let (mut source, copy) = pair_with_writers()?;
+    let (backup, home) = (tempfile::tempdir()?, source.cluster.dir().to_owned());
     let copy_disks = |site: &mut Locked, from, to| {
-        site.cluster
-            .down()
-            .and_then(|()| super::hazards::copy_nodes(&site.cluster, from, to))
-            .unwrap();
-        site.cluster.up().unwrap();
+        site.cluster.down().and_then(|()| super::hazards::copy_nodes(&site.cluster, from, to))?;
+        site.cluster.up()
     };
-    copy_disks(&mut source, &home, backup.path());
-    administer(&source, "acl remove thief write --topic scans").unwrap();
-    feed(&mut source.hawser("admin", "produce scans"), "scan\n").unwrap();
-    administer(&copy, "mirror status scans --wait 60s").unwrap();
+    copy_disks(&mut source, &home, backup.path())?;
+    administer(&source, "acl remove thief write --topic scans")?;
+    administer(&source, "acl add intern read --topic scans --deny")?;
+    administer(&source, "quota set --for-user intern consumer_byte_rate=1000")?;
+    feed(&mut source.hawser("admin", "produce scans"), "scan\n")?;
+    administer(&copy, "mirror status scans --wait 60s")?;
 
-    copy_disks(&mut source, backup.path(), &home);
+    copy_disks(&mut source, backup.path(), &home)?;
+    administer(&source, "acl remove truck write --topic scans")?;
 
-    let is_back = || administer(&copy, "acl list").is_ok_and(|it| it.contains("thief"));
-    assert!(hawser_harness::wait_until("it", is_back).is_err(), "the backup's right is back");
+    let acls = || administer(&copy, "acl list");
+    hawser_harness::wait_until("a later revocation", || {
+        acls().is_ok_and(|it| !it.contains("truck"))
+    })?;
+    assert!(!acls()?.contains("thief"), "the backup's right is back");
+    assert!(acls()?.contains("intern") && administer(&copy, "quota list")?.contains("intern"));
+
+    administer(&copy, "topic delete scans")?;
+    administer(&copy, "mirror status scans --wait 60s")?;
+    assert_eq!(acls()?, administer(&source, "acl list")?);
+    copy.finish().and(source.finish())
 }
