@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{LeaderEpoch, Offset};
-use hawser_protocol::batch::Copied;
+use hawser_protocol::batch::{AppendTimes, Copied};
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse};
@@ -34,7 +34,8 @@ pub fn request(
     (!topics.is_empty()).then(|| FetchRequest::default().with_topics(topics))
 }
 
-/// The batches are as the copy would have them. A partition with an error is left out: its fetcher meets that too.
+/// The batches are as the copy would have them, but with the source's append times.
+/// A partition with an error is left out: its fetcher meets that too.
 pub fn of(answer: FetchResponse, source: &str) -> impl Iterator<Item = (Key, Excerpt)> {
     answer.responses.into_iter().flat_map(move |topic| {
         let rows = topic.partitions.into_iter().filter(|row| row.error_code == 0);
@@ -45,11 +46,19 @@ pub fn of(answer: FetchResponse, source: &str) -> impl Iterator<Item = (Key, Exc
     })
 }
 
+pub(crate) fn append_times(row: &PartitionData) -> AppendTimes {
+    let field = row.unknown_tagged_fields.get(&AppendTimes::TAG.into());
+    AppendTimes::read(field.cloned().unwrap_or_default())
+}
+
 fn excerpt(row: PartitionData, source: &str) -> Option<Excerpt> {
     let log = Offset::from_wire(row.log_start_offset)?..Offset::from_wire(row.high_watermark)?;
-    let marked_from = marked_from(&row);
-    let Copied { batches, end, .. } =
+    let (marked_from, times) = (marked_from(&row), append_times(&row));
+    let Copied { mut batches, end, .. } =
         Copied::read_all(row.records.unwrap_or_default(), source).ok()?;
+    for header in batches.iter_mut().map(|it| &mut it.header) {
+        header.appended_at = times.last_by(header.end()).unwrap_or_default().1;
+    }
     let range = batches.first().map(|it| it.header.base..end);
     Some(Excerpt { log, chunk: range.map(|range| Chunk { range, batches }), marked_from })
 }

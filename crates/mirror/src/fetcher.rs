@@ -62,6 +62,8 @@ pub struct Lag {
     /// Whether the source has records again that it had deleted.
     pub starts_later: bool,
     pub measured_at: Timestamp,
+    /// The end of the last batch that was fetched, and when a Hawser source had appended it, by its own clock.
+    pub tail: Option<(Offset, Timestamp)>,
 }
 
 #[derive(Default)]
@@ -111,6 +113,8 @@ struct Copying {
     appetite: usize,
     transactions: OpenTransactions,
     allowed: Option<Crossing>,
+    /// See [`Lag::tail`].
+    tail: Option<(Offset, Timestamp)>,
     /// When it was last fetched, if it is not being fetched now.
     measured_at: Timestamp,
 }
@@ -173,6 +177,7 @@ impl Fetcher {
                     caught_up_at,
                     appetite: 0,
                     allowed: None,
+                    tail: None,
                     measured_at: Timestamp::MIN,
                     transactions: OpenTransactions::default(),
                 }
@@ -211,6 +216,7 @@ impl Fetcher {
         it.is_blank = it.log.end == Offset::ZERO && it.task.was_trimmed;
         it.source_start = Offset::ZERO;
         let known = lags.get(&it.task.led.partition);
+        it.tail = known.and_then(|lag| lag.tail);
         it.log.last.take_if(|last| last.source_epoch.is_none());
         let appended_at = it.log.last.map(|last| now - last.age);
         it.caught_up_at = it.caught_up_at.max(known.map(|lag| lag.caught_up_at)).or(appended_at);
@@ -276,7 +282,14 @@ impl Fetcher {
             let starts_later = it.is_at_end() && source_start < it.log.start;
             Some((
                 it.task.led.partition,
-                Lag { records, caught_up_at, source_start, starts_later, measured_at },
+                Lag {
+                    records,
+                    caught_up_at,
+                    source_start,
+                    starts_later,
+                    measured_at,
+                    tail: it.tail,
+                },
             ))
         })
     }

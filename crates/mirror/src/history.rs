@@ -4,14 +4,14 @@
 //! # Invariant
 //!
 //! A record counts as got only if the other site has the same at that offset. One that it has expired or compacted
-//! away counts if it has a later one, or [had one](Tail) when it was promoted, and no other before that.
+//! away counts if this site still has the very batch that the other had [copied last](tail), and so all before it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Range;
 
-use hawser_model::Offset;
-use hawser_protocol::batch::{Kind, Outcome, Record};
+use hawser_model::{Offset, Timestamp};
+use hawser_protocol::batch::{Kind, Record};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -24,7 +24,7 @@ pub struct Wanted {
     pub from: Offset,
 }
 
-/// These are stored, and compared between releases, so they must not change.
+/// These are compared between releases, so they must not change.
 fn digest(index: u32, record: &Record) -> u64 {
     let mut hasher = SipHasher13::new();
     let numbers = [index.into(), record.offset.to_wire(), record.timestamp.get()];
@@ -37,39 +37,11 @@ fn digest(index: u32, record: &Record) -> u64 {
     hasher.finish()
 }
 
-/// The records before a fork whose digests a promotion keeps.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Tail {
-    pub last: Option<u64>,
-    /// The last that is committed and no tombstone, in case the source comes to compact the later ones away.
-    pub lasting: Option<u64>,
-}
-
-impl Tail {
-    /// Takes a read of the partition with that index.
-    pub fn of(index: u32, excerpt: &Excerpt, fork: Offset) -> Self {
-        let (mut tail, mut outcomes) = (Self::default(), BTreeMap::new());
-        for batch in excerpt.chunk.iter().flat_map(|it| it.batches.iter().rev()) {
-            let producer = batch.header.contents.producer.map(|it| it.id);
-            let is_committed = match batch.header.contents.kind {
-                Kind::Marker { outcome, .. } => {
-                    outcomes.insert(producer, outcome);
-                    continue;
-                }
-                Kind::Transactional => outcomes.get(&producer) == Some(&Outcome::Commit),
-                Kind::Plain => true,
-            };
-            let Ok(records) = batch.records() else { continue };
-            let before = || records.iter().filter(|it| it.offset < fork);
-            let lasting = before().filter(|it| is_committed && it.value.is_some()).last();
-            tail.last = tail.last.or(before().last().map(|it| digest(index, &it)));
-            tail.lasting = lasting.map(|it| digest(index, &it));
-            if tail.lasting.is_some() {
-                break;
-            }
-        }
-        tail
-    }
+/// Names a batch of the partition with that index by its end and its [append time](hawser_protocol::batch::AppendTimes).
+/// These are stored, so they must not change.
+pub fn tail(index: u32, (end, appended_at): (Offset, Timestamp)) -> u64 {
+    let numbers = [index.into(), end.get(), appended_at.get().cast_unsigned()];
+    SipHasher13::new().hash(numbers.map(u64::to_be_bytes).as_flattened())
 }
 
 /// A hash of each record that a log has, from the offset that was wanted `until` another.
@@ -77,6 +49,9 @@ impl Tail {
 pub struct Digests {
     records: Vec<(Offset, u64)>,
     until: Offset,
+    /// The end of each batch, and its name as a [`tail`].
+    #[serde(skip)]
+    batches: Vec<(Offset, u64)>,
 }
 
 impl Digests {
@@ -84,63 +59,71 @@ impl Digests {
     pub fn of((index, from): (u32, Offset), excerpt: &Excerpt, enough: usize) -> Option<Self> {
         let mut records = Vec::new();
         if from >= excerpt.log.end {
-            return Some(Self { records, until: Offset::MAX });
+            return Some(Self { records, until: Offset::MAX, batches: Vec::new() });
         }
         let chunk = excerpt.chunk.as_ref()?;
+        let times = chunk.batches.iter().map(|it| (it.header.end(), it.header.appended_at));
+        let batches = times.map(|it| (it.0, tail(index, it))).collect();
         for batch in chunk
             .batches
             .iter()
             .filter(|it| !it.is_empty() && !matches!(it.header.contents.kind, Kind::Marker { .. }))
         {
             if records.len() > enough {
-                return Some(Self { records, until: batch.header.base });
+                return Some(Self { records, until: batch.header.base, batches });
             }
             records.extend(batch.records().ok()?.iter().map(|it| (it.offset, digest(index, &it))));
         }
-        Some(Self { records, until: chunk.range.end })
+        Some(Self { records, until: chunk.range.end, batches })
     }
 }
 
 pub struct SharedHistory {
-    /// What has yet to be compared.
+    /// What has yet to be read.
     rest: Range<Offset>,
+    fork: Offset,
     /// The first record that is not known to have been got.
     doubted: Option<Offset>,
 }
 
 impl SharedHistory {
-    /// Takes the offsets that this site has, and that the other may have got.
-    pub fn new(rest: Range<Offset>) -> Self {
-        Self { rest, doubted: None }
+    /// Takes the offsets that this site has. The other may have got those before the `fork`.
+    pub fn new(log: Range<Offset>, fork: Offset) -> Self {
+        Self { fork: fork.max(log.start), rest: log, doubted: None }
     }
 
+    /// The last batch that was copied lies beyond the fork if a transaction was open.
     pub fn wants(&self) -> Option<Offset> {
-        (!self.rest.is_empty()).then_some(self.rest.start)
+        let is_open = self.rest.start < self.fork || self.doubted.is_some();
+        (is_open && !self.rest.is_empty()).then_some(self.rest.start)
     }
 
     /// `tails` are the other site's [`hawser_model::metadata::Origin::tails`].
     pub fn take(&mut self, own: &Digests, other: &Digests, tails: &BTreeSet<u64>) {
         let read =
             self.rest.start..own.until.min(other.until).clamp(self.rest.start, self.rest.end);
-        for &(offset, hash) in own.records.iter().filter(|it| read.contains(&it.0)) {
-            let found = other
-                .records
-                .binary_search_by_key(&offset, |it| it.0)
-                .ok()
-                .map(|it| other.records[it].1)
-                .or(tails.get(&hash).copied());
-            self.doubted = self.doubted.or(Some(offset)).filter(|_| found != Some(hash));
+        let compared = read.start..read.end.min(self.fork);
+        for &(offset, hash) in own.records.iter().filter(|it| compared.contains(&it.0)) {
+            let found = other.records.binary_search_by_key(&offset, |it| it.0).ok();
+            let found = found.map(|it| other.records[it].1);
+            self.doubted = self.doubted.or((found != Some(hash)).then_some(offset));
             if found.is_some_and(|it| it != hash) {
                 self.rest = offset..offset;
                 return;
             }
+        }
+        if let Some((proven, _)) = own.batches.iter().rfind(|(_, it)| tails.contains(it)) {
+            let later = own.records.iter().map(|it| it.0).filter(|it| it >= proven);
+            let is_lacking =
+                |at: &Offset| other.records.binary_search_by_key(at, |it| it.0).is_err();
+            self.doubted = later.filter(|it| compared.contains(it)).find(is_lacking);
         }
         self.rest.start = read.end;
     }
 
     /// The other site is known to have got every record before this offset.
     pub fn end(&self) -> Offset {
-        self.doubted.unwrap_or(self.rest.start)
+        self.doubted.unwrap_or(self.rest.start.min(self.fork))
     }
 }
 
@@ -148,31 +131,52 @@ impl SharedHistory {
 mod tests {
     use super::*;
 
-    /// The other site had 1, 2 and 3 when it was promoted, and has expired them.
-    #[test]
-    #[should_panic(expected = "a new record counts as got")]
-    fn a_repeated_last_record_vouches_for_no_new_one() {
-        let digests = |all: &[u64]| Digests {
-            records: (0..).map(Offset::new).zip(all.iter().copied()).collect(),
-            until: Offset::MAX,
+    /// A letter for each record, in a batch of its own. A capital is the same record, appended at another time.
+    fn got(own: &str, other: &str, fork: u64, tail: u8) -> u64 {
+        let digests = |log: &str, from: Offset, count| {
+            let all = (0..).map(Offset::new).zip(log.bytes()).filter(|it| it.1 != b'_');
+            let all = all.filter(|it| (from..from + count).contains(&it.0));
+            Digests {
+                records: all.clone().map(|(at, it)| (at, it.to_ascii_lowercase().into())).collect(),
+                batches: all.map(|(at, it)| (at + 1, it.into())).collect(),
+                until: from + count,
+            }
         };
-        let mut history = SharedHistory::new(Offset::ZERO..Offset::new(3));
-        history.take(&digests(&[1, 9, 3]), &digests(&[]), &[3].into());
-        assert!(history.end().get() <= 1, "a new record counts as got");
+        let ends =
+            BTreeSet::from_iter([(1, 1), (1, 9), (9, 1), (2, 3), (9, 9)].map(|(ours, theirs)| {
+                let log = Offset::ZERO..Offset::new(own.len() as u64);
+                let mut history = SharedHistory::new(log, Offset::new(fork));
+                while let Some(from) = history.wants() {
+                    history.take(
+                        &digests(own, from, ours),
+                        &digests(other, from, theirs),
+                        &[tail.into()].into(),
+                    );
+                }
+                history.end().get()
+            }));
+        assert_eq!(ends.len(), 1, "the sizes of the reads matter");
+        ends.into_iter().sum()
     }
 
     #[test]
-    fn a_record_that_the_other_site_lacks_counts_only_if_a_later_one_is_the_same() {
-        let digests = |log: &str| {
-            let all = (0..).map(Offset::new).zip(log.bytes()).filter(|it| it.1 != b'_');
-            Digests { records: all.map(|(at, it)| (at, it.into())).collect(), until: Offset::MAX }
-        };
-        for (other, end) in
-            [("abcd", 4), ("__cd", 4), ("abXd", 2), ("a_Xd", 1), ("ab__", 2), ("____", 1)]
-        {
-            let mut history = SharedHistory::new(Offset::ZERO..Offset::new(4));
-            history.take(&digests("abcde"), &digests(other), &[b'a'.into()].into());
-            assert_eq!((history.wants(), history.end().get()), (None, end), "{other}");
+    fn a_repeated_last_record_vouches_for_no_new_one() {
+        assert_eq!(["___", "__c", "a_c"].map(|other| got("axC", other, 3, b'c')), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_record_that_the_other_site_lacks_counts_only_up_to_the_last_batch_that_it_copied() {
+        for (other, tail, end) in [
+            ("abcd", b'?', 4),
+            ("__cd", b'd', 4),
+            ("____", b'e', 4),
+            ("__cd", b'?', 0),
+            ("abxd", b'a', 2),
+            ("a_xd", b'a', 1),
+            ("ab__", b'a', 2),
+            ("____", b'a', 1),
+        ] {
+            assert_eq!(got("abcde", other, 4, tail), end, "{other}");
         }
     }
 }

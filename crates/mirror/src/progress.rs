@@ -45,6 +45,9 @@ pub struct Report {
     /// Where the logs end, committed or not, that this broker leads and knows a reversal to have closed.
     #[serde(default)]
     pub closed: BTreeMap<String, BTreeMap<u32, Offset>>,
+    /// What would become [`Origin::tails`], of the partitions that are `equal`.
+    #[serde(default)]
+    pub tails: BTreeMap<String, BTreeSet<u64>>,
 }
 
 /// By group, topic and partition: where a group goes its own way here, with the last offset that was copied, if any.

@@ -8,6 +8,7 @@
 
 mod ages;
 mod allowance;
+mod append_times;
 mod blocks;
 mod build;
 mod check;
@@ -23,6 +24,7 @@ mod record;
 
 pub use ages::{Ages, Dating, SourceSegments};
 pub use allowance::Allowance;
+pub use append_times::AppendTimes;
 pub use build::Builder;
 pub use compression::Compression;
 pub use copied::{Copied, Likeness, Uncopyable};

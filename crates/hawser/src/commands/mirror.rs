@@ -6,7 +6,6 @@ mod promote;
 pub mod restore;
 mod reverse;
 mod status;
-mod tails;
 pub mod verify;
 
 use std::process::ExitCode;

@@ -23,6 +23,7 @@ use hawser_protocol::kafka::messages::{
 
 use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
+use crate::excerpts::append_times;
 use crate::survey::is_hawser;
 use crate::transactions::{OpenTransactions, SourceLog, marked_from};
 
@@ -221,7 +222,7 @@ impl Fetcher {
                 return None;
             }
         };
-        let marked_from = marked_from(&row);
+        let (marked_from, times) = (marked_from(&row), append_times(&row));
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
@@ -272,6 +273,7 @@ impl Fetcher {
                 // A full disk refuses the first run, so that one must bring the log start offset.
                 let is_first = it.source_end.replace(end).is_none();
                 it.log.end = copied_end;
+                it.tail = times.last_by(copied_end).or(it.tail);
                 it.last_epoch = newest.and_then(|it| it.source_epoch()).or(it.last_epoch);
                 // This read is repeated after the search.
                 if newest.is_none() && it.transactions.search_from().is_some() {

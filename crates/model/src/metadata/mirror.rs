@@ -178,8 +178,8 @@ pub struct Origin {
     pub trimmed: BTreeSet<u32>,
     /// For each partition, the offset up to which it was known to equal its source when it was promoted.
     pub forks: Vec<Offset>,
-    /// Digests of the last records before the forks. They show a reversal that this topic has got those, also once it
-    /// has compacted or expired them.
+    /// Digests that name the last batch that each partition copied. They show a reversal that this topic has got all up
+    /// to there, also once it has compacted or expired that.
     #[serde(default)]
     pub tails: BTreeSet<u64>,
 }

@@ -59,7 +59,7 @@ async fn reports(
     let mut reports = answer(mirrors(&node, addressee)?.reports().await)?;
     for it in reports.iter_mut() {
         if !may_see(&rights, it.topics.keys().chain(it.forks.keys()), it.moved.keys()) {
-            (it.topics, it.equal, it.moved, it.forks, it.closed) = Default::default();
+            (it.topics, it.equal, it.moved, it.forks, it.closed, it.tails) = Default::default();
         }
         // They may name anything of the source's.
         if !rights.allows(Alter, Resource::Cluster) {

@@ -58,6 +58,7 @@ impl Mirrors {
         let topics = topics::copies(cluster, name)
             .map(|(topic, it)| (topic.name.clone(), it.clone()))
             .collect();
+        let tails = worker.as_ref().map(|it| it.tails(cluster)).unwrap_or_default();
         let known =
             worker.map(|it| (it.lags(), it.equal(cluster), it.troubles(), it.moved.lock().clone()));
         let (lag, equal, troubles, moved) = known.unwrap_or_default();
@@ -66,7 +67,18 @@ impl Mirrors {
             origins.filter(|(_, it)| it.mirror == name && it.is_promoted && copies.is_empty());
         let forks = promoted.map(|(topic, it)| (topic.clone(), it.forks.clone())).collect();
         let closed = self.closed_ends(cluster, name);
-        Report { name: name.to_owned(), about, topics, lag, equal, troubles, moved, forks, closed }
+        Report {
+            name: name.to_owned(),
+            about,
+            topics,
+            lag,
+            equal,
+            troubles,
+            moved,
+            forks,
+            closed,
+            tails,
+        }
     }
 
     /// See [`Report::closed`].

@@ -1,11 +1,12 @@
 //! What the threads of one mirror on this broker share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use hawser_mirror::fetcher::{Key, Lag, Task};
+use hawser_mirror::history;
 use hawser_mirror::progress::{Lags, Moved};
 use hawser_mirror::topics::{self, Selector};
 use hawser_mirror::trust::Trust;
@@ -174,6 +175,19 @@ impl Worker {
             *counts.entry(&topic.name).or_default() += usize::from(trust.trusts(led));
         }
         counts.into_iter().map(|(topic, count)| (topic.to_owned(), count)).collect()
+    }
+
+    /// See [`hawser_mirror::progress::Report::tails`].
+    pub fn tails(&self, cluster: &Cluster) -> BTreeMap<String, BTreeSet<u64>> {
+        let (known, mut tails) =
+            (self.lag_by_partition.lock().clone(), BTreeMap::<&str, BTreeSet<_>>::new());
+        let trust = self.trust.lock();
+        for (topic, (_, index), led) in topics::led(cluster, &self.mirror.name, self.home.id) {
+            let last =
+                known.get(&led.partition).and_then(|it| it.tail).filter(|_| trust.trusts(led));
+            tails.entry(&topic.name).or_default().extend(last.map(|it| history::tail(index, it)));
+        }
+        tails.into_iter().map(|(topic, it)| (topic.to_owned(), it)).collect()
     }
 
     pub fn lags(&self) -> Lags {

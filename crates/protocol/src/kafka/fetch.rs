@@ -9,7 +9,7 @@ use super::codec::Encode;
 use super::outgoing::LeftOut;
 use super::wire::Writer;
 use super::{ErrorCode, LeaderHint, TopicRef, Unencodable};
-use crate::batch::{Ages, Batch, PREFIX_BYTES};
+use crate::batch::{Ages, AppendTimes, Batch, PREFIX_BYTES};
 
 #[derive(Clone, Debug, Default)]
 pub struct Response {
@@ -39,14 +39,15 @@ pub struct Fetched {
     pub aborted: Option<Vec<(ProducerId, Offset)>>,
     /// A replica nearer to the client (KIP-392).
     pub read_from: Option<NodeId>,
-    /// Empty unless the client is a mirror.
+    /// Both are empty unless the client is a mirror.
     pub ages: Ages,
+    pub append_times: AppendTimes,
     /// See [`hawser_model::metadata::Partition::marked_from`]. Zero unless the client is a mirror.
     pub marked_from: Offset,
 }
 
 impl Fetched {
-    /// A tagged field of Hawser's own, like [`Ages::TAG`]. It is sent only after a loss.
+    /// A tagged field of Hawser's own, like [`Ages::TAG`].
     pub const MARKED_FROM_TAG: u8 = 126;
 }
 
@@ -188,13 +189,11 @@ impl PartitionResult {
             }
         }
         match fetched.filter(|_| writer.flexible) {
-            Some(it) if it.marked_from > Offset::ZERO => {
-                writer.out.extend_from_slice(&[2]);
+            Some(it) if it.marked_from > Offset::ZERO || !it.append_times.is_empty() => {
+                writer.out.extend_from_slice(&[3]);
+                writer.tag(AppendTimes::TAG, |field| it.append_times.write(field.out));
                 writer.tag(Fetched::MARKED_FROM_TAG, |field| field.i64(it.marked_from.to_wire()));
                 writer.tag(Ages::TAG, |field| it.ages.write(field.out));
-            }
-            Some(it) if !it.ages.is_empty() => {
-                writer.only_tag(Ages::TAG, |field| it.ages.write(field.out))
             }
             _ => writer.leader_tag(LEADER_TAG, self.hint(version)),
         }

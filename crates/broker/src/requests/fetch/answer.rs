@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::batch::{self, Ages, Batch};
+use hawser_protocol::batch::{self, Ages, AppendTimes, Batch};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
 use hawser_replication::{Log, abort_marker_in};
@@ -225,10 +225,13 @@ fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched 
 
 /// Without the aborted transactions.
 fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
-    let ages = match records.is_for_mirror {
-        true => Ages::of(&batches, cx.view.cluster_now_in(records.partition)),
-        false => Ages::default(),
+    let (ages, append_times) = match records.is_for_mirror {
+        true => (
+            Ages::of(&batches, cx.view.cluster_now_in(records.partition)),
+            AppendTimes::of(&batches),
+        ),
+        false => Default::default(),
     };
     let (bounds, marked_from) = (records.bounds, records.settled_end);
-    Fetched { bounds, batches, ages, marked_from, aborted: None, read_from: None }
+    Fetched { bounds, batches, ages, append_times, marked_from, aborted: None, read_from: None }
 }

@@ -24,7 +24,7 @@ use serde::Serialize;
 
 use super::bans::{self, Choice};
 use super::status::{self, ASK_AGAIN_AFTER, Look, ensure_running, state_of};
-use super::{change, some_of, tails};
+use super::{change, some_of};
 use crate::remote::http::OtherRelease;
 use crate::remote::{Brokers, Target, check};
 use crate::show;
@@ -265,7 +265,10 @@ fn promote(
         is_running: state_of(reports) == Some(MirrorState::Running),
         halts: halts.collect(),
     };
-    let (judged, tails) = (Some(judged), tails::before(target, &cut_over.forks));
+    let (judged, mut tails) = (Some(judged), BTreeMap::<_, BTreeSet<u64>>::new());
+    for (topic, led) in reports.iter().flat_map(|it| &it.tails) {
+        tails.entry(topic.clone()).or_default().extend(led);
+    }
     change(target, name, MirrorChange::Promote(CutOver { judged, tails, ..cut_over }))?;
     let topics = reports[0].topics.keys().cloned().collect();
     let surplus_acls = reports[0].about.iter().flat_map(|it| it.surplus.clone()).collect();

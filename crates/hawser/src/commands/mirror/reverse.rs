@@ -141,7 +141,7 @@ fn find_lost(
                 plan.promoted[name].forks.get(partition as usize).copied().unwrap_or_default();
             let (from, until) =
                 (own.start(name, partition).unwrap_or_default(), end.map(|it| it.high_watermark));
-            let history = SharedHistory::new(from..fork.min(until.unwrap_or_default()));
+            let history = SharedHistory::new(from..until.unwrap_or_default(), fork);
             all.push((Lost { topic: name.clone(), partition, from, until }, history));
         }
     }

@@ -88,7 +88,7 @@ fn verify_compares_the_other_topics_of_a_source_that_has_deleted_or_stopped_serv
 }
 
 /// A batch without a producer id, and with a timestamp that its application has chosen.
-fn write_the_same(source: &Cluster) -> Result<()> {
+pub(super) fn write_the_same(source: &Cluster) -> Result<()> {
     let batch = Builder::new().record(Timestamp::new(1), None, Some(b"the same")).finish();
     let request = produce_request("scans", [(0, &batch)]);
     let answer = Connection::to(source.bootstrap())?.call(&request, 9)?;

@@ -7,6 +7,7 @@ use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::client::produce_request;
 use serde_json::json;
 
+use super::comparisons::write_the_same;
 use super::hazards::copy_nodes;
 use super::{catch_up, pair, values, write};
 use crate::client::Connection;
@@ -49,6 +50,56 @@ fn what_the_second_site_has_compacted_or_deleted_since_the_promotion_is_no_loss(
     })?;
 
     assert_eq!(ask(&first, &reversal_from(&second))?["lost"], json!([]));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_reversal_lists_the_new_records_of_a_restored_site_that_has_written_its_last_one_again()
+-> Result<()> {
+    let (mut first, second) = pair()?;
+    let backup = tempfile::tempdir()?;
+    first.down().and_then(|()| copy_nodes(&first, first.dir(), backup.path()))?;
+    first.up().and_then(|()| write(&first, 10..15)).and_then(|()| write_the_same(&first))?;
+    say(&second, "mirror promote old")?;
+    assert_eq!(super::delete_before(&second, 16)?, None);
+    first.down().and_then(|()| copy_nodes(&first, backup.path(), first.dir()))?;
+    first.up().and_then(|()| write(&first, 100..105)).and_then(|()| write_the_same(&first))?;
+
+    let plan = ask(&first, &format!("{} --plan", reversal_from(&second)))?;
+
+    assert_eq!(plan["lost"], json!([{ "topic": "scans", "partition": 0, "from": 0, "until": 16 }]));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn after_a_failover_a_reversal_lists_nothing_that_the_second_site_has_only_expired() -> Result<()> {
+    let (mut first, second) = pair()?;
+    crate::client::leave_a_transaction_open(first.bootstrap(), "undecided")?;
+    catch_up(&second).and_then(|()| first.kill(1))?;
+    say(&second, "mirror promote old --force")?;
+    assert_eq!(super::delete_before(&second, 10)?, None);
+    first.restart(1).and_then(|()| say(&first, "status --wait 60s"))?;
+
+    let plan = ask(&first, &format!("{} --plan", reversal_from(&second)))?;
+
+    assert_eq!(plan["lost"][0]["from"], 10, "{plan}");
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn nor_does_one_whose_first_site_has_purged_the_last_record_that_was_copied() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&first, &super::hazards::COMPACTED.replace("scans", "latest"))?;
+    let set = |site, line| feed(&mut command(site, "produce latest --key-separator ="), line);
+    set(&first, "truck=old\n").and_then(|_| set(&first, "gone\n"))?;
+    say(&second, "mirror promote old")?;
+    say(&first, "topic settings latest --set delete.retention.ms=1")?;
+    let lacks =
+        |site, word| super::records(site, "latest").is_ok_and(|it| !it.concat().contains(word));
+    wait_until("the purge", || lacks(&first, "gone"))?;
+    wait_until("the compaction", || set(&second, "truck=new\n").is_ok() && lacks(&second, "old"))?;
+
+    assert_eq!(ask(&first, &format!("{} --plan", reversal_from(&second)))?["lost"], json!([]));
     first.finish().and(second.finish())
 }
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use hawser_mirror::comparison::Excerpt;
 use hawser_mirror::excerpts;
 use hawser_mirror::history::{Digests, Wanted};
+use hawser_mirror::survey::isolation_at;
 use hawser_model::Offset;
 
 use super::Remote;
@@ -25,7 +26,7 @@ impl Remote {
     }
 
     /// Reads each partition once, and says from where: that is later than wanted if its log starts later.
-    pub fn read(&mut self, wanted: &[Wanted]) -> Result<Vec<Option<(Offset, Excerpt)>>> {
+    fn read(&mut self, wanted: &[Wanted]) -> Result<Vec<Option<(Offset, Excerpt)>>> {
         let names = BTreeSet::from_iter(wanted.iter().map(|it| &*it.topic));
         let catalog = self.catalog(Some(&Vec::from_iter(names)))?;
         let starts = self.starts(&catalog);
@@ -39,7 +40,8 @@ impl Remote {
         let requests = BTreeMap::from_iter(self.addresses().keys().filter_map(|broker| {
             let led =
                 rows.iter().flatten().filter(|(leader, _)| leader == broker).map(|(_, row)| *row);
-            Some((*broker, excerpts::request(led, (READ_BYTES / shares) as u32)?))
+            let request = excerpts::request(led, (READ_BYTES / shares) as u32)?;
+            Some((*broker, request.with_isolation_level(isolation_at(self.cluster()))))
         }));
         let answers = self.call_each(&requests, Self::FETCH_VERSION).into_values();
         let mut found =
