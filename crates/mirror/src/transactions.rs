@@ -1,4 +1,4 @@
-//! Takes a copy's open transactions past the source's holes, any of which may have held a marker. A transaction
+//! Takes a copy's open transactions past those of the source's holes that may have held a marker. A transaction
 //! that misses its marker would take the outcome of its producer's next one.
 //!
 //! Compaction removes a marker only after all its records, so the source is searched backwards for those. An
@@ -28,6 +28,22 @@ use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 pub struct SourceLog {
     pub end: Offset,
     pub marked_from: Offset,
+    /// See [`Fetched::unpurged_from`]. Kafka does not say.
+    pub unpurged_from: Option<Offset>,
+}
+
+impl SourceLog {
+    pub(crate) fn of(row: &PartitionData, end: Offset) -> Self {
+        Self {
+            end,
+            marked_from: marked_from(row),
+            unpurged_from: tagged_offset(row, Fetched::UNPURGED_FROM_TAG),
+        }
+    }
+
+    fn has_every_marker_from(self, offset: Offset) -> bool {
+        self.unpurged_from.is_some_and(|it| it.max(self.marked_from) <= offset)
+    }
 }
 
 /// A hole at the copy's end, in which so many open transactions are to be aborted since their records are gone. A commit
@@ -40,10 +56,13 @@ pub struct Crossing {
 
 /// See [`Fetched::marked_from`].
 pub(crate) fn marked_from(row: &PartitionData) -> Offset {
-    let field = row.unknown_tagged_fields.get(&Fetched::MARKED_FROM_TAG.into());
-    field
-        .and_then(|it| Offset::from_wire(i64::from_be_bytes(*it.first_chunk()?)))
-        .unwrap_or_default()
+    tagged_offset(row, Fetched::MARKED_FROM_TAG).unwrap_or_default()
+}
+
+fn tagged_offset(row: &PartitionData, tag: u8) -> Option<Offset> {
+    Offset::from_wire(i64::from_be_bytes(
+        *row.unknown_tagged_fields.get(&tag.into())?.first_chunk()?,
+    ))
 }
 
 #[derive(Default)]
@@ -71,6 +90,12 @@ enum Standing {
     Aborting { first: Offset, marker: Offset },
     /// It needs a substitute for its marker, at this offset or later.
     Due(Outcome, Offset),
+}
+
+impl Standing {
+    fn lacks_a_marker(self) -> bool {
+        !matches!(self, Self::Unchecked(_) | Self::Kept(_) | Self::Marked)
+    }
 }
 
 /// Goes through the source from `next` to `end`.
@@ -187,6 +212,9 @@ impl OpenTransactions {
         source: SourceLog,
     ) -> Option<Search> {
         let at = hole.header.base;
+        if source.has_every_marker_from(at) && !self.all.values().any(|it| it.lacks_a_marker()) {
+            return None;
+        }
         for it in self.all.values_mut() {
             if let Standing::Aborting { first, marker } = *it
                 && marker < hole.header.end()

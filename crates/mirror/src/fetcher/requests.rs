@@ -25,7 +25,7 @@ use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
 use crate::excerpts::append_times;
 use crate::survey::is_hawser;
-use crate::transactions::{OpenTransactions, SourceLog, marked_from};
+use crate::transactions::{OpenTransactions, SourceLog};
 
 const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
@@ -222,7 +222,7 @@ impl Fetcher {
                 return None;
             }
         };
-        let (marked_from, times) = (marked_from(&row), append_times(&row));
+        let (source_log, times) = (SourceLog::of(&row, end), append_times(&row));
         let it = self.partitions.get_mut(&key).expect("it has a task");
         let (from, records) = (it.log.end, row.records.unwrap_or_default());
         if it.is_blank || it.caught_up_at.is_none() {
@@ -231,7 +231,6 @@ impl Fetcher {
         it.caught_up_at = it.caught_up_at(self.fetched_at);
         let told = row.unknown_tagged_fields.get(&Ages::TAG.into()).cloned();
         let ages = Ages::read(told.unwrap_or_default());
-        let source_log = SourceLog { end, marked_from };
         if it.transactions.search_from().is_some() {
             match Copied::read_all(records, source) {
                 Ok(found) => {

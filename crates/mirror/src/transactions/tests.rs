@@ -4,7 +4,8 @@ use hawser_protocol::batch::{Builder, Copied, Stamp, Submitted};
 use super::*;
 
 /// A word for each offset: a record `a` of that producer, its commit `a+` or abort `a-`, a plain record `.`, a
-/// hole `_`, or a lost offset `?`. A read brings `most` batches, and the holes before them.
+/// hole `_`, one `~` from which on no marker is purged, or a lost offset `?`.
+/// A read brings `most` batches, and the holes before them.
 fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let (words, time) = (Vec::from_iter(log.split_whitespace()), Timestamp::new(1));
     let batches = (0..).map(Offset::new).zip(&words).filter_map(|(at, word)| {
@@ -12,7 +13,7 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
             (ProducerId::new(word.as_bytes()[0].into()), Default::default());
         let record = |it: Builder| it.record(time, None, None).finish();
         let batch = match word.as_bytes() {
-            b"_" | b"?" => return None,
+            b"_" | b"~" | b"?" => return None,
             b"." => record(Builder::new()),
             [_, b'+'] => Submitted::marker(id, epoch, Outcome::Commit, serial, time),
             [_, b'-'] => Submitted::marker(id, epoch, Outcome::Abort, serial, time),
@@ -23,10 +24,11 @@ fn read(log: &str, from: Offset, most: usize) -> (Vec<Batch>, SourceLog) {
     let mut records = Vec::new();
     batches.take(most).for_each(|it| it.write(&mut records));
     let marked_from = words.iter().rposition(|it| *it == "?").map_or(0, |it| it + 1);
+    let unpurged_from = words.iter().position(|it| *it == "~").map(|it| Offset::new(it as u64));
     let [end, marked_from] = [words.len(), marked_from].map(|it| Offset::new(it as u64));
     (
         Copied::read(records.into(), (from, None), "old").unwrap().batches,
-        SourceLog { end, marked_from },
+        SourceLog { end, marked_from, unpurged_from },
     )
 }
 
@@ -192,6 +194,15 @@ fn a_transaction_from_before_a_loss_is_committed_only_after_its_last_batch() {
         ["", "a a a+ ? .", "a a a+ _ ."],
         ["", "a b ? . a a+", "a b b+ . a a+"],
         ["", "a _ a _ a ? .", "a _ a _ a a+ ."],
+    ]);
+}
+
+#[test]
+fn a_hole_that_has_held_no_marker_takes_no_substitute() {
+    check(&[
+        ["a b", "_ _ ~ a b a+ b+", "a b _ a b a+ b+"],
+        ["a b c", "_ _ _ ~ a+ b- _ c+", "a b c _ a+ b- _ c+"],
+        ["a", "_ _ a ~ a+", "a a- a _ a+"],
     ]);
 }
 

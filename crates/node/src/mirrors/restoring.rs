@@ -177,7 +177,7 @@ impl Part {
         let search_from = self.transactions.search_from();
         let at = search_from.unwrap_or(from);
         let (mut records, mut end, mut is_damaged) = (Vec::new(), start.max(at), false);
-        let mut source = SourceLog { end, marked_from: Offset::ZERO };
+        let mut source = SourceLog { end, marked_from: Offset::ZERO, unpurged_from: None };
         if let Some(manifest) = stored.filter(|it| end < it.end) {
             let obstacle = Obstacle { partition: manifest.partition, offset: end };
             let (mut chunk, aborted) = match read_chunk(worker, manifest, end).await {
@@ -194,7 +194,8 @@ impl Part {
             };
             records.reserve(chunk.size());
             chunk.batches.iter().for_each(|it| it.write(&mut records));
-            (end, source) = (chunk.range.end, SourceLog { end: manifest.end, marked_from });
+            (end, source) =
+                (chunk.range.end, SourceLog { end: manifest.end, marked_from, ..source });
         }
         let copied = Copied::read(records.into(), (at, None), &folder.cluster.to_string())
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));

@@ -44,10 +44,13 @@ pub struct Fetched {
     pub append_times: AppendTimes,
     /// See [`hawser_model::metadata::Partition::marked_from`]. Zero unless the client is a mirror.
     pub marked_from: Offset,
+    /// For a mirror: compaction has purged no transaction marker from this offset on.
+    pub unpurged_from: Option<Offset>,
 }
 
 impl Fetched {
-    /// A tagged field of Hawser's own, like [`Ages::TAG`].
+    /// Tagged fields of Hawser's own, like [`Ages::TAG`].
+    pub const UNPURGED_FROM_TAG: u8 = 124;
     pub const MARKED_FROM_TAG: u8 = 126;
 }
 
@@ -190,7 +193,10 @@ impl PartitionResult {
         }
         match fetched.filter(|_| writer.flexible) {
             Some(it) if it.marked_from > Offset::ZERO || !it.append_times.is_empty() => {
-                writer.out.extend_from_slice(&[3]);
+                writer.out.extend_from_slice(&[4]);
+                writer.tag(Fetched::UNPURGED_FROM_TAG, |field| {
+                    field.i64(it.unpurged_from.map_or(-1, Offset::to_wire))
+                });
                 writer.tag(AppendTimes::TAG, |field| it.append_times.write(field.out));
                 writer.tag(Fetched::MARKED_FROM_TAG, |field| field.i64(it.marked_from.to_wire()));
                 writer.tag(Ages::TAG, |field| it.ages.write(field.out));

@@ -106,6 +106,12 @@ impl Log {
         self.producer_state.transactions.listed_from()
     }
 
+    /// No read that has ended can have missed a transaction marker from this offset on because it was purged or deleted.
+    pub fn unpurged_from(&self) -> Offset {
+        let purged = self.compaction.may_be_purged_before().max(self.marks().purged);
+        purged.max(self.aborted_listed_from()).max(self.start)
+    }
+
     /// Cuts a range short at the first gap. The disk may still hold stale records there, which must
     /// not be served.
     pub fn up_to_gap(&self, range: Range<Offset>) -> Range<Offset> {

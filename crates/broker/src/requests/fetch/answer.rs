@@ -220,7 +220,8 @@ fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched 
             None => batches.clear(),
         }
     }
-    Fetched { aborted, ..bare(cx, records, batches) }
+    let log = records.is_for_mirror.then(|| cx.replicas().log(records.replica_id)).flatten();
+    Fetched { aborted, unpurged_from: log.map(Log::unpurged_from), ..bare(cx, records, batches) }
 }
 
 /// Without the aborted transactions.
@@ -233,5 +234,14 @@ fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
         false => Default::default(),
     };
     let (bounds, marked_from) = (records.bounds, records.settled_end);
-    Fetched { bounds, batches, ages, append_times, marked_from, aborted: None, read_from: None }
+    Fetched {
+        bounds,
+        batches,
+        ages,
+        append_times,
+        marked_from,
+        unpurged_from: None,
+        aborted: None,
+        read_from: None,
+    }
 }

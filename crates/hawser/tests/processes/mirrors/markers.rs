@@ -29,9 +29,13 @@ fn billing() -> TransactionalId {
 }
 
 fn new_producer(broker: &mut Connection) -> Result<Stamp> {
-    let find = FindCoordinatorRequest::default().with_key_type(1).with_key(billing().0);
+    new_producer_of(broker, &billing())
+}
+
+fn new_producer_of(broker: &mut Connection, id: &TransactionalId) -> Result<Stamp> {
+    let find = FindCoordinatorRequest::default().with_key_type(1).with_key(id.0.clone());
     let init = InitProducerIdRequest::default().with_transaction_timeout_ms(600_000);
-    let init = init.with_transactional_id(Some(billing()));
+    let init = init.with_transactional_id(Some(id.clone()));
     let (id, epoch) = retry_for(PATIENCE, || {
         broker.call(&find, 3)?;
         let granted = broker.call(&init, 4)?;
@@ -43,10 +47,19 @@ fn new_producer(broker: &mut Connection) -> Result<Stamp> {
 
 /// Writes a record of the key `a`, and leaves its transaction open.
 fn write(broker: &mut Connection, producer: &mut Stamp, value: Option<&[u8]>) -> Result<()> {
+    write_as(broker, &billing(), producer, value)
+}
+
+fn write_as(
+    broker: &mut Connection,
+    id: &TransactionalId,
+    producer: &mut Stamp,
+    value: Option<&[u8]>,
+) -> Result<()> {
     let batch = Builder::new().transactional(*producer);
     let batch = batch.record(Timestamp::new(1), Some(b"a"), value).finish();
     producer.sequence = producer.sequence.map(|it| it.plus(1));
-    let write = produce_request("scans", [(0, &batch)]).with_transactional_id(Some(billing()));
+    let write = produce_request("scans", [(0, &batch)]).with_transactional_id(Some(id.clone()));
     retry_for(PATIENCE, || {
         let answer = broker.call(&write, 12)?;
         ensure!(answer.responses[0].partition_responses[0].error_code == 0, "{answer:?}");
@@ -55,8 +68,17 @@ fn write(broker: &mut Connection, producer: &mut Stamp, value: Option<&[u8]>) ->
 }
 
 fn end(broker: &mut Connection, producer: Stamp, is_committed: bool) -> Result<()> {
+    end_as(broker, &billing(), producer, is_committed)
+}
+
+fn end_as(
+    broker: &mut Connection,
+    id: &TransactionalId,
+    producer: Stamp,
+    is_committed: bool,
+) -> Result<()> {
     let end =
-        EndTxnRequest::default().with_transactional_id(billing()).with_committed(is_committed);
+        EndTxnRequest::default().with_transactional_id(id.clone()).with_committed(is_committed);
     let end = end.with_producer_id(producer.id.to_wire().into());
     let end = end.with_producer_epoch(producer.epoch.to_wire());
     wait_until("the outcome", || broker.call(&end, 5).is_ok_and(|it| it.error_code == 0))
@@ -174,5 +196,32 @@ fn a_forced_promotion_amid_a_transaction_from_before_a_loss_shows_no_part_of_it(
     feed(&mut command(&copy, "produce scans"), "here\n")?;
     wait_until("the abort", || values(&copy).is_ok_and(|it| it.contains("here")))?;
     assert_eq!(values(&copy)?, "here\n");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn transactions_that_were_committed_and_wholly_replaced_pass_a_hole_of_one_offset() -> Result<()> {
+    let source = one_broker().start()?;
+    say(&source, COMPACTED)?;
+    let (mut broker, mut open) = (Connection::to(source.bootstrap())?, Vec::new());
+    for name in ["first", "second", "third"] {
+        let id = TransactionalId(name.into());
+        let producer = new_producer_of(&mut broker, &id)?;
+        write_as(&mut broker, &id, &mut { producer }, Some(b"old"))?;
+        open.push((id, producer));
+    }
+    let copy = mirror_of(&source)?;
+    say(&copy, "mirror pause old")?;
+    let set = |line| feed(&mut command(&source, "produce scans --key-separator ="), line);
+    set("a=old\n")?;
+    open.iter().try_for_each(|(id, producer)| end_as(&mut broker, id, *producer, true))?;
+    set("a=new\n")?;
+    wait_until("the compaction", || {
+        set("c=filler\n").and_then(|_| values(&source)).is_ok_and(|it| it.starts_with("new"))
+    })?;
+
+    say(&copy, "mirror resume old").and_then(|_| say(&copy, "mirror promote old --wait 60s"))?;
+
+    assert!(values(&copy)?.contains("new"));
     copy.finish().and(source.finish())
 }
