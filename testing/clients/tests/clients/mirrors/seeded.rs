@@ -2,9 +2,11 @@
 //! in the same manner. `HAWSER_MIRROR_SEEDS=100..150` runs other seeds.
 
 mod judge;
+mod permits;
 
 use anyhow::{Context, Result, ensure};
 use hawser_clients::*;
+use hawser_harness::Ports;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::create_partitions_request::CreatePartitionsTopic;
 use hawser_protocol::kafka::messages::delete_records_request::*;
@@ -17,11 +19,14 @@ use hawser_protocol::kafka::messages::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{COMPACTED, QUICK, mirror};
+use self::permits::{administer, start_site};
+use super::{COMPACTED, QUICK};
 
 const BROKERS: u16 = 3;
-const STEPS: u32 = 40;
-const KAFKA: [&str; 4] = [
+const STEPS: u32 = 50;
+const KAFKA: [&str; 6] = [
+    "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+    "super.users=User:ANONYMOUS",
     "offsets.topic.num.partitions=6",
     "transaction.state.log.num.partitions=6",
     "log.initial.task.delay.ms=0",
@@ -56,16 +61,20 @@ fn configure(site: &Subject, topic: &str, configs: &[(&str, &str)]) -> Result<()
     retry(|| check(site.admin().connect(1)?.call(1, &request)?.responses[0].error_code, &[]))
 }
 
+fn brokers_of(site: &Subject) -> u16 {
+    if let Subject::Hawser(cluster) = site { cluster.brokers().count() as u16 } else { BROKERS }
+}
+
 /// Waits until every broker lists every replica as in sync.
 fn await_health(site: &Subject) -> Result<()> {
-    (1..=BROKERS).try_for_each(|id| {
+    (1..=brokers_of(site)).try_for_each(|id| {
         retry(|| {
             let request = MetadataRequest::default().with_topics(None);
             let listed = site.admin().connect(id.into())?.call(9, &request)?;
             let mut partitions = listed.topics.iter().flat_map(|it| &it.partitions);
             let lagging = partitions.find(|it| it.isr_nodes.len() < it.replica_nodes.len());
             ensure!(
-                listed.brokers.len() == usize::from(BROKERS) && lagging.is_none(),
+                listed.brokers.len() == usize::from(brokers_of(site)) && lagging.is_none(),
                 "{lagging:?}"
             );
             Ok(())
@@ -106,7 +115,9 @@ impl Story {
 
     fn connect(&self, verb: &str, source: &Subject, copy: &Subject) -> Result<()> {
         let (name, from) = (&self.mirror, source.bootstrap());
-        mirror(copy, &format!("{verb} {name} --from {from} --topics {name}-.*")).map(drop)
+        let words =
+            format!("mirror {verb} {name} --from {from} --topics {name}-.* --acls --quotas");
+        administer(copy, &words).map(drop)
     }
 
     fn add_topic(&mut self, source: &Subject) -> Result<()> {
@@ -124,7 +135,7 @@ impl Story {
         let index = rng.random_range(0..ends.len());
         let offset = (rng.random::<f64>() * (ends[index] + 1) as f64) as i64;
         let coordinator = || admin.connect(admin.group_coordinator(group)?);
-        let action = rng.random_range(0..14);
+        let action = rng.random_range(0..18);
         eprintln!("action {action} on {topic}-{index}, {group}, offset {offset}");
         match action {
             0 => {
@@ -178,7 +189,7 @@ impl Story {
             }
             6 if *topic != topics[1] => {
                 // What is deleted before it is copied rightly halts the copy.
-                copy.map(|it| mirror(it, &format!("status {} --wait 3m", self.mirror)))
+                copy.map(|it| administer(it, &format!("mirror status {} --wait 3m", self.mirror)))
                     .transpose()?;
                 let row = DeleteRecordsPartition::default().with_partition_index(index as i32);
                 let asked = DeleteRecordsTopic::default().with_name(name(topic));
@@ -200,6 +211,7 @@ impl Story {
                 let mut producer = Client::FranzGo.producer(source, topic, &["lz4", group])?;
                 producer.write(&lines).and_then(|()| producer.finish()).map(drop)
             }
+            14.. => permits::change(source, rng, topic, group),
             _ => {
                 let lines = String::from_iter((0..rng.random_range(1..50)).map(|number| {
                     let value = if rng.random_ratio(1, 5) { String::new() } else { scan(number) };
@@ -216,8 +228,10 @@ impl Story {
     /// Most steps are one action. In the others a whole site crashes, or a broker is down for a few actions.
     fn step(&mut self, sites: &mut [&mut Subject; 2]) -> Result<()> {
         let (site, broker) = (self.rng.random_range(0..2), self.rng.random_range(2..=3));
+        // Of 30 steps. Kafka takes far longer to start.
+        let crashes = if let Subject::Hawser(_) = sites[site] { 6 } else { 1 };
         match self.rng.random_range(0..30) {
-            0 | 1 => {
+            0 | 1 if brokers_of(sites[site]) > 1 => {
                 eprintln!("broker {broker} of site {site} is killed");
                 sites[site].kill(broker)?;
                 (0..3).try_for_each(|_| self.act(sites[0], Some(sites[1])))?;
@@ -226,11 +240,11 @@ impl Story {
                 }
                 sites[site].restart(broker)?
             }
-            2 => {
+            2 => return self.add_topic(sites[0]),
+            roll if roll < 3 + crashes => {
                 eprintln!("site {site} crashes");
                 await_stored_log_starts(sites[site]).and_then(|()| sites[site].blackout())?
             }
-            3 => return self.add_topic(sites[0]),
             _ => return self.act(sites[0], Some(sites[1])),
         }
         await_health(sites[site])
@@ -238,7 +252,7 @@ impl Story {
 
     fn move_over(&mut self, mut sites: [&mut Subject; 2]) -> Result<()> {
         (0..STEPS).try_for_each(|_| self.step(&mut sites))?;
-        mirror(sites[1], &format!("promote {} --wait 3m", self.mirror))?;
+        administer(sites[1], &format!("mirror promote {} --wait 3m --keep-bans", self.mirror))?;
         judge::compare([sites[0], sites[1]], &self.topics, &self.groups)
     }
 }
@@ -254,9 +268,13 @@ fn for_each_seed(mut run: impl FnMut(u64) -> Result<()>) -> Result<()> {
 #[test]
 fn a_client_sees_the_same_at_both_sites_after_each_promotion() -> Result<()> {
     for_each_seed(|seed| {
-        let (mut first, mut second) = (Subject::hawser(BROKERS)?, Subject::hawser(BROKERS)?);
+        let brokers = if seed % 3 == 2 { 1 } else { BROKERS };
+        let ports = [Ports::reserve(BROKERS)?, Ports::reserve(BROKERS)?];
+        let (mut first, mut second) =
+            (start_site(brokers, &ports[0])?, start_site(brokers, &ports[1])?);
         let mut story = Story::begin(seed, &first, &second)?;
         story.move_over([&mut first, &mut second])?;
+        (0..STEPS / 5).try_for_each(|_| story.act(&second, None))?;
         story.connect("reverse", &second, &first)?;
         story.move_over([&mut second, &mut first])?;
         story.connect("reverse", &first, &second)?;
@@ -268,7 +286,8 @@ fn a_client_sees_the_same_at_both_sites_after_each_promotion() -> Result<()> {
 fn a_client_sees_what_it_saw_in_kafka_after_the_promotion() -> Result<()> {
     let mut old = Subject::kafka_with(BROKERS, &[&QUICK, &KAFKA[..]].concat())?;
     for_each_seed(|seed| {
-        let mut new = Subject::hawser(BROKERS)?;
+        let ports = Ports::reserve(BROKERS)?;
+        let mut new = start_site(BROKERS, &ports)?;
         Story::begin(seed, &old, &new)?.move_over([&mut old, &mut new])?;
         new.finish()
     })

@@ -5,8 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use hawser_clients::*;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
-use hawser_protocol::kafka::messages::{DescribeConfigsRequest, OffsetFetchRequest};
+use hawser_protocol::kafka::messages::{
+    DescribeAclsRequest, DescribeClientQuotasRequest, DescribeConfigsRequest, OffsetFetchRequest,
+};
 
+use super::permits::ANY;
 use super::{TOPIC_RESOURCE, check};
 
 const CONFIGS: [&str; 8] = [
@@ -32,6 +35,7 @@ pub fn compare(sites: [&Subject; 2], topics: &[String], groups: &[String]) -> Re
         );
         Ok(())
     };
+    judge("rights and quotas", permits)?;
     topics.iter().try_for_each(|it| judge(it, topic))?;
     groups.iter().try_for_each(|it| judge(it, offsets))
 }
@@ -86,4 +90,29 @@ fn offsets(site: &Subject, group: &str) -> Result<Vec<String>> {
         })
     });
     check(found.error_code, &[]).map(|()| rows.collect())
+}
+
+/// Without the rights of the test's own clients, which are super users in Kafka.
+fn permits(site: &Subject, _: &str) -> Result<Vec<String>> {
+    let request = DescribeAclsRequest::default()
+        .with_resource_type_filter(ANY)
+        .with_resource_name_filter(None)
+        .with_pattern_type_filter(ANY)
+        .with_principal_filter(None)
+        .with_host_filter(None)
+        .with_operation(ANY)
+        .with_permission_type(ANY);
+    let mut broker = site.admin().connect(1)?;
+    let (acls, quotas) =
+        (broker.call(2, &request)?, broker.call(1, &DescribeClientQuotasRequest::default())?);
+    check(acls.error_code, &[]).and(check(quotas.error_code, &[]))?;
+    let acls = acls.resources.iter().flat_map(|on| {
+        let others = on.acls.iter().filter(|it| it.principal.as_str() != "User:ANONYMOUS");
+        others.map(|it| format!("{:?}", (on.resource_type, &on.resource_name, on.pattern_type, it)))
+    });
+    let quotas =
+        quotas.entries.iter().flatten().flat_map(|of| {
+            of.values.iter().map(|it| format!("{:?}", (&of.entity, &it.key, it.value)))
+        });
+    Ok(acls.chain(quotas).collect())
 }
