@@ -35,7 +35,9 @@ pub fn configs(
     copy: &TopicSettings,
     source: &BTreeMap<String, String>,
 ) -> Option<BTreeMap<String, String>> {
-    let wanted = defaults_of(cluster).overridden(source.clone()).ok()?;
+    let mut wanted = defaults_of(cluster).overridden(source.clone()).ok()?;
+    // Else each value would be shown as it was set.
+    wanted.overrides.clear();
     let mut safe = wanted.clone();
     if wanted.cleanup.compact && copy.cleanup.compact {
         let (new, old) = (&mut safe.compaction, copy.compaction);

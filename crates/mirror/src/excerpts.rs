@@ -57,7 +57,9 @@ fn excerpt(row: PartitionData, source: &str) -> Option<Excerpt> {
     let Copied { mut batches, end, .. } =
         Copied::read_all(row.records.unwrap_or_default(), source).ok()?;
     for header in batches.iter_mut().map(|it| &mut it.header) {
-        header.appended_at = times.last_by(header.end()).unwrap_or_default().1;
+        if let Some(it) = times.last_by(header.end()).filter(|it| it.end == header.end()) {
+            (header.appended_at, header.contents.max_timestamp) = (it.at, it.dated);
+        }
     }
     let range = batches.first().map(|it| it.header.base..end);
     Some(Excerpt { log, chunk: range.map(|range| Chunk { range, batches }), marked_from })

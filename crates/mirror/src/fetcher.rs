@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Halt, HaltCause, SourceTopicId};
 use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp};
-use hawser_protocol::batch::SourceSegments;
+use hawser_protocol::batch::{Appended, SourceSegments};
 
 use crate::calls::{CopiedLog, Led};
 use crate::transactions::{Crossing, OpenTransactions};
@@ -62,8 +62,8 @@ pub struct Lag {
     /// Whether the source has records again that it had deleted.
     pub starts_later: bool,
     pub measured_at: Timestamp,
-    /// The end of the last batch that was fetched, and when a Hawser source had appended it, by its own clock.
-    pub tail: Option<(Offset, Timestamp)>,
+    /// The last batch that was fetched, if the source is a Hawser.
+    pub tail: Option<Appended>,
 }
 
 #[derive(Default)]
@@ -114,7 +114,7 @@ struct Copying {
     transactions: OpenTransactions,
     allowed: Option<Crossing>,
     /// See [`Lag::tail`].
-    tail: Option<(Offset, Timestamp)>,
+    tail: Option<Appended>,
     /// When it was last fetched, if it is not being fetched now.
     measured_at: Timestamp,
 }

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::ops::Range;
 
-use hawser_model::{Offset, Timestamp};
-use hawser_protocol::batch::{Kind, Record};
+use hawser_model::{LeaderEpoch, Offset, Timestamp};
+use hawser_protocol::batch::{Appended, Kind, Record};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -39,9 +39,9 @@ fn digest(index: u32, record: &Record) -> u64 {
 
 /// Names a batch of the partition with that index by its end and its [append time](hawser_protocol::batch::AppendTimes).
 /// These are stored, so they must not change.
-pub fn tail(index: u32, (end, appended_at): (Offset, Timestamp)) -> u64 {
-    let numbers = [index.into(), end.get(), appended_at.get().cast_unsigned()];
-    SipHasher13::new().hash(numbers.map(u64::to_be_bytes).as_flattened())
+pub fn tail(index: u32, batch: Appended) -> u64 {
+    let [end, at, dated] = batch.numbers();
+    SipHasher13::new().hash([index.into(), end, at, dated].map(u64::to_be_bytes).as_flattened())
 }
 
 /// A hash of each record that a log has, from the offset that was wanted `until` another.
@@ -49,9 +49,17 @@ pub fn tail(index: u32, (end, appended_at): (Offset, Timestamp)) -> u64 {
 pub struct Digests {
     records: Vec<(Offset, u64)>,
     until: Offset,
-    /// The end of each batch, and its name as a [`tail`].
     #[serde(skip)]
-    batches: Vec<(Offset, u64)>,
+    batches: Vec<Named>,
+}
+
+#[derive(Clone, Debug)]
+struct Named {
+    offsets: Range<Offset>,
+    epoch: Option<LeaderEpoch>,
+    appended_at: Timestamp,
+    /// As a [`tail`].
+    name: u64,
 }
 
 impl Digests {
@@ -62,8 +70,12 @@ impl Digests {
             return Some(Self { records, until: Offset::MAX, batches: Vec::new() });
         }
         let chunk = excerpt.chunk.as_ref()?;
-        let times = chunk.batches.iter().map(|it| (it.header.end(), it.header.appended_at));
-        let batches = times.map(|it| (it.0, tail(index, it))).collect();
+        let batches = Vec::from_iter(chunk.batches.iter().map(|it| &it.header).map(|it| Named {
+            offsets: it.base..it.end(),
+            epoch: it.source_epoch(),
+            appended_at: it.appended_at,
+            name: tail(index, Appended::of(it)),
+        }));
         for batch in chunk
             .batches
             .iter()
@@ -84,12 +96,14 @@ pub struct SharedHistory {
     fork: Offset,
     /// The first record that is not known to have been got.
     doubted: Option<Offset>,
+    /// The first batch of the latest leader epoch so far.
+    opening: Option<Named>,
 }
 
 impl SharedHistory {
     /// Takes the offsets that this site has. The other may have got those before the `fork`.
     pub fn new(log: Range<Offset>, fork: Offset) -> Self {
-        Self { fork: fork.max(log.start), rest: log, doubted: None }
+        Self { fork: fork.max(log.start), rest: log, doubted: None, opening: None }
     }
 
     /// The last batch that was copied lies beyond the fork if a transaction was open.
@@ -112,18 +126,33 @@ impl SharedHistory {
                 return;
             }
         }
-        if let Some((proven, _)) = own.batches.iter().rfind(|(_, it)| tails.contains(it)) {
-            let later = own.records.iter().map(|it| it.0).filter(|it| it >= proven);
+        for batch in own.batches.iter().filter(|it| it.offsets.start < read.end) {
+            self.opening.take_if(|it| it.epoch < batch.epoch);
+            let opening = self.opening.get_or_insert_with(|| batch.clone());
+            if !tails.contains(&batch.name) {
+                continue;
+            }
+            // Append times stand still just after a start, and at the same one after each restore of a backup.
+            let is_alike =
+                opening.appended_at == batch.appended_at && opening.offsets != batch.offsets;
             let is_lacking =
                 |at: &Offset| other.records.binary_search_by_key(at, |it| it.0).is_err();
-            self.doubted = later.filter(|it| compared.contains(it)).find(is_lacking);
+            let mut later = own
+                .records
+                .iter()
+                .map(|it| it.0)
+                .filter(|it| (batch.offsets.end..compared.end).contains(it));
+            self.doubted = match is_alike {
+                true => self.doubted.map(|it| it.max(opening.offsets.start)),
+                false => later.find(is_lacking),
+            };
         }
         self.rest.start = read.end;
     }
 
     /// The other site is known to have got every record before this offset.
     pub fn end(&self) -> Offset {
-        self.doubted.unwrap_or(self.rest.start.min(self.fork))
+        self.doubted.unwrap_or(self.rest.start).min(self.fork)
     }
 }
 
@@ -132,13 +161,21 @@ mod tests {
     use super::*;
 
     /// A letter for each record, in a batch of its own. A capital is the same record, appended at another time.
+    /// Digits were all appended at the same time.
     fn got(own: &str, other: &str, fork: u64, tail: u8) -> u64 {
         let digests = |log: &str, from: Offset, count| {
             let all = (0..).map(Offset::new).zip(log.bytes()).filter(|it| it.1 != b'_');
             let all = all.filter(|it| (from..from + count).contains(&it.0));
             Digests {
                 records: all.clone().map(|(at, it)| (at, it.to_ascii_lowercase().into())).collect(),
-                batches: all.map(|(at, it)| (at + 1, it.into())).collect(),
+                batches: all
+                    .map(|(at, it)| Named {
+                        offsets: at..at + 1,
+                        epoch: None,
+                        appended_at: Timestamp::new(it.max(b'9').into()),
+                        name: it.into(),
+                    })
+                    .collect(),
                 until: from + count,
             }
         };
@@ -162,6 +199,7 @@ mod tests {
     #[test]
     fn a_repeated_last_record_vouches_for_no_new_one() {
         assert_eq!(["___", "__c", "a_c"].map(|other| got("axC", other, 3, b'c')), [0, 0, 1]);
+        assert_eq!(got("193", "___", 3, b'3'), 0);
     }
 
     #[test]

@@ -24,7 +24,7 @@ mod record;
 
 pub use ages::{Ages, Dating, SourceSegments};
 pub use allowance::Allowance;
-pub use append_times::AppendTimes;
+pub use append_times::{AppendTimes, Appended};
 pub use build::Builder;
 pub use compression::Compression;
 pub use copied::{Copied, Likeness, Uncopyable};

@@ -312,9 +312,10 @@ fn the_end_of_compaction_reaches_the_copy_while_a_partition_is_offline() -> Resu
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
 
     let settings = || say(&copy, "topic settings scans");
-    wait_until("the policy", || settings().is_ok_and(|it| !it.contains("compact")))?;
+    wait_until("the policy", || settings().is_ok_and(|it| !it.contains(" compact ")))?;
     expect_status(&copy, "configs that keep more than the source's")?;
     source.restart(3).and_then(|()| catch_up(&copy))?;
-    assert!(!settings()?.contains("-1"), "{}", settings()?);
+    let words = Vec::from_iter(settings()?.split_whitespace()).join(" ");
+    assert!(words.contains(" retention.ms 604800000"), "{words}");
     copy.finish().and(source.finish())
 }

@@ -116,6 +116,8 @@ fn one_that_stays_for_other_topics_is_not_called_undone() -> Result<()> {
 #[test]
 fn a_revoked_right_stays_away_from_a_copy_whose_source_is_restored() -> Result<()> {
     let (mut source, copy) = pair_with_writers()?;
+    administer(&copy, "mirror delete scans")?;
+    administer(&copy, &format!("mirror create scans {}", from(&source)))?;
     let (backup, home) = (tempfile::tempdir()?, source.cluster.dir().to_owned());
     let copy_disks = |site: &mut Locked, from, to| {
         site.cluster.down().and_then(|()| super::hazards::copy_nodes(&site.cluster, from, to))?;
