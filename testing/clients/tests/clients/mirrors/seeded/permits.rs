@@ -76,7 +76,7 @@ pub fn change(site: &Subject, rng: &mut impl Rng, topic: &str, group: &str) -> R
                 .with_resource_type_filter(ANY)
                 .with_resource_name_filter(None)
                 .with_pattern_type_filter(ANY)
-                .with_principal_filter(rng.random::<bool>().then(|| name(&principal)))
+                .with_principal_filter(Some(name(&principal)))
                 .with_host_filter(None)
                 .with_operation(ANY)
                 .with_permission_type(permission);
