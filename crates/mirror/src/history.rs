@@ -58,6 +58,7 @@ struct Named {
     offsets: Range<Offset>,
     epoch: Option<LeaderEpoch>,
     appended_at: Timestamp,
+    dated: Timestamp,
     /// As a [`tail`].
     name: u64,
 }
@@ -74,6 +75,7 @@ impl Digests {
             offsets: it.base..it.end(),
             epoch: it.source_epoch(),
             appended_at: it.appended_at,
+            dated: it.contents.max_timestamp,
             name: tail(index, Appended::of(it)),
         }));
         for batch in chunk
@@ -96,7 +98,7 @@ pub struct SharedHistory {
     fork: Offset,
     /// The first record that is not known to have been got.
     doubted: Option<Offset>,
-    /// The first batch of the latest leader epoch so far.
+    /// The first batch of the latest leader epoch so far, but with the greatest timestamp of any.
     opening: Option<Named>,
 }
 
@@ -129,12 +131,13 @@ impl SharedHistory {
         for batch in own.batches.iter().filter(|it| it.offsets.start < read.end) {
             self.opening.take_if(|it| it.epoch < batch.epoch);
             let opening = self.opening.get_or_insert_with(|| batch.clone());
+            opening.dated = opening.dated.max(batch.dated);
             if !tails.contains(&batch.name) {
                 continue;
             }
             // Append times stand still just after a start, and at the same one after each restore of a backup.
-            let is_alike =
-                opening.appended_at == batch.appended_at && opening.offsets != batch.offsets;
+            // Then only its old timestamp shows that a batch is a repetition.
+            let is_alike = opening.appended_at == batch.appended_at && opening.dated > batch.dated;
             let is_lacking =
                 |at: &Offset| other.records.binary_search_by_key(at, |it| it.0).is_err();
             let mut later = own
@@ -173,6 +176,7 @@ mod tests {
                         offsets: at..at + 1,
                         epoch: None,
                         appended_at: Timestamp::new(it.max(b'9').into()),
+                        dated: Timestamp::new(it.into()),
                         name: it.into(),
                     })
                     .collect(),
