@@ -16,6 +16,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A recovery could forget a move that had been acknowledged](recovery-forgets-an-acknowledged-move.md)
 - [`elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown](unclean-election-is-not-tied-to-its-plan.md)
 - [A source that was restored from a backup took the copy's offsets and retention back with it](restored-source-takes-the-copys-offsets.md)
+- [A restored source took the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
+- [A reversal deleted an unlisted record of a restored site that had written its last record again](reversal-trusts-a-repeated-last-record.md)
 - [An unforced promotion passed a topic that the mirror's user could not see](promotion-passes-a-hidden-topic.md)
 - [An unforced promotion lost what Kafka had acknowledged under `min.insync.replicas`](promotion-passes-a-kafka-under-min-isr.md)
 - [A consumer that had moved early skipped records once the source forgot its group](moved-consumer-loses-its-offsets.md)
@@ -674,8 +676,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
-- [A reversal can delete an unlisted record of a restored site that has written its last record again](reversal-trusts-a-repeated-last-record.md)
-- [A restored source takes the copy's rights, and its quiet partitions' offsets, back with it](restored-source-takes-the-copys-rights.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
