@@ -11,8 +11,8 @@ The verdicts are model-labelled, by a model that wrote none of the changes. They
 
 | change | was the failing run traced? | verdict | what to do |
 |---|---|---|---|
-| `284451e9`, librdkafka's consumers get `metadata.recovery.strategy=none` | No stack was taken. A [separate script](bugs/librdkafka-reader-deadlocks-at-a-blackout.md) deadlocks the client with Kafka too, and not with the setting | The client's fault is shown, but not that these runs had it. **Too wide:** no librdkafka consumer in torture has the default, under any fault | Open. Take `KEEPS_BROKERS` out of `READING`, except in runs that take every broker away. There, keep one more reader with the default, and excuse its hang only by its stack |
-| `de4c38f0`, Java's producer flushes before a commit | Its requests were not. Its log fits one path of the client, and [a forced pause](bugs/java-commits-before-its-last-records.md) gives the same log with Kafka | Likely, but its records were never checked, and a wrong answer of the broker was ruled out only by argument. Torture's producer sends offsets first, so neither commits straight after a `send` | Open. Put the unflushed commit back in one test of aborts, with a log of requests. Excuse a death only if EndTxn left before the last Produce |
+| `284451e9`, librdkafka's consumers get `metadata.recovery.strategy=none` | No stack was taken. A [separate script](bugs/librdkafka-reader-deadlocks-at-a-blackout.md) deadlocks the client with Kafka too, and not with the setting | The client's fault is shown, but not that these runs had it. **Too wide:** no librdkafka consumer in torture has the default, under any fault | Done in part: the stories that ride out one fault at a time have the default again, also for the transactional producer. The seeds and other stories keep the setting, and no reader with the default runs beside them |
+| `de4c38f0`, Java's producer flushes before a commit | Its requests were not. Its log fits one path of the client, and [a forced pause](bugs/java-commits-before-its-last-records.md) gives the same log with Kafka | Likely, but its records were never checked, and a wrong answer of the broker was ruled out only by argument. Torture's producer sends offsets first, so neither commits straight after a `send` | Keep it: an unchanged client has since died in the same way with both brokers, and [its EndTxn left before the Produce](results/commit-race.txt) |
 | `8b79842b`, the careless writer aborts at most twice running | No. [The history](bugs/careless-writer-aborts-for-30-seconds.md) does not say why it aborted, and the records were not checked | **Not justified.** The load was changed after a failure, and a late request no longer meets three chosen aborts | Done: the limit is gone, and a fourth writer must commit. An abort's cause is still not recorded |
 | `bd542998`, Java's reader subscribes again | Yes, [by the client's log](bugs/java-consumer-loses-its-next-subscription.md). Kafka was not tried | Justified. It covers one message of one protocol, and the reads are checked as before | Keep it. `docs/compatibility.md` does not name this fault |
 | `b7e49058`, sarama looks its coordinator up before it leaves | Only the commit's message tells: a right `NOT_COORDINATOR` failed the test | As strict about records. It would hide a wrong `NOT_COORDINATOR` that a lookup cures | Done: the lookup is gone, and that error passes only if the coordinator has moved |
@@ -50,11 +50,11 @@ No seed, deadline or load of torture or of the random runs was changed, and no s
 | `a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence` | A thief's write under another's sequence was refused, and is now stored. The victim's offsets are checked more exactly. [The fix](bugs/retry-under-a-new-login-is-stored-twice.md) needs that | Done: [its remainder](bugs/no-login-fences-another.md) has expected failures |
 | `only_a_new_producer_goes_on_once_every_replica_has_lost_its_page` | A live producer went on in a new epoch, and now gets `PRODUCER_FENCED`. It is stricter for P7 and P9, and looser for P1 and P8 | Open. Keep it, and name the case under P1 and P8 |
 | The storage tests' `Rig::with` is at the oldest feature level, where it was at the newest | Every real disk now rises from 4 to 5, and of the storage tests only the golden one does. The two levels store the same otherwise | Done in part: one test cuts the power at each step of the rise. The crash model still sends no `SetLevel` |
-| `a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again` | Brokers forget only their witness, where they were wiped. It checks the same terms, but no longer with emptied brokers | Open. Add the wipe with the operator's consent |
+| `a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again` | Brokers forget only their witness, where they were wiped. It checks the same terms, but no longer with emptied brokers | Done: a second story wipes them, and the operator consents |
 | `a_transaction_that_may_have_committed_a_purged_tombstone_waits_for_a_comparison` | It demanded a halt, and now only a wait. The halt is left to [tests of the whole mirror](bugs/copy-aborts-a-purged-tombstone.md), and no longer tried with each size of fetch | Open. Carry its four logs through the comparison |
 | The simulator's probe | It reads the client's socket directly, so no cut or pause of the link delays it | Open. Send it as a packet |
 | [The control of the script that hides a group](results/hidden-groups-control.patch) grants Describe on `*`, where it named both groups | The trigger and its verdict are unchanged. But the old control was a sound promotion that now is refused, and no script shows that cost | Open. Keep the old rights as a second control, with `--groups` |
-| `writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move`, new since `f8a60b92` and narrowed by `cee854af` | It now takes two disks and over 1 MiB, as [the fix](bugs/hung-disk-fills-the-admission-window.md) does. It checks the next offset, where it read the records | Open. Read them again |
+| `writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move`, new since `f8a60b92` and narrowed by `cee854af` | It now takes two disks and over 1 MiB, as [the fix](bugs/hung-disk-fills-the-admission-window.md) does. It checks the next offset, where it read the records | Done: it reads them again |
 
 ### As strict, or stricter
 
@@ -80,7 +80,7 @@ No numbered promise was weakened. P46 and P85 are stronger, and P85's new word "
 
 | text | verdict |
 |---|---|
-| Controllers also wait if half of the brokers show empty disks | **A wider exception** to "unaided" in P13 and P14. The guarantees state it. The promises' list speaks only of brokers that are not back, and should name it. Open |
+| Controllers also wait if half of the brokers show empty disks | **A wider exception** to "unaided" in P13 and P14. The guarantees state it. The promises' list speaks only of brokers that are not back, and should name it. Done |
 | `DeleteRecords` needs half of the brokers, and configs are described only once most have confirmed them | Costs in availability, which are stated |
 | New limits in the guarantees: a late request behind a proxy, and a delayed batch under an earlier login | They breach P7, P9, P21 and P24. They are among the open bugs, but those promises and the README do not name them. Done: they now name what is left |
 | The limit for a producer whose page is lost is gone | [A part of it](bugs/first-batch-without-a-trace-is-stored-again.md) is still open |

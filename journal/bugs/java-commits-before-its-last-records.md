@@ -21,6 +21,10 @@ and returning it to that line. Meanwhile the application sent B and committed. E
 | A had been acknowledged in it | **The commit succeeds, and the transaction is torn.** A is committed. B is sent and acknowledged in the next transaction, and is lost to readers when that aborts. |
 | Either, with `flush()` before the commit | The transaction is committed whole. |
 
+**Trace.** [An unchanged client](../results/CommitRace.java) dies in the same way if it runs interpreted on one core, and begins each transaction at a random moment.
+[Its requests](../results/commit-race.txt) show two EndTxn with no Produce between them. That took about 13,000 commits with Hawser, and 26,000 with Kafka.
+A first try, with compiled code and no random wait, made 190,000 commits without it.
+
 **Why no broker can cure it.** EndTxn does not say what the transaction wrote, and B comes under the next epoch like any record of the next transaction.
 To accept the empty commit of the first case would turn its error into the silent loss of the second.
 

@@ -40,7 +40,7 @@ COMMON = {
 } | dict(setting.split("=", 1) for setting in sys.argv[3:])
 # By default, librdkafka drops its handles of the brokers when it can reach none. That can deadlock
 # a consumer, and hang `send_offsets_to_transaction`. It does both with Kafka too.
-KEEPS_BROKERS = {"metadata.recovery.strategy": "none"}
+KEEPS_BROKERS = {} if "always_has_a_broker" in HABITS else {"metadata.recovery.strategy": "none"}
 READING = COMMON | KEEPS_BROKERS | {"check.crcs": True, "fetch.queue.backoff.ms": 50}
 
 stopping = threading.Event()

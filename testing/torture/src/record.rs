@@ -89,6 +89,9 @@ pub struct Load {
     /// they wait for minutes, which no broker can shorten
     #[arg(long)]
     pub short_sessions: bool,
+    /// No fault takes every broker away, so librdkafka keeps its default way of finding them again
+    #[arg(long)]
+    pub always_has_a_broker: bool,
     /// Requests arrive late on connections that were given up, deliveries time out, and
     /// transactional producers abort without a flush and carry on after errors
     #[arg(long)]
@@ -122,6 +125,7 @@ impl Default for Load {
             churns: false,
             idles: false,
             short_sessions: false,
+            always_has_a_broker: false,
             careless: false,
             topic_seed: None,
             expires_quickly: false,

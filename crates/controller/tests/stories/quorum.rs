@@ -244,6 +244,24 @@ fn an_entry_that_only_a_cut_off_leader_remembers_is_given_up() {
 
 #[test]
 fn a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again() {
+    lead_twice_from_one_image(|world, id| world.broker(id).witness = None, |_| {});
+}
+
+#[test]
+fn nor_does_it_once_the_operator_goes_on_without_the_emptied_brokers() {
+    lead_twice_from_one_image(World::wipe, |world| {
+        world.run_for(seconds(10));
+        for id in world.controller_ids() {
+            let wait = world.controllers[&id].process.as_ref().and_then(|it| it.controller.wait());
+            if let Some(needed) = wait.and_then(|it| it.recovery) {
+                let message = Message::ToController(FromBroker::Recover(needed.into()));
+                world.tell(id, Event::Message { from: A, message });
+            }
+        }
+    });
+}
+
+fn lead_twice_from_one_image(forget: fn(&mut World, NodeId), operate: fn(&mut World)) {
     let mut world = three_controllers(0);
     let voters = world.controller_ids();
     let (first, forgetful, last) = (voters[0], voters[1], voters[2]);
@@ -255,8 +273,9 @@ fn a_voter_that_forgot_a_whole_term_does_not_help_to_lead_it_again() {
     let mut terms = Vec::new();
     for partner in [first, last] {
         world.controllers[&forgetful].disk.restore(&old_image);
-        [A, B, C].into_iter().for_each(|id| world.broker(id).witness = None);
+        [A, B, C].into_iter().for_each(|id| forget(&mut world, id));
         [forgetful, partner, A, B, C].into_iter().for_each(|id| world.start(id));
+        operate(&mut world);
         assert!(decides(&mut world, 60_000));
         terms.push(world.cluster().position.term);
         [forgetful, partner, A, B, C].into_iter().for_each(|id| world.kill(id));

@@ -141,7 +141,8 @@ fn writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move() {
 
     assert!(sim.now() - since < ON_SILENCE, "they kept their share of the admission window");
     sim.drive(sim.disk_holding(logs, A)).pace = Pace::Normal;
-    assert_eq!(sim.write(&Parcel::plain(logs, "after")), 3);
+    sim.write(&Parcel::plain(logs, "after"));
+    assert!(sim.consume(logs) == ["before", &"x".repeat(600_000), &"x".repeat(600_001), "after"]);
 }
 
 #[test]

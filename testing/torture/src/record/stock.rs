@@ -82,6 +82,7 @@ fn habits(load: &Load) -> String {
         ("idles", load.idles),
         ("careless", load.careless),
         ("short_sessions", load.short_sessions),
+        ("always_has_a_broker", load.always_has_a_broker),
     ];
     all.iter().filter(|(_, is_on)| *is_on).map(|(name, _)| *name).collect::<Vec<_>>().join(",")
 }

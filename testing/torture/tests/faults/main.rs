@@ -46,6 +46,7 @@ fn tell(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) -> Re
 /// Each in turn: every kind of client must go on while it lasts, and all heal after it.
 fn ride_out(mut setup: Setup, faults: &[Fault]) -> Result<()> {
     setup.load.short_sessions = true;
+    setup.load.always_has_a_broker = true;
     tell(setup, |trial| {
         faults.iter().try_for_each(|fault| {
             trial.sleep(seconds(1))?;
