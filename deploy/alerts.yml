@@ -149,6 +149,13 @@ groups:
         annotations:
           summary: "{{ $labels.setting }} on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
           action: Replace its file. If that has been done, the node's log says why it keeps the old one.
+      - alert: HawserTokenKeysUnavailable
+        expr: rate(hawser_jwks_fetches_failed_total[3m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch oauth.jwks_url"
+          action: Restart no node until it can, since a restarted node admits no token. The node's log has the cause.
       - alert: HawserConnectionsRefused
         expr: rate(hawser_client_connections_refused_total[5m]) > 0
         for: 10m

@@ -145,6 +145,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [A deleted user read records and deleted a topic at a broker that was starting](starting-broker-goes-by-old-users.md)
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)
 - [An abandoned grant undid a later revocation](abandoned-grant-undoes-a-revocation.md)
@@ -185,6 +186,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A paused broker denied a write by its old ACLs](paused-broker-denies-a-granted-write.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
 - [A late JoinGroup spoke for a member that had joined again since](late-join-speaks-for-a-member.md)
@@ -351,6 +353,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [One cut-off bootstrap broker kept new KafkaJS clients out of the cluster](cut-off-seed-keeps-kafkajs-out.md)
 - [A test of the migration's fuzz target failed now and then](random-secret-fails-a-fuzz-seed.md)
 - [On full disks the command line's deletions and moves never took effect](full-disks-hold-back-a-refusal.md)
 - [A client id or offset metadata that is not UTF-8 got its connection closed](text-that-is-not-utf-8-closes-a-connection.md)
@@ -676,6 +679,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A broker that restarts while the token issuer is down takes its leaders back, and admits no token](keyless-broker-leads.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)

@@ -540,9 +540,10 @@ impl Broker {
         self.replicas.disks().stored_metadata()
     }
 
-    /// Whether its users, ACLs and topics can be relied on.
+    /// Whether its users, ACLs and topics can be relied on. The first lease runs from the process's start, so
+    /// it says nothing of metadata that is older than the process's registration.
     pub fn has_lease(&self) -> bool {
-        !self.lease.is_in_doubt()
+        !self.lease.is_in_doubt() && self.shared.view.registered().is_some()
     }
 
     /// Whether the broker has its lease and a working disk, and is not fenced as far as it knows.

@@ -205,7 +205,8 @@ impl Lease {
         }
         let silence = self.rights_age(view);
         let is_due = self.reported_at.is_none_or(|at| age(at) >= REPORT_INTERVAL);
-        if silence < REPORT_AFTER || !is_due {
+        // Metadata that comes late after a start is judged in the step that brings it.
+        if silence < REPORT_AFTER || !is_due || cluster.brokers().len() == 0 {
             return;
         }
         let clock = view.clock.reading(view.config.boot);

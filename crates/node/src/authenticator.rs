@@ -188,6 +188,16 @@ impl Authenticator {
         }
     }
 
+    /// Whether a broker can say so without waiting.
+    pub fn has_lease_now(&self) -> bool {
+        self.lease.is_held_now()
+    }
+
+    /// Whether this node takes tokens, and has yet to get any of their issuer's keys.
+    pub fn lacks_keys(&self) -> bool {
+        self.issuer.as_ref().is_some_and(|(_, jwks)| jwks.is_empty())
+    }
+
     /// Fails unless a verdict on this user's password can be relied on.
     async fn can_judge(&self, name: &str) -> Result<(), NoLogin> {
         let is_admin = self.known.read().accounts.is_admin(name);

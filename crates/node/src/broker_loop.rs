@@ -83,7 +83,7 @@ impl BrokerLoop {
             self.authenticator
                 .awaits_disks
                 .store(!has_metadata && stored_acls.are_awaited(), Relaxed);
-            self.authenticator.vouch(now, has_metadata && broker.has_lease());
+            self.authenticator.vouch(now, broker.has_lease());
             self.answers.learn_key(broker.cluster());
             self.tiering.learn(broker.cluster());
             if let Some(values) = configs.news(broker.cluster()) {

@@ -47,6 +47,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ),
     ("HawserBrokerSaturated", &[("hawser_broker_step_microseconds_total{}", "0+55000000x60")]),
     ("HawserCertificateExpiring", &[("hawser_certificate_expiry_timestamp_seconds{}", "86400x60")]),
+    ("HawserTokenKeysUnavailable", &[("hawser_jwks_fetches_failed_total{}", "0+1x60")]),
     ("HawserConnectionsRefused", &[("hawser_client_connections_refused_total{}", "0+1x60")]),
     ("HawserGroupFallingBehind", &[("hawser_group_lag_records{}", "200000+1000x60")]),
 ];

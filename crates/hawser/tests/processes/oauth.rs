@@ -230,6 +230,58 @@ fn keys_are_rotated_without_a_restart_and_an_issuer_that_hangs_holds_up_only_unk
     cluster.finish()
 }
 
+#[test]
+fn kafkajs_tries_again_at_a_broker_that_has_no_keys_yet() -> Result<()> {
+    const SCRIPT: &str = "
+        const [broker, value] = process.argv.slice(1)
+        const sasl = { mechanism: 'oauthbearer', oauthBearerProvider: async () => ({ value }) }
+        new (require('kafkajs').Kafka)({ brokers: [broker], sasl })
+            .admin({ retry: { retries: 1 } }).connect()
+            .catch(error => console.log(error.name)).finally(() => process.exit())";
+    let mut issuer = Issuer::start()?;
+    let (mut cluster, token) = (issuer.start_cluster()?, issuer.token(json!({}))?);
+    issuer.signal(Signal::STOP)?;
+    cluster.terminate(1)?;
+    cluster.restart(1)?;
+
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", hawser_stock::node_path()?).args(["-e", SCRIPT]);
+    let said = run(node.arg(cluster.bootstrap()).arg(token))?;
+
+    assert!(said.contains("KafkaJSNumberOfRetriesExceeded"), "it gave up: {said}");
+    cluster.finish()
+}
+
+fn leads_without_keys() -> Result<bool> {
+    let mut issuer = Issuer::start()?;
+    let shape = Cluster::builder().controllers(1).set("security.sasl", "OAUTHBEARER");
+    let shape = shape.set("controller.leader_rebalance_delay", "2s");
+    let mut cluster =
+        issuer.settings().into_iter().fold(shape, |it, (key, value)| it.set(key, value)).start()?;
+    let mut ops = Connection::to(cluster.node(2).kafka.as_ref().unwrap())?;
+    show(&mut ops, &issuer.token(json!({ "sub": "ops", "exp": now() + 600 }))?)?;
+    let topic =
+        create_topics_request::CreatableTopic::default().with_name(TopicName("scans".into()));
+    let topics = vec![topic.with_num_partitions(3).with_replication_factor(3)];
+    ops.call(&CreateTopicsRequest::default().with_topics(topics), 7)?;
+
+    issuer.signal(Signal::STOP)?;
+    cluster.terminate(1)?;
+    cluster.restart(1)?;
+
+    let led = wait_until("its leaders' return", || {
+        let listed = ops.call(&MetadataRequest::default().with_topics(None), 12).unwrap().topics;
+        listed.iter().flat_map(|it| &it.partitions).any(|it| it.leader_id == 1)
+    });
+    Ok(led.is_ok())
+}
+
+#[test]
+#[should_panic = "it leads"]
+fn a_broker_that_can_admit_no_client_takes_no_leader_back() {
+    assert!(!leads_without_keys().unwrap(), "it leads");
+}
+
 /// About one exit in twenty aborted, when a thread was beginning its first handshake.
 #[test]
 fn a_node_exits_cleanly_while_it_begins_to_fetch_keys() -> Result<()> {

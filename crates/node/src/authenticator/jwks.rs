@@ -58,6 +58,10 @@ impl Jwks {
         Ok(Self { latest: receiver, wanted })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.latest.borrow().keys.is_empty()
+    }
+
     /// The keys that may have signed a token with this header. `None` if none is known, and the
     /// issuer cannot be asked. With `afresh`, the keys that are known by now do not count.
     pub async fn keys_for(&self, header: &Header, afresh: bool) -> Option<Vec<DecodingKey>> {
@@ -111,7 +115,9 @@ async fn follow(
             }
         }
         sleep(LEAST_INTERVAL).await;
-        let _ = timeout(REFRESH_INTERVAL, wanted.notified()).await;
+        if !latest.borrow().keys.is_empty() {
+            let _ = timeout(REFRESH_INTERVAL, wanted.notified()).await;
+        }
     }
 }
 

@@ -34,21 +34,24 @@ impl LeaseWord {
         *word = Some(Word { given_at: now, lost_at: (!has_lease).then_some(lost_at) });
     }
 
+    pub fn is_held_now(&self) -> bool {
+        let word = *self.0.lock();
+        let now = clock::now();
+        let age = |at: Now| (now.instant - at.instant).max(now.wall - at.wall);
+        word.is_some_and(|it| it.lost_at.is_none() && age(it.given_at) < WORD_LASTS)
+    }
+
     /// Waits a little for a broker that is busy, or that has only just lost its lease.
     pub async fn is_held(&self) -> bool {
         let asked_at = clock::instant();
-        loop {
-            let (word, now) = (*self.0.lock(), clock::now());
-            let age = |at: Now| (now.instant - at.instant).max(now.wall - at.wall);
-            if word.is_some_and(|it| it.lost_at.is_none() && age(it.given_at) < WORD_LASTS) {
-                return true;
-            }
-            let lost_at = word.and_then(|it| it.lost_at).unwrap_or(asked_at);
-            if now.instant - lost_at.min(asked_at) >= PATIENCE {
+        while !self.is_held_now() {
+            let lost_at = self.0.lock().and_then(|it| it.lost_at).unwrap_or(asked_at);
+            if clock::instant() - lost_at.min(asked_at) >= PATIENCE {
                 return false;
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
+        true
     }
 }
 

@@ -43,8 +43,17 @@ const FIRST_BYTE: u8 = 0;
 /// With more connections than this, those of plain producers are not watched for silence.
 const MANY_CONNECTIONS: usize = 1000;
 
-/// What has been read of an HTTP request, if that is why no more of Kafka's are read.
-type HttpStart = Option<Bytes>;
+/// KafkaJS greets in this version.
+const KAFKAJS_GREETING: i16 = 2;
+
+/// What becomes of a connection once no more of Kafka's requests are read.
+pub(super) enum Sequel {
+    Closure,
+    /// Only after this does KafkaJS go on to its next bootstrap broker.
+    Reset,
+    /// With what has been read of its request.
+    Http(Bytes),
+}
 
 pub struct Connection<'a> {
     pub id: ConnectionId,
@@ -63,12 +72,16 @@ impl Connection<'_> {
         match &self.listener.tls {
             Some(tls) => Box::pin(self.serve_securely(tls, stream)).await,
             None => {
-                let http = match self.log_in(&mut &stream, None).await {
+                let sequel = match self.log_in(&mut &stream, None).await {
                     Ok(login) => self.converse(login, &stream, &stream).await,
-                    Err(http) => http,
+                    Err(sequel) => sequel,
                 };
-                if let Some(start) = http {
-                    Box::pin(self.serve_http(start, tokio::io::split(stream), None)).await;
+                match sequel {
+                    Sequel::Closure => {}
+                    Sequel::Reset => stream.reset(),
+                    Sequel::Http(start) => {
+                        Box::pin(self.serve_http(start, tokio::io::split(stream), None)).await
+                    }
                 }
             }
         }
@@ -80,14 +93,19 @@ impl Connection<'_> {
                 let certificate = tls::certificate_of(&stream);
                 let login = self.log_in(&mut stream, certificate).await;
                 let (mut input, mut output) = tokio::io::split(stream);
-                let http = match login {
+                let sequel = match login {
                     Ok(login) => self.converse(login, &mut input, &mut output).await,
-                    Err(http) => http,
+                    Err(sequel) => sequel,
                 };
-                if let Some(start) = http {
-                    let stream = Box::new(input.unsplit(output));
-                    let certificate = tls::certificate_of(&stream);
-                    Box::pin(self.serve_http(start, tokio::io::split(stream), certificate)).await;
+                let stream = Box::new(input.unsplit(output));
+                match sequel {
+                    Sequel::Closure => {}
+                    Sequel::Reset => stream.into_inner().0.reset(),
+                    Sequel::Http(start) => {
+                        let certificate = tls::certificate_of(&stream);
+                        Box::pin(self.serve_http(start, tokio::io::split(stream), certificate))
+                            .await;
+                    }
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -119,7 +137,7 @@ impl Connection<'_> {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         certificate: Option<Vec<u8>>,
-    ) -> Result<(User, Option<Greeting>), HttpStart> {
+    ) -> Result<(User, Option<Greeting>), Sequel> {
         if let Some(user) = &self.listener.anonymous {
             return Ok((user.clone(), None));
         }
@@ -130,12 +148,13 @@ impl Connection<'_> {
             .await
         {
             Ok(user) => Ok((user, software)),
-            Err(Failure::Http(start)) => Err(Some(start)),
-            Err(Failure::Closed(_) | Failure::Refused) => Err(None),
+            Err(Failure::Http(start)) => Err(Sequel::Http(start)),
+            Err(Failure::TurnedAway) => Err(Sequel::Reset),
+            Err(Failure::Closed(_) | Failure::Refused) => Err(Sequel::Closure),
             Err(failure) => {
                 self.clients.metrics.logins_refused.inc();
                 self.complain(failure);
-                Err(None)
+                Err(Sequel::Closure)
             }
         }
     }
@@ -145,7 +164,7 @@ impl Connection<'_> {
         (user, software): (User, Option<Greeting>),
         input: impl AsyncRead + Unpin,
         output: impl AsyncWrite + Unpin,
-    ) -> HttpStart {
+    ) -> Sequel {
         let has_logged_in = self.listener.anonymous.is_none();
         if has_logged_in {
             self.pool_entry.lock().take();
@@ -173,13 +192,13 @@ impl Connection<'_> {
         // connection.
         tokio::select! {
             biased;
-            _ = self.write(output, &meter, &tab) => None,
-            http = self.read_to_end(frames, (screen, session), &meter, &tab) => http,
-            () = self.idle() => None,
+            _ = self.write(output, &meter, &tab) => Sequel::Closure,
+            sequel = self.read_to_end(frames, (screen, session), &meter, &tab) => sequel,
+            () = self.idle() => Sequel::Closure,
             never = self.watch_for_silence() => match never {},
             () = self.clients.unread.hoarded_by(self.pipeline) => {
                 self.evict("it was too slow to read a response, and others needed the memory");
-                None
+                Sequel::Closure
             }
         }
     }
@@ -190,14 +209,15 @@ impl Connection<'_> {
         screen: (UserScreen, Option<Box<Session>>),
         meter: &Meter<'_>,
         tab: &Tab<'_>,
-    ) -> HttpStart {
+    ) -> Sequel {
         match self.read(frames, screen, meter, tab).await {
-            Err(End::Http(start)) => return Some(start),
+            Err(End::Http(start)) => return Sequel::Http(start),
+            Err(End::TurnedAway) => return Sequel::Reset,
             Err(End::Closed(_)) => {}
             Err(end) => self.evict(end),
         }
         let _ = Box::pin(timeout(LINGER, self.pipeline.emptied())).await;
-        None
+        Sequel::Closure
     }
 
     async fn read(
@@ -226,8 +246,10 @@ impl Connection<'_> {
             // a hundred times its size once it is decoded, so it is admitted first.
             let (Decoded { mut request, field_bytes }, pass) =
                 if frame.key() == Some(ApiKey::Produce) {
-                    let screen =
-                        screen.unwrap_or_else(|| user_screen.current(authenticator.as_deref()));
+                    let screen = match screen {
+                        Some(screen) => screen,
+                        None => user_screen.current(authenticator.as_deref()).await,
+                    };
                     let mut decoded =
                         decoder.decode(frame.bytes.clone(), screen, &mut account, metrics).await?;
                     let RequestBody::Produce(write) = &mut decoded.request.body else {
@@ -240,6 +262,15 @@ impl Connection<'_> {
                     let pass = frames.admit(&frame, self.pipeline.is_empty()).await?;
                     (decoder.decode(frame.bytes, Screen::OPEN, &mut account, metrics).await?, pass)
                 };
+            // KafkaJS stays with the bootstrap broker that has answered its greeting.
+            if (request.header.key, request.header.version)
+                == (ApiKey::ApiVersions, KAFKAJS_GREETING)
+                && self.pipeline.is_empty()
+                && let Some(authenticator) = authenticator
+                && !Box::pin(authenticator.is_up_to_date()).await
+            {
+                return Err(End::TurnedAway);
+            }
             if !new_producers.admit(self.client, &request, &mut usual_producer) {
                 return Err(End::TooManyProducers);
             }

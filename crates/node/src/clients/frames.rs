@@ -59,6 +59,8 @@ pub enum End {
     Expired,
     #[error("it has failed to log in again")]
     NotRenewed,
+    #[error("this node cannot serve it now")]
+    TurnedAway,
     /// With what has been read of its request.
     #[error("it speaks HTTP")]
     Http(Bytes),

@@ -41,6 +41,8 @@ pub enum Failure {
     Closed(#[from] io::Error),
     #[error("its login was refused")]
     Refused,
+    #[error("this node cannot serve it now")]
+    TurnedAway,
     #[error("it did not begin with a SASL login; check its security.protocol")]
     OutOfTurn,
     #[error("it asked for a mechanism that its listener does not offer")]
@@ -167,11 +169,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             };
             let offered = self.listener.offer.mechanisms();
             let chosen = Mechanism::named(&asked.mechanism).filter(|it| offered.contains(it));
-            if chosen.is_some_and(|it| it.takes_password())
+            if let Some(chosen) = chosen
                 && self.may_be_kafkajs(&header)
-                && !self.authenticator.is_up_to_date().await
+                && (!chosen.takes_password() && self.authenticator.lacks_keys()
+                    || !self.authenticator.is_up_to_date().await)
             {
-                return Err(Failure::Refused);
+                return Err(Failure::TurnedAway);
             }
             let code = chosen.map_or(ErrorCode::UnsupportedSaslMechanism.code(), |_| 0);
             let names = offered.iter().map(|mechanism| mechanism.name().into()).collect();
@@ -182,7 +185,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
         }
     }
 
-    /// KafkaJS takes a closure after the handshake for a wrong password, and gives up. So if its password
+    /// KafkaJS takes a closure after the handshake for a wrong password, and gives up. So if its login
     /// cannot be judged it is closed before that, although it has not yet said whether it is the admin.
     fn may_be_kafkajs(&self, handshake: &Header) -> bool {
         self.software.as_ref().is_none_or(|it| it.name.is_empty())

@@ -2,8 +2,8 @@
 //!
 //! # Invariant
 //!
-//! It refuses only what the broker would refuse by the same ACLs. The broker still authorizes every
-//! batch itself.
+//! It refuses only what the broker would refuse by the same ACLs, and nothing by ACLs that may be out of
+//! date. The broker still authorizes every batch itself.
 
 use std::net::IpAddr;
 
@@ -70,8 +70,21 @@ impl UserScreen {
         Self { user, client, latest: None }
     }
 
-    pub fn current(&mut self, authenticator: Option<&Authenticator>) -> Screen {
-        let Some(authenticator) = authenticator else { return Screen::OPEN };
+    pub async fn current(&mut self, authenticator: Option<&Authenticator>) -> Screen {
+        let Some(authenticator) = authenticator.filter(|it| it.has_logins()) else {
+            return Screen::OPEN;
+        };
+        let known = self.by_known_acls(authenticator);
+        if matches!(&known, Screen::By(it) if it.are_unlimited()) || authenticator.has_lease_now() {
+            return known;
+        }
+        match Box::pin(authenticator.is_up_to_date()).await {
+            true => self.by_known_acls(authenticator),
+            false => Screen::OPEN,
+        }
+    }
+
+    fn by_known_acls(&mut self, authenticator: &Authenticator) -> Screen {
         let version = authenticator.access_version();
         self.latest.take_if(|(made_at, _)| *made_at != version);
         let (_, screen) = self.latest.get_or_insert_with(|| {

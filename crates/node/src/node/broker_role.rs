@@ -65,7 +65,7 @@ impl Node<'_> {
             limits,
             Arc::clone(io_threads),
             events.clone(),
-            self.config.authenticates_clients().then(|| Arc::clone(&self.authenticator)),
+            Some(Arc::clone(&self.authenticator)),
             metrics,
         )?;
         let ProcessSettings { batching_interval, fsync_interval, .. } = self.config.process;

@@ -33,6 +33,11 @@ impl Socket {
         Self(Mutex::new(Watched { stream: Some(stream), by: THIS_THREAD.with(|id| *id) }).into())
     }
 
+    /// Ends the connection with a reset, once its last user has dropped it.
+    pub fn reset(self) {
+        _ = self.0.lock().stream.as_ref().map(TcpStream::set_zero_linger);
+    }
+
     fn poll_here<T>(
         &self,
         poll: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>,

@@ -174,6 +174,10 @@ impl Sim {
         self.broker_if_running(node).is_some_and(|role| role.ready && !role.exited)
     }
 
+    pub fn running_broker(&self, node: NodeId) -> &hawser_broker::Broker {
+        &self.broker_if_running(node).expect("it runs").machine
+    }
+
     pub(super) fn broker(&mut self, node: NodeId) -> &mut BrokerRole {
         self.process(node).broker.as_mut().expect("the node is a broker")
     }

@@ -1,4 +1,4 @@
-//! Metadata of a history that a restore of the controllers has lost, which arrives after that.
+//! Metadata that is out of date when it arrives, above all that of a history which a restore has lost.
 
 use hawser_protocol::peer::control::FromController;
 
@@ -20,6 +20,25 @@ fn nor_does_a_late_snapshot_replace_it() {
         assert!(carries_on(sim));
     };
     hear_late_metadata(fail_over, |said| matches!(said, FromController::Snapshot(_)));
+}
+
+#[test]
+fn a_starting_broker_has_no_lease_by_a_snapshot_from_before_its_start() {
+    let (mut sim, ..) = three_replicas();
+    sim.kill(C, Crash);
+    let held = sim.hold(|packet| {
+        packet.to == C
+            && matches!(&packet.message, Some(Message::ToBroker(FromController::Changes { .. })))
+    });
+    let at_start = sim.cluster().position;
+
+    sim.start(C);
+    sim.run_until(|sim| sim.running_broker(C).cluster().metadata_log_id().is_some());
+
+    assert!(sim.running_broker(C).cluster().position < at_start, "the snapshot is an old one");
+    assert!(!sim.running_broker(C).has_lease());
+    sim.clear(held);
+    sim.run_until(|sim| sim.running_broker(C).has_lease());
 }
 
 /// Each restart of the quorum skips up to 2^20 terms.

@@ -6,7 +6,9 @@ use anyhow::Result;
 use hawser_harness::{Cluster, run, wait_until};
 use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
-use hawser_protocol::kafka::messages::{ApiVersionsRequest, FetchRequest, MetadataRequest};
+use hawser_protocol::kafka::messages::{
+    ApiVersionsRequest, FetchRequest, MetadataRequest, ProduceRequest,
+};
 
 use super::{Locked, http, name, on_topic, one_broker, password, scan, with};
 use crate::client::Connection;
@@ -128,6 +130,24 @@ fn a_paused_broker_serves_nobody_who_was_shut_out_meanwhile() -> Result<()> {
 
     assert!(truck.call(&list, 12).is_err());
     locked.cluster.resume(1001)?;
+    locked.finish()
+}
+
+#[test]
+fn a_paused_broker_denies_no_write_that_was_allowed_meanwhile() -> Result<()> {
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    let mut truck = locked.log_in_at(3, "truck")?;
+    assert_eq!(write(&mut truck)?, DENIED);
+
+    locked.cluster.pause(3)?;
+    locked.log_in_at(1, "admin")?.set_acls(&[on_topic(Write, "scans")], &[])?;
+    truck.send(&scan(), 9)?;
+    locked.cluster.resume(3)?;
+
+    // If the lease is not renewed in time, the connection closes, and clients retry.
+    if let Ok(answer) = truck.receive::<ProduceRequest>(9) {
+        assert_ne!(answer.responses[0].partition_responses[0].error_code, DENIED);
+    }
     locked.finish()
 }
 

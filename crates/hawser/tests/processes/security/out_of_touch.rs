@@ -141,3 +141,35 @@ fn a_repeated_deletion_of_a_user_waits_for_a_silent_brokers_lease() -> Result<()
 fn a_repeated_removal_of_an_acl_waits_for_a_silent_brokers_lease() -> Result<()> {
     repetition_outlasts_the_lease("acl remove truck read --topic scans", "acl list")
 }
+
+/// Its first bootstrap broker has lost its lease, and its second is of a cluster that works.
+fn kafkajs_passes_over(stuck: &Cluster, working: &Cluster, password: &str) -> Result<()> {
+    const SCRIPT: &str = "
+        const [brokers, password] = process.argv.slice(1)
+        const sasl = password ? { mechanism: 'scram-sha-512', username: 'truck', password } : undefined
+        const admin = new (require('kafkajs').Kafka)({ brokers: brokers.split(','), sasl }).admin()
+        admin.connect().then(() => admin.listTopics()).then(() => process.exit())";
+    [1001, 2, 3].into_iter().try_for_each(|id| stuck.pause(id))?;
+    wait_until("the end of its lease", || stuck.node(1).get("/ready").is_err())?;
+    let first = stuck.node(1).kafka.as_ref().unwrap();
+
+    let mut node = Command::new("node");
+    node.env("NODE_PATH", hawser_stock::node_path()?).args(["-e", SCRIPT]);
+    run(node.args([&format!("{first},{}", working.bootstrap()), password])).map(drop)
+}
+
+#[test]
+fn kafkajs_goes_on_to_its_next_bootstrap_broker() -> Result<()> {
+    let stuck = Cluster::builder().controllers(1).start()?;
+    kafkajs_passes_over(&stuck, &one_broker().start()?, "")
+}
+
+#[test]
+fn kafkajs_goes_on_to_its_next_bootstrap_broker_to_log_in() -> Result<()> {
+    let stuck = Locked::with_truck(Cluster::builder().controllers(1))?;
+    kafkajs_passes_over(
+        &stuck.cluster,
+        &Locked::with_truck(one_broker())?.cluster,
+        &password("truck"),
+    )
+}
