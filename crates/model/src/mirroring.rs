@@ -82,13 +82,37 @@ pub fn complaints(mirror: &Mirror, cluster: &Cluster) -> Vec<String> {
     counts.chain(troubles.into_iter().map(|it| format!("it has trouble {it}"))).collect()
 }
 
-/// A mirror's permits once the source has those that were `seen`, and what that changes in the cluster.
-pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits, Vec<Record>) {
+/// The names of the mirror's copies, and of the cluster's other topics.
+fn copies_and_others<'a>(mirror: &Mirror, cluster: &'a Cluster) -> [Vec<&'a str>; 2] {
     let (mut copies, mut others) = (Vec::new(), Vec::new());
     for topic in cluster.topics().filter(|it| !it.is_internal()) {
         let is_copy = topic.mirrored().is_some_and(|it| it.mirror == mirror.name);
         if is_copy { &mut copies } else { &mut others }.push(&*topic.name);
     }
+    [copies, others]
+}
+
+/// The permits of a reversal's mirror. What serves only the topics that it replaces counts as added by it, and so goes
+/// when the source drops it, even before the mirror has first looked.
+pub fn take_over(mirror: &Mirror, cluster: &Cluster) -> Permits {
+    let [copies, others] = copies_and_others(mirror, cluster);
+    let here = surplus_of(&Permits::default(), cluster, &mirror.selection);
+    let (taken, staying): (Vec<_>, Vec<_>) =
+        here.acls.into_iter().partition(|it| serves_only(it, &copies, &others));
+    let mut permits = mirror.permits.clone();
+    for acl in taken.into_iter().filter(|it| !limits_any(it, &staying)) {
+        permits.own_acls.remove(&acl);
+        permits.acls.insert(acl);
+    }
+    if others.is_empty() {
+        (permits.quotas, permits.own_quotas) = (here.quotas, BTreeSet::new());
+    }
+    permits
+}
+
+/// A mirror's permits once the source has those that were `seen`, and what that changes in the cluster.
+pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits, Vec<Record>) {
+    let [copies, others] = copies_and_others(mirror, cluster);
     let mut records = follow_acls(mirror, cluster, &mut seen, |it| {
         is_right(it) && serves_only(it, &copies, &others)
     });

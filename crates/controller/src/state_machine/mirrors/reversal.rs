@@ -4,8 +4,8 @@
 //!
 //! A run deletes only topics that it has closed itself, and that have taken no write since. It deletes all or none.
 
-use hawser_model::TopicId;
 use hawser_model::metadata::{AccessChange, MirrorState, Permits, Quota, Record, SourceTopicId};
+use hawser_model::{TopicId, mirroring};
 use hawser_protocol::kafka::ErrorCode;
 
 use super::{edit_origins, new_origin};
@@ -64,5 +64,9 @@ pub fn discard(
     for quota in revoked.quotas {
         pending.record(Record::Quota(Quota { per_second: None, ..quota }.into()));
     }
+    let cluster = pending.cluster();
+    let mut mirror = cluster.mirror(name).expect("it was found above").clone();
+    mirror.permits = mirroring::take_over(&mirror, cluster);
+    pending.record(Record::Mirror(mirror.into()));
     closed.into_iter().try_for_each(|id| topics::delete_topic(pending, held, id))
 }

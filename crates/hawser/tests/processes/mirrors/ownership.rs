@@ -82,6 +82,26 @@ fn what_was_revoked_during_a_failover_does_not_come_back_with_the_first_site() -
     first.finish().and(second.finish())
 }
 
+#[test]
+fn a_denial_and_a_quota_that_are_lifted_after_a_reversal_go_at_the_first_site_too() -> Result<()> {
+    let (first, second) = (Locked::start(one_broker())?, Locked::start(one_broker())?);
+    let denial = "intern read --topic scans --deny";
+    administer(&first, "topic create scans --partitions 1")?;
+    administer(&first, &format!("acl add {denial}"))?;
+    administer(&first, "quota set --for-user intern consumer_byte_rate=1000")?;
+    administer(&second, &format!("mirror create first {}", from(&first)))?;
+    administer(&second, "mirror promote first")?;
+    administer(&first, &format!("mirror reverse second {}", from(&second)))?;
+
+    administer(&second, "quota unset --for-user intern consumer_byte_rate")?;
+    administer(&second, &format!("acl remove {denial}"))?;
+    administer(&first, "mirror promote second --wait 60s")?;
+
+    let left = administer(&first, "acl list")? + &administer(&first, "quota list")?;
+    assert!(!left.contains("intern"), "{left}");
+    first.finish().and(second.finish())
+}
+
 /// Moves `scans` there and back, and closes each site to writes as the runbook says. The first site also has these topics.
 fn move_there_and_back(banned: &str, others: &[&str]) -> Result<(String, [bool; 3])> {
     let (first, second) = pair_with_writers()?;
