@@ -100,7 +100,7 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 | `lossy_link_fences_a_broker` has left CI | Its successor lasts 3 s where it lasted 120, and spares every new connection. So it tests [the fix's mechanism](bugs/lossy-link-fences-a-broker.md), and not the old fault, which passed three runs outside CI | Run the old script in CI, with losses in a fixed pattern |
 | The seeded test of tiering waits for purges before it goes back to a backup | **Its timing was changed after [seed 7002 failed](store-ownership.md#checked).** No unfinished purge meets a return to a backup any more. It does check more purges, now in MinIO too | Stage that seed's order in a test, and say what becomes of the deleted topic's objects |
 | The new fault `LateMounts` is withheld until every broker is listed with a disk | **It was narrowed after three seeds failed by a bug of the product.** That [is fixed](bugs/backup-lists-a-founder-without-disks.md) | Done: the condition is gone |
-| The seeded test of mirrors is rewritten | It adds Kafka, transactions, compaction and wiped disks. But a whole site crashes at one step in 30, where it did at up to one in five, and no site has just one broker | Crash whole sites as often as before |
+| The seeded test of mirrors is rewritten | It adds Kafka, transactions, compaction and wiped disks. But a whole site crashes at one step in 30, where it did at up to one in five, and no site has just one broker | Done: a whole Hawser site crashes at one step in five, and every third seed has sites of one broker |
 | Two stories of the coordinators' budget allow half as many ids again after a failover | They allowed none. Dormant ids explain a third more, and a forgotten count would still fail | Keep them |
 | `many_configs_are_changed_in_slices` first lets 3 s pass | It no longer changes configs just after a pause. It checks the same slices | Keep it |
 

@@ -103,4 +103,4 @@ It had 3,022 faults, 3,627 moves and 4.6 million acknowledgements. **It failed t
 | the second site's brokers | **81, 103, 116, 122** | 76, 74, 74, 76 |
 | controllers | 34 to 37 | 41 to 45 |
 
-The second site's growth was not traced. Nodes restarted all the time, so this run could not show a slow leak.
+The second site's growth is [probably that of its comparisons' reads](bugs/second-sites-memory-grows.md). Nodes restarted all the time, so this run could not show a slow leak.

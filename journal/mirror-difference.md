@@ -13,7 +13,7 @@ The rejected options below were rejected by argument.
 | Has a moved group gone back? | Its offset here remembers the last that was copied | "The source's is ahead" misses a consumer that was tried out here |
 | Where are troubles kept? | In the metadata | In the brokers' memory they are gone after the disaster for which they matter, and the status, the console and the metrics would each gather their own |
 | How does a reversal stop writes? | It gives the topics an origin that no source has, so they are read-only copies that nothing fetches | A state of its own would need a second check on every path of writes |
-| What has the second site got? | Every record below the fork is compared, and the promotion keeps digests of the last | A restored site uses its leader epochs again, and may write its last records again |
+| What has the second site got? | Every record below the fork is compared, and the promotion keeps a digest of when the last batch was appended | A restored site uses its leader epochs again, and may write its last records again |
 | Whose is a right? | The cluster's, if it was here first or serves a promoted topic. But the source rules over one that serves only copies | "Only what it added" alone would let the first wave of a migration keep every later revocation from being followed |
 
 ## The seeded test
@@ -23,7 +23,7 @@ The test now lets Kafka store them before such a crash. Seeds 1000 to 1049 have 
 
 ## Not built
 
-1. **The seeded test** has no logins, so it leaves rights and quotas to other tests. Its clients rest while a fault begins; the torture runs' do not.
+1. **The seeded test's** clients rest while a fault begins; the torture runs' do not.
 2. **Configs** other than retention and the cleanup policy come from one broker of the source at a time, though Kafka's brokers may have different defaults.
 
 The control of the script that hid a group granted Describe on each group by name. No mirror can tell that from its trigger, so [it now grants `*`](results/hidden-groups-control.patch).

@@ -160,6 +160,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A controller served users who had been deleted, or who belonged to a dropped history](cut-off-controller-serves-a-deleted-user.md)
 - [Beside listeners with logins, the clients of an open one were super users](open-listener-makes-super-users.md)
 - [A password that `kafka-configs.sh` had replaced or removed still worked over HTTP](replaced-password-works-over-http.md)
+- [A denial or a quota that the second site had lifted was still there after the way back](lifted-denial-outlasts-the-way-back.md)
 - [A right that was revoked during a failover came back with the first site](revoked-right-returns-after-a-reversal.md)
 - [A mirror removed rights and quotas that it had not added](mirror-takes-the-clusters-own-rights.md)
 - [`hawser migrate` made a secured cluster's files readable by every user](migration-makes-private-files-public.md)
@@ -655,6 +656,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [Without logins and a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
+- [The second site's memory grew during an hour of torture](second-sites-memory-grows.md)
 - [Records from Kafka were not in the copy as they had been acknowledged](kafkas-acknowledgements-differ-from-the-copy.md)
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)

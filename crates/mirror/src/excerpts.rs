@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{LeaderEpoch, Offset};
-use hawser_protocol::batch::{AppendTimes, Copied};
+use hawser_protocol::batch::Copied;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{FetchRequest, FetchResponse};
@@ -11,7 +11,7 @@ use hawser_protocol::peer::backfill::Chunk;
 
 use crate::comparison::Excerpt;
 use crate::fetcher::Key;
-use crate::transactions::marked_from;
+use crate::transactions::{append_times, marked_from};
 
 /// Asks for `max_bytes` of each partition. `None` if there is none.
 pub fn request(
@@ -44,11 +44,6 @@ pub fn of(answer: FetchResponse, source: &str) -> impl Iterator<Item = (Key, Exc
             Some((key, excerpt(row, source)?))
         })
     })
-}
-
-pub(crate) fn append_times(row: &PartitionData) -> AppendTimes {
-    let field = row.unknown_tagged_fields.get(&AppendTimes::TAG.into());
-    AppendTimes::read(field.cloned().unwrap_or_default())
 }
 
 fn excerpt(row: PartitionData, source: &str) -> Option<Excerpt> {

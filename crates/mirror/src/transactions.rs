@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hawser_model::metadata::HaltCause;
 use hawser_model::{Offset, ProducerId};
-use hawser_protocol::batch::{Batch, Kind, Outcome};
+use hawser_protocol::batch::{AppendTimes, Batch, Kind, Outcome};
 use hawser_protocol::kafka::fetch::Fetched;
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 
@@ -57,6 +57,11 @@ pub struct Crossing {
 /// See [`Fetched::marked_from`].
 pub(crate) fn marked_from(row: &PartitionData) -> Offset {
     tagged_offset(row, Fetched::MARKED_FROM_TAG).unwrap_or_default()
+}
+
+pub(crate) fn append_times(row: &PartitionData) -> AppendTimes {
+    let field = row.unknown_tagged_fields.get(&AppendTimes::TAG.into());
+    AppendTimes::read(field.cloned().unwrap_or_default())
 }
 
 fn tagged_offset(row: &PartitionData, tag: u8) -> Option<Offset> {

@@ -23,9 +23,8 @@ use hawser_protocol::kafka::messages::{
 
 use super::{Copying, Fetcher, Key, REPEAT_AFTER};
 use crate::calls::Run;
-use crate::excerpts::append_times;
 use crate::survey::is_hawser;
-use crate::transactions::{OpenTransactions, SourceLog};
+use crate::transactions::{OpenTransactions, SourceLog, append_times};
 
 const CONSUMER: BrokerId = BrokerId(-1);
 const EARLIEST: i64 = -2;
