@@ -11,6 +11,9 @@ Fixed. A needless failover, which lost nothing. The review's R26.
 **Fix.** Once the kernel has sent a packet of that connection again, each heartbeat of the next 30 s is repeated on one of three spare connections. A link that loses nothing opens none.
 With three packets in ten dropped, no broker was fenced in three runs of two minutes. Before, the first was after 8 s.
 
-**Limit.** It makes a fencing unlikely, and not impossible. The controller's answers have no spares, and loss in that direction was not tried.
+**The other direction.** A broker that hears no answers is fenced too. With three in ten of the controllers' packets to the brokers dropped, that happened 13 times in two minutes.
+The controller's answers now have spares as well. Their copies are mere greetings, which tell no time, renew no lease and admit no metadata.
 
-**Tests.** [`run_of_losses_fences_a_broker`](../../testing/known-bugs/scripts/run_of_losses_fences_a_broker.py). [The script with random losses](../../testing/known-bugs/scripts/lossy_link_fences_a_broker.py) is run by hand, since chance alone can fail it.
+**Limit.** It makes a fencing unlikely, and not impossible.
+
+**Tests.** [`run_of_losses_fences_a_broker`](../../testing/known-bugs/scripts/run_of_losses_fences_a_broker.py) and [`run_of_lost_answers_fences_a_broker`](../../testing/known-bugs/scripts/run_of_lost_answers_fences_a_broker.py). [The script with random losses](../../testing/known-bugs/scripts/lossy_link_fences_a_broker.py) is run by hand, since chance alone can fail it.

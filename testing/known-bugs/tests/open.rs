@@ -22,4 +22,5 @@ scripts! { expect_success:
     repair_gives_way_to_other_programs
     ring_of_one_way_links_stops_writes
     run_of_losses_fences_a_broker
+    run_of_lost_answers_fences_a_broker
 }

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::greeting::{agree_on_level, read_hello};
 use super::pacing::{self, Pacing};
 use super::protection::Protection;
-use super::spares::{Losses, is_heartbeat};
+use super::spares::{Losses, keeps_a_session};
 use super::tunnel::{self, Tries};
 use super::unsent::Unsent;
 use super::{Peers, Stream};
@@ -67,7 +67,7 @@ struct Connection {
     level: FeatureLevel,
     /// Only backfill is paced.
     pacing: Option<Pacing>,
-    /// Only on a broker's connections to the controllers.
+    /// Only on control connections to and from controllers.
     losses: Option<Losses>,
 }
 
@@ -180,7 +180,7 @@ impl Link {
             self.peers.metrics.peer_sent_messages.inc_by(self.batch.len() as u64);
             for message in self.batch.drain(..) {
                 pacing.iter_mut().for_each(|it| it.note(&message));
-                if is_heartbeat(&message) && losses.as_mut().is_some_and(Losses::have_grown) {
+                if keeps_a_session(&message) && losses.as_mut().is_some_and(Losses::have_grown) {
                     self.peers.note_lost_packet(self.to);
                 }
                 let mut shared = None;
@@ -237,8 +237,8 @@ impl Peers {
         channel: Channel,
     ) -> io::Result<Connection> {
         let is_paced = channel == Channel::Bulk;
-        let has_heartbeats =
-            channel == Channel::Control && self.roles.broker.is_some() && self.is_controller(to);
+        let has_heartbeats = channel == Channel::Control
+            && (self.roles.controller.is_some() || self.is_controller(to));
         let mut first_error = None;
         for protection in self.protections() {
             let stream = self.reach(address, limit, is_paced).await;

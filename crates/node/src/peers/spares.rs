@@ -1,7 +1,8 @@
-//! Repeats a broker's heartbeats on spare connections while its link to a controller loses packets.
+//! Repeats heartbeats, and the controller's answers, on spare connections while their link loses packets.
 //!
 //! A few losses in a row hold up all that follows on one connection for longer than a broker's session
 //! lasts. They seldom do so on several at once. The controller ignores a heartbeat that it has had.
+//! An answer is repeated as a mere greeting, which tells no time, renews no lease and admits no metadata.
 //!
 //! # Invariant
 //!
@@ -12,7 +13,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::FromBroker;
+use hawser_protocol::peer::control::{FromBroker, FromController};
 use socket2::{SockRef, Socket};
 use tokio::net::TcpStream;
 
@@ -35,10 +36,14 @@ impl Spares {
     }
 
     pub fn repeat(&mut self, message: &Message, start: impl FnOnce() -> Mailbox<Message>) {
-        if is_heartbeat(message)
+        if keeps_a_session(message)
             && self.last_loss.is_some_and(|it| it.elapsed() < USED_AFTER_A_LOSS)
         {
-            self.links[0].get_or_insert_with(start).send(message.clone());
+            let mut copy = message.clone();
+            if let Message::ToBroker(FromController::Alive { time, asker, .. }) = &mut copy {
+                (*time, *asker) = (None, None);
+            }
+            self.links[0].get_or_insert_with(start).send(copy);
             self.links.rotate_left(1);
         }
     }
@@ -62,6 +67,10 @@ impl Losses {
     }
 }
 
-pub fn is_heartbeat(message: &Message) -> bool {
-    matches!(message, Message::ToController(FromBroker::Heartbeat(_)))
+pub fn keeps_a_session(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::ToController(FromBroker::Heartbeat(_))
+            | Message::ToBroker(FromController::Alive { .. })
+    )
 }
