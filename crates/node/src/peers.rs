@@ -195,6 +195,10 @@ impl Peers {
         }
     }
 
+    fn address_of(&self, node: NodeId) -> Option<Address> {
+        self.known.lock().get(&node).map(|peer| peer.address.borrow().clone())
+    }
+
     fn set_address(&self, node: NodeId, address: &Address, is_claimed: bool) {
         let mut known = self.known.lock();
         let peer = known.entry(node).or_insert_with(|| Peer::at(address));

@@ -21,7 +21,7 @@ use hawser_protocol::peer::{Channel, Hello};
 use tokio::time::{sleep, timeout};
 
 use super::greeting::{read_hello, say};
-use super::{Peer, Peers, Stream};
+use super::{Peers, Stream};
 
 /// A process that answers no probe for this long is taken for dead. By default the controller has
 /// fenced it by then.
@@ -97,10 +97,6 @@ impl Peers {
         self.metrics.active_controller.get() > 0
     }
 
-    pub(super) fn address_of(&self, node: NodeId) -> Option<Address> {
-        self.known.lock().get(&node).map(|peer: &Peer| peer.address.borrow().clone())
-    }
-
     /// Probes `address` for a running process of this node. Only a refused connection proves at
     /// once that there is none. Other errors may be temporary or local, so they are retried until
     /// [`PROBE_TIMEOUT`].
@@ -118,7 +114,7 @@ impl Peers {
         timeout(PROBE_TIMEOUT, search).await.ok().flatten()
     }
 
-    pub(super) async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
+    async fn probe(&self, node: NodeId, address: &Address) -> Result<Hello> {
         let (mut stream, level) = self.dial(node, address, PROBE_TIMEOUT).await?;
         let probe = Hello { is_probe: true, ..self.hello(node, Channel::Control) };
         say(&mut stream, &probe, level).await?;

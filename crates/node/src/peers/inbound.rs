@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::{Bytes, BytesMut};
-use hawser_model::FeatureLevel;
+use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::FromBroker;
 use hawser_protocol::peer::{BadFrame, Channel, Hello, Message};
@@ -25,7 +25,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use super::greeting::{agree_on_level, put_back, read_hello};
-use super::{Peers, Stream};
+use super::{Peers, Stream, tunnel};
 use crate::eviction_pool::EvictionPool;
 use crate::socket::{self, Socket};
 use crate::{open_files, tls};
@@ -108,6 +108,19 @@ impl Peers {
         }
         self.admit(&link.hello, level, &mut link.stream).await?;
         Ok(Some(link))
+    }
+
+    /// Passes a [tunnel] on.
+    async fn relay(&self, mut caller: Box<dyn Stream>, to: NodeId, channel: Channel) -> Result<()> {
+        let address = self.address_of(to).context("the node is unknown")?;
+        let (mut onward, level) = self.dial(to, &address, tunnel::CONNECT_TIMEOUT).await?;
+        self.extend_tunnel((&mut onward, level), to, to, channel).await?;
+        self.spawn(channel, async move {
+            let (one, other) = (&mut caller, &mut onward);
+            _ = tokio::io::copy_bidirectional_with_sizes(one, other, CHUNK_BYTES, CHUNK_BYTES)
+                .await;
+        });
+        Ok(())
     }
 
     async fn authenticate(

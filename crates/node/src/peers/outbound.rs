@@ -272,6 +272,19 @@ impl Peers {
         Err(io::ErrorKind::HostUnreachable.into())
     }
 
+    /// Returns once a tunnel should be given up. A paused relay's kernel would go on taking bytes.
+    async fn outlive_tunnel(&self, relay: NodeId, to: NodeId) {
+        loop {
+            sleep(tunnel::INTERVAL).await;
+            let Some((near, far)) = self.address_of(relay).zip(self.address_of(to)) else { return };
+            if self.dial(to, &far, tunnel::CONNECT_TIMEOUT).await.is_ok()
+                || self.dial(relay, &near, tunnel::INTERVAL).await.is_err()
+            {
+                return;
+            }
+        }
+    }
+
     async fn introduce(
         &self,
         stream: Box<dyn Stream>,

@@ -12,11 +12,10 @@
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use hawser_model::metadata::Address;
 use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::{Channel, Hello};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::greeting::say;
 use super::{Peer, Peers, Stream};
@@ -24,9 +23,8 @@ use super::{Peer, Peers, Stream};
 /// A shorter cut is left to failovers, which cost no third node anything.
 const USED_AFTER: Duration = Duration::from_secs(10);
 /// Between a link's tries of a tunnel, and between the checks of one that is open.
-const INTERVAL: Duration = Duration::from_secs(2);
+pub const INTERVAL: Duration = Duration::from_secs(2);
 pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const BUFFER_BYTES: usize = 64 << 10;
 
 /// One link's tries.
 #[derive(Default)]
@@ -85,36 +83,5 @@ impl Peers {
             return Err(io::ErrorKind::Unsupported.into());
         }
         say(stream, &Hello { tunnel_to: Some(to), ..self.hello(next, channel) }, level).await
-    }
-
-    /// The relay's part.
-    pub(super) async fn relay(
-        &self,
-        mut caller: Box<dyn Stream>,
-        to: NodeId,
-        channel: Channel,
-    ) -> Result<()> {
-        let address = self.address_of(to).context("the node is unknown")?;
-        let (mut onward, level) = self.dial(to, &address, CONNECT_TIMEOUT).await?;
-        self.extend_tunnel((&mut onward, level), to, to, channel).await?;
-        self.spawn(channel, async move {
-            let (one, other) = (&mut caller, &mut onward);
-            _ = tokio::io::copy_bidirectional_with_sizes(one, other, BUFFER_BYTES, BUFFER_BYTES)
-                .await;
-        });
-        Ok(())
-    }
-
-    /// Returns once a tunnel should be given up. A paused relay's kernel would go on taking bytes.
-    pub(super) async fn outlive_tunnel(&self, relay: NodeId, to: NodeId) {
-        loop {
-            sleep(INTERVAL).await;
-            let Some((near, far)) = self.address_of(relay).zip(self.address_of(to)) else { return };
-            if self.dial(to, &far, CONNECT_TIMEOUT).await.is_ok()
-                || !matches!(timeout(INTERVAL, self.probe(relay, &near)).await, Ok(Ok(_)))
-            {
-                return;
-            }
-        }
     }
 }
