@@ -18,7 +18,7 @@ Six busy producers of version 2.3.3 went through six rounds of each:
 
 | | hung | with Kafka 4.4 |
 |---|---|---|
-| their transaction coordinators move | 2 and 5, in two runs before the fix | 0 |
+| their transaction coordinators move | 2 and 5, in two runs before the fix. Through nine rounds, 6 before it and 0 after | 0 |
 | their groups' coordinators move | 6, on `3e039ad4` | 6 |
 | brokers restart | 6, on `3e039ad4` | 6 |
 

@@ -12,6 +12,8 @@ Open in part. Found by testers of the clients. Nothing is lost, and Kafka takes 
 | A new coordinator knew that some EndTxn may have been repeated, but not which | That is stored too |
 | An abort closed a connection only if it had written to that very partition | It closes the producer's last one to that broker |
 
+In two runs of 60 transactions of KafkaJS, with a leader moved before 40 % of them and the coordinator within 25 %, 3 sends and 6 ends failed before, and 2 and 4 after. All records were exact.
+
 **Open: a connection that has carried nothing of a later transaction.** Each of these expected failures has a twin. There the same request is late, the broker has seen the same until then, and taking it tears a transaction.
 
 | timely, and refused | its late twin |

@@ -11,4 +11,4 @@ Open. What [the fix for a new login](retry-under-a-new-login-is-stored-twice.md)
 **Fixed without a proxy.** A batch is [probed](../abandoned-requests.md#the-rule) if another login has written in a later epoch since its own last wrote, and that state is still in memory. A delayed one lies on a closed connection, and is dropped.
 That costs two further lookups for every batch under a login. Each new epoch of a thief can cost the producer one probe, and a retry of the batches behind it.
 
-**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes. `a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure` and `anothers_due_sequence_lets_no_later_batch_in_first` are expected to fail. The second case has no test yet.
+**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes. `a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure`, `an_old_first_batch_is_not_appended_again_under_a_new_login` and `anothers_due_sequence_lets_no_later_batch_in_first` are expected to fail.

@@ -98,8 +98,10 @@ impl Overtaking {
             return Some(Reply::Overtaken(latest));
         }
         for subject in changed.into_iter().chain(deletions) {
-            // One that has passed only as the twin of another's does not vouch for those behind it.
-            let is_twin = |it: &Change| it.contents == contents && it.author != author;
+            // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
+            let is_twin = |it: &Change| {
+                it.contents == contents && (it.author != author || it.serial > id.serial)
+            };
             let author = author.filter(|_| !self.changes.get(&subject).is_some_and(is_twin));
             self.changes.insert(subject, Change { author, ..change });
         }
@@ -207,14 +209,15 @@ mod tests {
         let mut overtaking = Overtaking::after(0);
         let mut ask = |serial: u64, index| {
             let id = AskId { boot: Nonce::default(), serial };
-            let request = Request::ChangeAccess(vec![Vec::new(); serial as usize]);
+            let request = Request::ChangeAccess(vec![Vec::new(); 1 + serial as usize % 2]);
             let as_of = AsOf { index: 0, connection: Some(1) };
             overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), index)
         };
 
-        assert!(ask(2, 1).is_none());
-        assert!(matches!(ask(1, 2), Some(Reply::Overtaken(1))));
-        assert!(ask(3, 2).is_none());
+        assert!(ask(3, 1).is_none());
+        assert!(matches!(ask(2, 2), Some(Reply::Overtaken(1))));
+        assert!(ask(1, 2).is_none(), "it asks for the same as the latest");
+        assert!(matches!(ask(2, 3), Some(Reply::Overtaken(2))));
     }
 
     #[test]

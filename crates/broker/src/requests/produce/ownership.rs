@@ -151,9 +151,12 @@ mod tests {
     use super::super::{Producers, Progress, Stage};
     use super::*;
     use crate::coordinators::Coordinators;
-    use crate::fixtures::{SECOND, manager, shared};
+    use crate::fixtures::{SECOND, fsync, manager, shared, submit};
     use crate::requests::Context;
     use crate::waiter::Outcome;
+
+    /// A row at which all batches leave memory.
+    const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
 
     /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
     /// only for the thief. The feature level rises to 5 before the row `upgrade`. A user whose name ends in
@@ -169,6 +172,13 @@ mod tests {
         for (row, &(name, epoch, sequence, due)) in rows.iter().enumerate() {
             if row == upgrade {
                 shared.view.cluster.apply(&Record::FeatureLevel(FAMILIES));
+            }
+            if name == EVICTION.0 {
+                let effects = submit(&mut shared, &mut manager);
+                fsync(&mut shared, &mut manager, &effects);
+                shared.view.config.settings.tail_bytes = 0;
+                manager.shorten_tails(&shared.view);
+                continue;
             }
             let (waits, name) = (!name.ends_with('?'), name.trim_end_matches('?'));
             let user = User { name: name.into(), proof: Proof::Certificate, is_super: true };
@@ -264,6 +274,15 @@ mod tests {
     #[should_panic = "in row 2\n  left: Some("]
     fn a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure() {
         check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
+    }
+
+    // The same bug. It should wait for a search of the log.
+    #[test]
+    #[should_panic = "in row 7\n  left: Some("]
+    fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
+        let mut rows = Vec::from_iter((0..6).map(|it| ("blue", 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("green", 0, 0, None)]);
+        check(0, &rows);
     }
 
     // The same bug. The other state may also be an unrelated producer's, of the same family.
