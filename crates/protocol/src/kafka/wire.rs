@@ -44,7 +44,7 @@ impl Reader {
         self.string_after(|bytes| bytes)
     }
 
-    /// For text that names nothing, such as a client id. See [`mend_text`].
+    /// For text that names nothing, such as a client id. What is not UTF-8 becomes U+FFFD.
     pub fn nullable_text(&mut self) -> Option<Option<StrBytes>> {
         self.string_after(mend_text)
     }
