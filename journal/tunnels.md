@@ -12,11 +12,11 @@ Two partly broken networks stopped writes for good: [each controller lacked a li
 A link tries a tunnel once its attempts to connect have had no answer for 10 s (`node/peers/tunnel.rs`). A refused connection gets none, since that means a dead process everywhere else.
 
 - A control link goes through a controller. So a broker that reaches no controller stays fenced.
-- Records go through another broker, and only while the peer's own messages still arrive. A link that is cut both ways is left to the controller, which routes around it at no cost.
+- Links that carry records get none. That cured the ring, but hid a single blocked link from `hawser status`, and was taken out.
 - A relay first greets the far node itself. Otherwise, in a cluster without a node secret, a stranger could claim any address and use the relay as a proxy.
 - Every 2 s the caller probes the relay, and tries the direct way.
 
-**Cost.** A counter for each message received, under a lock that was already taken. While a node's machine is down, each link that has messages for it asks a relay every 2 s, which can put off a direct attempt by half a second.
-Neither was measured. A link in a tunnel shows as a warning in the caller's log, and no longer in `hawser status`. The end of a process behind one is noticed only by a timeout.
+**Cost.** While a node's machine is down, each control link that has messages for it asks a relay every 2 s, which can put off a direct attempt by half a second.
+That was not measured. A link in a tunnel shows as a warning in the caller's log, and no longer in `hawser status`. The end of a process behind one is noticed only by a timeout.
 
-**Not covered.** The simulator has no connections, so it has no tunnels. Its two stories for these bugs became scripts on real processes.
+**Not covered.** The simulator has no connections, so it has no tunnels. Its story for the controllers became a script on real processes.

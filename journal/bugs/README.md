@@ -503,7 +503,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that had lost the controllers kept naming itself as the coordinator](left-behind-broker-keeps-its-clients.md)
 - [Two brokers that were left behind together kept their clients](brokers-left-behind-together-keep-their-clients.md)
 - [Writes stop if every controller lacks a link to some broker that is needed](no-controller-reaches-every-needed-broker.md)
-- [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that is left behind together with most others keeps its clients](brokers-left-behind-with-most-others.md)
 - [A healthy broker sent its clients away if the brokers with the next ids had died with the controllers](broker-judges-by-the-first-that-it-asks.md)
 - [A controller that the brokers could not reach took over, and stayed](cut-off-standby-stays.md)
@@ -681,6 +680,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that restarts while the token issuer is down takes its leaders back, and admits no token](keyless-broker-leads.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)

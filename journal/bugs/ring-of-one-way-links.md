@@ -1,12 +1,15 @@
 # Brokers whose links each work in only one direction take no writes
 
-Fixed. A stall. The check of the promises found it (P14).
+Open. A stall. The check of the promises found it (P14).
 
 **How it showed.** Each of three brokers could open connections to only one other, in a ring. No partition took a write. `hawser status` named the links.
 
 **Cause.** A node sends only on connections that it has opened itself. Replication needs messages in both directions, so no two of the brokers can replicate.
 
-**Fix.** A broker that hears another, but has been unable to connect to it for 10 s, opens its links [through a third](../tunnels.md).
-A link that drops every packet of one direction carries no TCP at all. Three of those leave no network between the brokers, and nothing cures that.
+**An attempt that was taken out.** A broker that heard another, but could not connect to it, opened its links [through a third](../tunnels.md). Real brokers in such a ring then took writes.
+But a tester blocked just one direction of one link, and `hawser status` said Healthy. Stopping the third broker, as an upgrade would, then stopped all writes. The controller must first be told of such tunnels.
 
-**Tests.** [`ring_of_one_way_links_stops_writes`](../../testing/known-bugs/scripts/ring_of_one_way_links_stops_writes.py) fails without the fix. `a_relay_passes_nothing_on_to_a_server_that_is_not_a_node` guards it.
+**Untried.** A node could answer on the connections that its peer has opened. That would cure a firewall that admits connections in one direction, but not a link that drops one direction's packets:
+for that, a third broker would have to carry records. Mending any one of the links ends the stall.
+
+**Tests.** `writes_go_on_in_a_ring_of_one_way_links` is expected to fail. It drops one direction's messages, since the simulator does not model who opened a connection.

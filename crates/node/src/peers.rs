@@ -113,8 +113,6 @@ struct Peer {
     is_in_reach: bool,
     /// Since when no attempt to connect has had an answer.
     blocked_since: Option<Instant>,
-    /// How many messages it has sent on the live channel.
-    live_messages: u64,
 }
 
 impl Peers {
@@ -304,7 +302,6 @@ impl Peer {
             spares: Spares::default(),
             is_in_reach: true,
             blocked_since: None,
-            live_messages: 0,
         }
     }
 }

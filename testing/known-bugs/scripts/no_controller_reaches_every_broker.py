@@ -6,8 +6,9 @@ c.create("t", [[1, 2], [2, 3], [3, 1]], min_insync_replicas=2)
 mark_nodes(c)
 cuts: list[tuple[int, int]] = list(zip(c.brokers, [i for i in c.nodes if i not in c.brokers]))
 block(c, cuts + [(b, a) for a, b in cuts])
-if not write_steadily(c, "t", 3, 20, 60):
-    verdict(False, "some partition was always stopping, for a minute")
+time.sleep(30)
+if until(lambda: any(len(c.state("t", p)[2]) < 2 or c.produce("t", p, batch([(None, b"scan")]), 5)[0] for p in range(3)), 60):
+    verdict(False, "a partition is under min ISR, or takes no write")
 for i in c.brokers:
     c.kill(i)
     c.start(i, group=FIRST_GROUP + i)

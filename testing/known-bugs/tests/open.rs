@@ -20,7 +20,6 @@ scripts! { expect_success:
     idle_transactional_ids_fill_a_coordinator
     no_controller_reaches_every_broker
     repair_gives_way_to_other_programs
-    ring_of_one_way_links_stops_writes
     run_of_losses_fences_a_broker
     run_of_lost_answers_fences_a_broker
 }

@@ -30,15 +30,8 @@ const PROBE_RETRY: Duration = Duration::from_millis(50);
 
 impl Peers {
     /// Whether the sender of `hello` is the process that speaks for its node.
-    fn is_heard(&self, hello: &Hello) -> bool {
+    pub(super) fn is_heard(&self, hello: &Hello) -> bool {
         self.known.lock().get(&hello.node).is_some_and(|peer| peer.boot == Some(hello.boot))
-    }
-
-    /// Like [`Self::is_heard`], for a message that has just come.
-    pub(super) fn hear(&self, hello: &Hello) -> bool {
-        let mut known = self.known.lock();
-        let peer = known.get_mut(&hello.node).filter(|peer| peer.boot == Some(hello.boot));
-        peer.map(|it| it.live_messages += u64::from(hello.channel == Channel::Live)).is_some()
     }
 
     /// Makes the sender of `hello` the process that speaks for its node, unless another still does.

@@ -174,7 +174,7 @@ impl Peers {
                 unshare(&mut message, memory_bytes);
             }
             // If the sender is alive, it reconnects and goes through admission again.
-            ensure!(self.hear(&hello), "its node has moved, or has another process now");
+            ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
             let is_shed = memory_bytes > CHUNK_BYTES
                 && is_clients_ask(&message)
                 && self.large_asks.fetch_add(1, Ordering::Relaxed) >= MOST_LARGE_ASKS;

@@ -1,7 +1,7 @@
-//! Opens a link through a third node, if no direct connection can be made and writes may depend on it.
+//! Opens a control link through a controller, if no direct connection can be made.
 //!
-//! The controller routes replication around a link that is cut between two brokers. It cannot route around
-//! its own links, or around brokers of which each can connect to the next in only one direction.
+//! The active controller routes replication around a link that is cut between two brokers. It cannot route
+//! around its own links.
 //!
 //! # Invariant
 //!
@@ -31,8 +31,6 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Tries {
     last: Option<Instant>,
     count: usize,
-    /// [`Peer::live_messages`] at the last.
-    live_messages: u64,
 }
 
 impl Peers {
@@ -43,22 +41,14 @@ impl Peers {
         channel: Channel,
         tries: &mut Tries,
     ) -> Option<(NodeId, Address)> {
-        if tries.last.is_some_and(|it| it.elapsed() < INTERVAL) {
+        if channel != Channel::Control || tries.last.is_some_and(|it| it.elapsed() < INTERVAL) {
             return None;
         }
         let (controllers, known) = (self.controllers(), self.known.lock());
-        let &Peer { live_messages, blocked_since, .. } = known.get(&to)?;
-        let is_calling = tries.last.is_some() && live_messages > tries.live_messages;
-        *tries = Tries { last: Some(Instant::now()), count: tries.count + 1, live_messages };
-        blocked_since.filter(|it| it.elapsed() >= USED_AFTER)?;
-        let may_relay = |(id, peer): &(&NodeId, &Peer)| match channel {
-            _ if **id == to || **id == self.id => false,
-            Channel::Control => controllers.contains(id),
-            Channel::Live | Channel::Bulk => {
-                is_calling && peer.is_in_reach && peer.links.contains_key(&Channel::Live)
-            }
-        };
-        let relays = Vec::from_iter(known.iter().filter(may_relay));
+        *tries = Tries { last: Some(Instant::now()), count: tries.count + 1 };
+        known.get(&to)?.blocked_since.filter(|it| it.elapsed() >= USED_AFTER)?;
+        let may_relay = |id: &NodeId| controllers.contains(id) && ![to, self.id].contains(id);
+        let relays = Vec::from_iter(known.iter().filter(|(id, _)| may_relay(id)));
         let (&id, relay) = relays[tries.count.checked_rem(relays.len())?];
         Some((id, relay.address.borrow().clone()))
     }

@@ -419,3 +419,14 @@ fn a_broker_whose_snapshot_never_arrives_gets_in_under_another_controller() {
 
     assert_eq!(sim.write_at(B, &Parcel::plain(scans, "first")), Ok(0));
 }
+
+// A known bug: journal/bugs/ring-of-one-way-links.md
+#[test]
+#[should_panic(expected = "still answers NotEnoughReplicas")]
+fn writes_go_on_in_a_ring_of_one_way_links() {
+    let (mut sim, _, mut truck) = three_replicas();
+    sim.lose(|it| [(A, B), (B, C), (C, A)].contains(&(it.from, it.to)));
+    sim.run_for(seconds(30));
+
+    sim.write(&truck.pack("first"));
+}
