@@ -10,7 +10,16 @@ To hide it is therefore to hide every commit that is later than what the slowest
 | rejected by argument | why |
 |---|---|
 | Commit an open transaction if another partition has its producer's commit | More of its records may be missing here. And before transactions v2, Kafka's markers do not tell a producer's transactions apart |
-| Hold each commit back until all partitions have passed it | It loses the same transactions, since one halted or offline partition stops all. And the markers still arrive one by one |
+
+**Tried.** [A prototype](../results/commits-held-back.patch) for a copy with one broker held each commit marker back until every fetcher had stored all up to that marker's timestamp.
+Four producers wrote each transaction to three of six partitions, the source's three brokers were killed 20 ms apart, and the promotion was forced.
+
+| build | runs that showed a torn transaction | torn | committed at the source |
+|---|---|---|---|
+| as it is | 5 of 6 | 17 | 9,260 |
+| the prototype, on a far busier machine | 3 of 6 | 3 | 1,018 |
+
+It failed. The source writes a transaction's markers one by one, so some never come. The promotion would also have to commit those, which needs markers that name their transaction, and clocks that agree. And one offline partition would stop the copying of all others.
 
 **What was done.** Every forced promotion says so. Before, only one that aborted a transaction did.
 

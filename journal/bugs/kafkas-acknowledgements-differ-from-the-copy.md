@@ -9,6 +9,8 @@ In three runs 23 of 197,504 acknowledgements differed from Kafka's log, each onl
     acknowledged  offset 341, LogAppendTime ...141349      Kafka and the copy  offset 341, CreateTime ...141349
 
 That script still judges its compacted topic by those timestamps, and so failed once more, on one record. That run's logs were not kept. [With the timestamps that were sent](../results/retried-timestamps.patch), its seed held.
+No mirror can make the unchanged script hold always. Of one record it demands Kafka's timestamp if Kafka still has the record at the end, and the acknowledged one if that has been compacted away. The latter is only in Kafka's answer to the producer.
+It fails only if such a retry hits the compacted topic and no other, and it held unchanged on `f992b136` with seed 632131062.
 
 **A record was read at a lower offset than it was acknowledged at.** In one of four runs of that checker's load, Kafka itself served a record at 3437 and at 3446. It was acknowledged at 3446.
 
