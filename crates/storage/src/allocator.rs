@@ -7,6 +7,7 @@
 //! free space   with less than a quarter of a journal file, the disk is full
 //!              ---- background
 //! reserve      the live writes that are on their way when the disk becomes full
+//!              ---- metadata
 //!              the largest segment of a compacted topic
 //!              ---- live
 //!              the largest step of sorting, with its checkpoint
@@ -45,6 +46,8 @@ pub enum Class {
     Freeing,
     /// The journal's queue, and the compaction of a disk that is short of space.
     Live,
+    /// Saves of the cluster's metadata, without which no order to free the disk is acknowledged.
+    Metadata,
     /// Work that can wait: backfill, and all other sorting and compaction.
     Background,
 }
@@ -109,6 +112,7 @@ impl Allocator {
         let floor_bytes = match class {
             Class::Freeing => 0,
             Class::Live => self.freeing_bytes,
+            Class::Metadata => self.freeing_bytes + self.compaction_bytes + self.journal_bytes(),
             // Below where the disk becomes full, so that the status says why a backfill waits.
             Class::Background => self.reserve_bytes() + self.least_free_bytes() / 2,
         };

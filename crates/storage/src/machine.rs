@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_model::{Instant, Now};
 use hawser_protocol::peer::backfill::Chunk;
 
-use crate::allocator::Allocator;
+use crate::allocator::{Allocator, Class};
 use crate::catalog::Catalog;
 use crate::command::{Change, Command, Completion, Priority};
 use crate::commits::{self, Commits, Request};
@@ -209,7 +209,10 @@ impl Machine {
                     .maintain(now, out, |maintenance, pacer, cx| maintenance.next_job(pacer, cx));
                 job.map(Job::Maintenance)
             }
-            WorkQueue::Metadata => self.catalog.metadata_file.next_job(out).map(Job::Metadata),
+            WorkQueue::Metadata => {
+                let grant = self.allocator.grant(Class::Metadata);
+                self.catalog.metadata_file.next_job(grant, out).map(Job::Metadata)
+            }
             WorkQueue::Reads => self.next_read(now.instant, out).map(|it| Job::Read(Box::new(it))),
         }
     }

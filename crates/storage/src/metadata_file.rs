@@ -1,6 +1,7 @@
 //! The file that holds a broker's copy of the cluster's metadata, which storage does not interpret.
 //! Each save is one frame and one fsync: the first has the whole, and the others add to it.
-//! The file keeps some space beyond its last save, so that a full disk still stores the change that frees it.
+//! The file keeps some space beyond its last save, and may draw on the reserve, so that a full disk still stores the
+//! change that frees it.
 //!
 //! # Invariant
 //!
@@ -19,6 +20,7 @@ use crate::frame::{self, Scanner};
 use crate::fs::{Access, File, is_full};
 use crate::name::Name;
 use crate::record::Entry;
+use crate::reserve::Grant;
 
 /// Enough for some dozens of small changes.
 const SPARE_BYTES: u64 = 16 << 10;
@@ -35,6 +37,7 @@ pub struct Job {
     change: MetadataChange,
     /// Where the last save ends. `None` if the file may not be appended to.
     end: Option<u64>,
+    grant: Grant,
 }
 
 impl MetadataFile {
@@ -56,11 +59,11 @@ impl MetadataFile {
         self.is_corrupt
     }
 
-    pub fn next_job(&mut self, out: &mut Vec<Completion>) -> Option<Job> {
+    pub fn next_job(&mut self, grant: Grant, out: &mut Vec<Completion>) -> Option<Job> {
         if std::mem::take(&mut self.is_corrupt) && self.last.take().is_some() {
             out.push(Completion::Metadata(MetadataOutcome::Corrupt));
         }
-        Some(Job { change: self.waiting.pop_front()?, end: self.last.map(|(_, end)| end) })
+        Some(Job { change: self.waiting.pop_front()?, end: self.last.map(|(_, end)| end), grant })
     }
 
     pub fn finish(&mut self, job: Job, had_space: bool, out: &mut Vec<Completion>) {
@@ -83,16 +86,20 @@ impl Job {
         match &self.change {
             MetadataChange::Replace(witness, whole) => {
                 let pieces = vec![Bytes::clone(whole)];
-                let replaced = replace(folder, &SavedMetadata { witness: *witness, pieces });
-                // A part of the file would hold space that a full disk needs.
-                folder.remove(Name::NewMetadata)?;
-                self.end = Some(replaced?);
+                let saved = SavedMetadata { witness: *witness, pieces };
+                self.end = Some(folder.reserve.spend(self.grant, 0, || {
+                    let replaced = replace(folder, &saved);
+                    // A part of the file would hold space that a full disk needs.
+                    folder.remove(Name::NewMetadata).and(replaced)
+                })?);
             }
             MetadataChange::Append(saved) => {
                 let size = folder.size(Name::Metadata)?;
                 if let Some(end) = self.end.take().filter(|&end| end <= size) {
                     let frame = encode(folder, end, saved);
-                    folder.write_with(Name::Metadata, end, |file| write(file, end, &frame))?;
+                    folder.reserve.spend(self.grant, 0, || {
+                        folder.write_with(Name::Metadata, end, |file| write(file, end, &frame))
+                    })?;
                     self.end = Some(end + frame.len() as u64);
                 }
             }

@@ -4,11 +4,12 @@ use std::sync::LazyLock;
 
 use hawser_model::metadata::{Position, Witness};
 use hawser_storage::{
-    Command, Completion, MetadataChange, MetadataOutcome, Options, SavedMetadata, WholeMetadata,
+    Change, Command, Completion, MetadataChange, MetadataOutcome, Options, SavedMetadata,
+    WholeMetadata,
 };
 
 use crate::corrupt::A_PASS_OF_THE_SCRUB;
-use crate::rig::{Rig, witness};
+use crate::rig::{REPLICA, Rig, quiet, witness};
 
 const FILE: &str = "cluster.metadata";
 
@@ -60,13 +61,42 @@ fn a_save_that_does_not_fit_keeps_the_copy_and_nothing_is_added_after_it() {
         let mut rig = Rig::new();
         replace(&mut rig, 1, b"a");
         rig.take_all_free_space();
-        assert_eq!(save(&mut rig, 2, &[7; 100_000]), [MetadataOutcome::NoSpace]);
+        assert_eq!(save(&mut rig, 2, &vec![7; 32 << 20]), [MetadataOutcome::NoSpace]);
 
         rig.memory.set_capacity(None);
         assert_eq!(append(&mut rig, 3, b"c"), [MetadataOutcome::Gone]);
         assert_eq!(rig.files(".metadata"), [FILE]);
         assert_eq!(rig.restart().metadata, Some(saved(1, &[b"a"])));
     }
+}
+
+#[test]
+fn a_full_disk_saves_from_its_reserve_beyond_the_spare_space_and_after_a_restart() {
+    let mut rig = Rig::with(Options { journal_file_bytes: 1 << 20, ..quiet() });
+    let was_saved = |index| [MetadataOutcome::Saved(saved(index, &[]).witness)];
+    replace(&mut rig, 1, b"a");
+    rig.take_all_free_space();
+    assert_eq!(append(&mut rig, 2, &[7; 100_000]), was_saved(2));
+
+    rig.restart();
+    assert_eq!(replace(&mut rig, 3, &[8; 100_000]), was_saved(3));
+    assert_eq!(rig.restart().metadata, Some(saved(3, &[&[8; 100_000]])));
+}
+
+#[test]
+fn saves_leave_a_full_disk_what_it_needs_to_free_itself() {
+    let mut rig = Rig::with(Options { journal_file_bytes: 1 << 20, ..quiet() });
+    (0..80).for_each(|it| rig.append(it * 1000..(it + 1) * 1000));
+    replace(&mut rig, 1, b"a");
+    rig.pass(rig.options.tick * 2);
+    rig.take_all_free_space();
+    let mut saves = (2..1000).map(|index| append(&mut rig, index, &[7; 20_000]));
+    assert!(saves.any(|it| it == [MetadataOutcome::NoSpace]));
+
+    rig.write(Change::Delete { replica_id: REPLICA });
+    rig.pass(rig.options.tick * 10);
+
+    assert!(rig.is_all_durable() && !rig.is_full());
 }
 
 #[test]
