@@ -118,7 +118,7 @@ impl ReplicaManager {
         bytes: usize,
     ) -> Result<(), ErrorCode> {
         let disk = self.disks.get(hosted.slot);
-        if disk.is_full() || self.disks.blocks_others(disk) || !disk.draw_credit(bytes) {
+        if disk.is_full() || self.disks.blocks_others(disk) || !disk.draw_credit_as_leader(bytes) {
             Err(ErrorCode::KafkaStorageError)
         } else if hosted.waits.has_overdue_batch(log) {
             // Clients take this error to mean "not written", and retry after a pause.

@@ -129,6 +129,11 @@ impl Disk {
         self.credit.draw(bytes, self.writes.unsynced_bytes())
     }
 
+    /// The same for a leader, which can refuse one batch and take the next.
+    pub fn draw_credit_as_leader(&self, bytes: usize) -> bool {
+        !self.credit.turns_away(bytes) && self.draw_credit(bytes)
+    }
+
     /// Returns true if the disk has used up its credit, or has some again.
     pub fn review_credit(&mut self, now: Instant) -> bool {
         self.credit.review(self.writes.unsynced_bytes(), now)

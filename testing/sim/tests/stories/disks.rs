@@ -298,3 +298,26 @@ fn replicas_are_rebuilt_at_once_if_an_earlier_disk_has_taken_the_path_of_theirs(
     assert_eq!(sim.partition(scans).in_sync().count(), 3);
     assert_eq!(sim.cluster().broker(C).unwrap().disks.len(), bays.len());
 }
+
+#[test]
+fn retries_of_a_batch_that_fits_on_no_disk_hold_up_no_smaller_ones() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B, C]);
+    sim.write(&Parcel::plain(scans, "first"));
+    for bay in Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node))) {
+        let files = sim.drive(bay).files.clone();
+        files.set_capacity(Some(files.used_bytes() + (1 << 20)));
+    }
+    let [large, small] = [600_000, 1].map(|bytes| Parcel::plain(scans, &"x".repeat(bytes)));
+    let mut round = || {
+        let [large, small] = [&large, &small]
+            .map(|it| sim.leader(scans).is_some_and(|leader| sim.write_at(leader, it).is_ok()));
+        sim.run_for(millis(500));
+        assert!(!large);
+        small
+    };
+
+    // Each leader hands over once, in case another disk has the space.
+    (0..20).for_each(|_| _ = round());
+    assert!((0..40).all(|_| round()));
+}
