@@ -21,7 +21,7 @@ use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction};
 use hawser_model::{Map, Offset};
 use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind};
 use hawser_protocol::peer::backfill::Chunk;
-use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld};
+use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld, topic_folder};
 
 use super::worker::Worker;
 use crate::api::Obstacle;
@@ -197,7 +197,8 @@ impl Part {
             (end, source) =
                 (chunk.range.end, SourceLog { end: manifest.end, marked_from, ..source });
         }
-        let copied = Copied::read(records.into(), (at, None), &folder.cluster.to_string())
+        // Not by the cluster: the source may itself have been restored there, and have these producers under such ids.
+        let copied = Copied::read(records.into(), (at, None), &topic_folder(folder))
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
         let mut batches =
             copied.map_err(|why| anyhow!("the batch at {at} cannot be copied: {why:?}"))?;

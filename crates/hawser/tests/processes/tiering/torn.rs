@@ -2,7 +2,8 @@
 
 use hawser_model::metadata::{TopicFolder, TornTransaction};
 use hawser_model::{
-    LeaderEpoch, LogPosition, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp,
+    LeaderEpoch, LogPosition, MetadataLogId, Offset, ProducerEpoch, ProducerId, ProducerRange,
+    Sequence, Timestamp,
 };
 use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
 use hawser_protocol::peer::backfill::Chunk;
@@ -107,6 +108,24 @@ fn a_transaction_that_may_go_on_beyond_a_gap_and_the_last_upload_is_not_restored
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_transaction_that_an_earlier_restore_aborted_hides_no_later_one_of_its_producer() -> Result<()>
+{
+    let store = tempfile::tempdir()?;
+    let live = ProducerId::issued_by(ProducerRange::new(1), 0, 7);
+    // As f8a60b92 leaves a topic that it has restored amid a transaction, to which the producer has written on.
+    let restored = live.copied_from(&MetadataLogId::default().to_string());
+    let (epoch, serial) = Default::default();
+    let promotion = Submitted::marker(ProducerId::ALL_COPIED, epoch, Outcome::Abort, serial, TIME);
+    let log = [record(restored.get()), Some(promotion), record(live.get()), commit(live.get())];
+    upload(store.path(), &log, 0, &Withheld::default())?;
+
+    let cluster = start(store.path())?;
+    say(&cluster, "restore scans")?;
+    assert_eq!(say(&cluster, "consume scans --until end --format %o")?, "2\n");
+    cluster.finish()
 }
 
 #[test]
