@@ -112,7 +112,7 @@ pub async fn oldest(
 ) -> Result<Vec<ObjectSummary>, Failure> {
     let (mut listed, mut from) = (Vec::new(), manifest.start.max(from));
     while listed.len() < most && from < manifest.end {
-        let summary = match objects.look_for(manifest, from, |_| true).await? {
+        let mut summary = match objects.look_for(manifest, from, |_| true).await? {
             Found::Object(entry) => entry.summary,
             // What is left of the run is no larger than all of it, and no younger.
             Found::LostHead { run: Some(run), .. } => run,
@@ -122,6 +122,11 @@ pub async fn oldest(
             _ => break,
         };
         from = summary.range.end;
+        if listed.is_empty() && summary.range.start <= manifest.start {
+            // A manifest that was written while objects were missing may count deleted ones in its size.
+            let counted_from = objects.root(manifest).await?.start.expired_bytes;
+            summary.bytes.start = summary.bytes.start.min(counted_from);
+        }
         listed.push(summary.into());
     }
     Ok(listed)

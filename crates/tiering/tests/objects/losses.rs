@@ -199,3 +199,24 @@ fn a_spare_head_that_an_earlier_release_put_beside_an_unfinished_upload_is_no_da
     rig.restart();
     assert_eq!((rig.histories(), unreadable(&mut rig)), (vec![last], vec![]));
 }
+
+#[test]
+fn objects_that_were_deleted_while_they_were_missing_make_no_others_expire() {
+    let mut rig = Rig::new(21, SMALL).with_objects(1, 3);
+    let missing = [(); 8].map(|()| {
+        rig.upload(3);
+        rig.manifest()
+    });
+    let intact = rig.store.objects.clone();
+    missing.iter().for_each(|&it| lose(&mut rig, it));
+    rig.start = missing[5].end;
+    let write = Write { lost_base: rig.uploaded.clone(), ..rig.draft(0) };
+    rig.commit(write);
+    rig.store.objects.extend(intact);
+    rig.upload(3);
+
+    let list = Command::List { manifest: rig.manifest(), from: rig.start, most: 1 };
+    let Ok(Reply::Listed(listed)) = rig.run(list) else { panic!() };
+    let later = rig.batches_in(listed[0].end..rig.end()).iter().map(|it| it.size() as u64);
+    assert_eq!(rig.uploaded.as_ref().unwrap().bytes - listed[0].bytes, later.sum::<u64>());
+}
