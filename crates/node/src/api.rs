@@ -152,6 +152,9 @@ pub struct StoredTopic {
     pub id: hawser_model::metadata::SourceTopicId,
     /// Whether the cluster that answers has uploaded it.
     pub is_own: bool,
+    /// Whether its cluster had deleted it, or turned its tiering off, but has not emptied the folder.
+    #[serde(default)]
+    pub is_deleted: bool,
     pub bytes: u64,
     pub greatest_time: Option<hawser_model::Timestamp>,
     pub name: String,

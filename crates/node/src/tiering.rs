@@ -6,6 +6,7 @@
 //! reached keeps no node from starting.
 
 mod bucket;
+mod dropped;
 mod folder;
 mod receipts;
 mod roll;
@@ -27,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use self::bucket::Bucket;
+use self::dropped::Dropped;
 use self::roll::{Roll, Signs, use_mark};
 use self::signer::{Begun, Signer};
 use crate::config::{Config, Role, TieringSettings};
@@ -187,8 +189,14 @@ impl Tiering {
             Command::Sweep { .. } => (true, Vec::new()),
             _ => return self.submit(command, then),
         };
+        let dropped = Dropped::of(cluster, &command);
         let (thread, tiering) = (running.thread.clone(), self.clone());
         let checked = async move {
+            if matches!(command, Command::Purge { .. }) {
+                // The purge itself may have to wait.
+                let (_, signs) = running.call_roll(true).await?;
+                dropped.mark(&running.bucket, &signs, running.boot).await?;
+            }
             let (roll, signs) = match deletes {
                 true => running.call_owners().await?,
                 false => running.call_roll(false).await?,
@@ -202,9 +210,12 @@ impl Tiering {
                 if !signs.has(&copied) {
                     running.bucket.mark(copied).await?;
                 }
+            } else if !deletes {
+                dropped.mark(&running.bucket, &signs, running.boot).await?;
             }
             let reply = tiering.ask(command).await?;
             running.call_roll(false).await?;
+            dropped.unmark(&running.bucket, &signs).await;
             // It may also have come back since the write.
             if let Reply::Written(it) = &reply {
                 let get = Request::Get { key: object_key(it.manifest), range: 0..1 };

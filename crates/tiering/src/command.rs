@@ -182,6 +182,8 @@ pub struct ObjectSummary {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FolderSummary {
     pub folder: TopicFolder,
+    /// Whether it has a [`crate::drop_mark`] that no copy of its cluster made.
+    pub is_dropped: bool,
     pub topic: TopicDescription,
     pub bytes: u64,
     pub greatest_time: Option<Timestamp>,

@@ -37,6 +37,12 @@ pub fn copy_mark(cluster: MetadataLogId, boot: Nonce, line: Nonce) -> String {
     format!("{}.{boot}.{line}", fork_mark(cluster))
 }
 
+/// With a process after it, an empty object which says that the cluster has given the folder up. It outlasts a
+/// cluster that is lost, or goes back to a backup, before its purge is done.
+pub fn drop_mark(TopicFolder { cluster, topic, generation }: TopicFolder) -> String {
+    format!("{}dropped.{topic}-{generation}.", signs_folder(cluster))
+}
+
 pub fn partition_folder(folder: TopicFolder, partition: u32) -> String {
     format!("{}{partition}/", topic_folder(folder))
 }

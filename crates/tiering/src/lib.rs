@@ -32,7 +32,7 @@ mod write;
 pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
 pub use command::{FolderSummary, History, TopicDescription, UNKNOWN_TIME, Withheld, Write};
 pub use engine::{Job, Output, Tiering};
-pub use keys::{copy_mark, fork_mark, object_key, signs_folder, topic_folder};
+pub use keys::{copy_mark, drop_mark, fork_mark, object_key, signs_folder, topic_folder};
 pub use object::{Head, reseal};
 pub use objects::Limits;
 pub use store::{Call, MemoryStore, Request, Response, StoreError};

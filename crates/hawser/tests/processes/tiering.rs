@@ -1,6 +1,7 @@
 //! Tiered storage in a folder, with nothing installed.
 
 mod copies;
+mod dropped;
 mod lost_markers;
 mod owners;
 mod plans;

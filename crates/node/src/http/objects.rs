@@ -46,8 +46,8 @@ async fn topics(
     let cluster = metadata(&node).await?;
     let own = cluster.metadata_log_id();
     topics.retain(|it| !cluster.dropped_folders().contains(&it.folder));
-    let topics =
-        topics.into_iter().map(|FolderSummary { folder: id, topic, bytes, greatest_time }| {
+    let topics = topics.into_iter().map(
+        |FolderSummary { folder: id, is_dropped, topic, bytes, greatest_time }| {
             let (TopicDescription { name, partitions, configs }, is_own) =
                 (topic, Some(id.cluster) == own);
             let folder = hawser_tiering::topic_folder(id).trim_end_matches('/').to_owned();
@@ -55,13 +55,15 @@ async fn topics(
                 folder,
                 id: id.into(),
                 is_own,
+                is_deleted: is_dropped && cluster.folder_of(id.topic) != Some(id),
                 name,
                 partitions,
                 configs,
                 bytes,
                 greatest_time,
             }
-        });
+        },
+    );
     Ok(Json(topics.collect()))
 }
 

@@ -7,16 +7,18 @@
 //! make is left alone.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
+use hawser_model::MetadataLogId;
 use hawser_model::metadata::{ManifestName, TopicFolder};
-use hawser_model::{MetadataLogId, Nonce};
 
 use crate::command::{Failure, FolderSummary};
 use crate::condition::unless_lost;
 use crate::keys::{
-    fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder, unstaged,
+    drop_mark, fork_mark, is_cluster_folder, parse, partition_folder, signs_folder, topic_folder,
+    unstaged,
 };
 use crate::object::Head;
 use crate::objects::Objects;
@@ -115,23 +117,30 @@ pub async fn all_names(
 pub struct Forks {
     cluster: MetadataLogId,
     marks: Vec<String>,
+    /// The other keys in their folder.
+    others: Vec<String>,
 }
 
 impl Forks {
     pub async fn of(objects: &Objects, cluster: MetadataLogId) -> Result<Self, Failure> {
         let (folder, after) = (signs_folder(cluster), String::new());
-        let mut marks = keys(objects, Request::List { folder, after, most: usize::MAX }).await?;
-        marks.retain(|it| it.starts_with(&fork_mark(cluster)));
-        Ok(Self { cluster, marks })
+        let all = keys(objects, Request::List { folder, after, most: usize::MAX }).await?;
+        let (marks, others) = all.into_iter().partition(|it| it.starts_with(&fork_mark(cluster)));
+        Ok(Self { cluster, marks, others })
     }
 
     pub fn is_empty(&self) -> bool {
         self.marks.is_empty()
     }
 
-    pub fn is_copy(&self, writer: Nonce) -> bool {
+    pub fn is_copy(&self, writer: impl Display) -> bool {
         let start = format!("{}.{writer}", fork_mark(self.cluster));
         self.marks.iter().any(|it| it.starts_with(&start))
+    }
+
+    fn has_original_dropped(&self, folder: TopicFolder) -> bool {
+        let mark = drop_mark(folder);
+        self.others.iter().filter_map(|it| it.strip_prefix(&mark)).any(|by| !self.is_copy(by))
     }
 }
 
@@ -140,6 +149,7 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     let within = |folder| keys(objects, Request::Folders { folder });
     let mut topics = Vec::new();
     for cluster in within(String::new()).await?.into_iter().filter(|it| is_cluster_folder(it)) {
+        let first = topics.len();
         for topic in within(cluster).await? {
             let partitions = within(topic).await?.into_iter();
             let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
@@ -150,10 +160,17 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
                     heads.iter().map(|it| it.own.bytes.end.saturating_sub(it.start.expired_bytes));
                 topics.extend(heads.last().map(|latest| FolderSummary {
                     folder: latest.folder,
+                    is_dropped: false,
                     topic: latest.topic.clone(),
                     bytes: sizes.fold(0, u64::saturating_add),
                     greatest_time: heads.iter().filter_map(|it| it.greatest_time()).max(),
                 }));
+            }
+        }
+        if let Some(it) = topics.get(first) {
+            let forks = Forks::of(objects, it.folder.cluster).await?;
+            for it in &mut topics[first..] {
+                it.is_dropped = forks.has_original_dropped(it.folder);
             }
         }
     }

@@ -92,6 +92,19 @@ fn begin(
     name: String,
 ) -> Result<Restore> {
     let Arguments { target, set, accept_loss, history, .. } = arguments;
+    let deleted = Vec::from_iter(all.extract_if(.., |it| it.is_deleted && it.folder != wanted));
+    if !deleted.is_empty() {
+        eprintln!(
+            "These were deleted, or their tiering was turned off. To restore what is left of one, give its folder:\n{}",
+            list(&deleted)
+        );
+        // Only a namesake in the same cluster has taken a deleted topic's place.
+        let is_replaced = |it: &StoredTopic| all.iter().any(|by| by.id.0.0 == it.id.0.0);
+        ensure!(
+            deleted.iter().all(is_replaced),
+            "a topic '{wanted}' was deleted, so give a folder; `hawser restore` lists them"
+        );
+    }
     ensure!(
         all.len() < 2,
         "several topics have that name; give one's folder instead:\n{}",
@@ -175,7 +188,7 @@ fn list(topics: &[StoredTopic]) -> String {
         let cluster = if it.is_own { "this" } else { "another" }.to_owned();
         let newest = it.greatest_time.map(show::date).unwrap_or_default();
         [
-            it.name.clone(),
+            format!("{}{}", it.name, if it.is_deleted { " (deleted)" } else { "" }),
             it.partitions.to_string(),
             show::bytes(it.bytes),
             newest,

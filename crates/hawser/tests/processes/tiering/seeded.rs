@@ -2,6 +2,7 @@
 //! must be readable. `HAWSER_TIERING_SEEDS=FIRST..END` runs other seeds.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::ops::Range;
 
 use anyhow::ensure;
@@ -39,6 +40,8 @@ struct World {
     topic: Model,
     /// The topics that only the store has, since the cluster has gone back.
     orphans: Vec<Model>,
+    /// The folders that the store had then.
+    forgotten: BTreeSet<OsString>,
     names: u32,
 }
 
@@ -76,8 +79,9 @@ impl World {
             (builder.set("storage.tick", "100ms").start()?, tempfile::tempdir()?);
         back_up(&cluster, backup.path())?;
         cluster.up()?;
-        let (random, (topic, orphans, names)) = (StdRng::seed_from_u64(seed), Default::default());
-        let mut world = Self { cluster, store, backup, random, topic, orphans, names };
+        let (random, (topic, orphans, forgotten, names)) =
+            (StdRng::seed_from_u64(seed), Default::default());
+        let mut world = Self { cluster, store, backup, random, topic, orphans, forgotten, names };
         world.create().map(|()| world)
     }
 
@@ -186,14 +190,15 @@ impl World {
         }
     }
 
-    /// Only the topic and the orphans may keep a folder.
-    fn wait_for_purges(&self) -> Result<()> {
+    fn folders(&self) -> BTreeSet<OsString> {
         let root = self.root();
-        wait_until("the purges", || {
-            let keys = objects(&root);
-            let folders = keys.iter().filter_map(|it| it.strip_prefix(&root).ok()?.iter().nth(1));
-            BTreeSet::from_iter(folders).len() <= 1 + self.orphans.len()
-        })
+        let folder = |it: PathBuf| Some(it.strip_prefix(&root).ok()?.iter().nth(1)?.to_owned());
+        objects(&root).into_iter().filter_map(folder).collect()
+    }
+
+    /// Only the topic may keep a folder, besides those of which the cluster no longer knows.
+    fn wait_for_purges(&self) -> Result<()> {
+        wait_until("the purges", || self.folders().difference(&self.forgotten).count() <= 1)
     }
 
     fn kill(&mut self) -> Result<()> {
@@ -229,8 +234,8 @@ impl World {
 
     fn go_back(&mut self) -> Result<()> {
         self.tell_store()?;
-        self.wait_for_purges()?;
         self.cluster.down()?;
+        self.forgotten = self.folders();
         self.cluster.nodes().iter().try_for_each(|it| self.cluster.wipe(it.id))?;
         copy(self.backup.path(), self.cluster.dir())?;
         declare_alone(&self.cluster)?;
@@ -289,6 +294,7 @@ fn run_seeds(usual: Range<u64>, store: impl Fn() -> Result<Store>) -> Result<()>
         for orphan in &world.orphans {
             world.check_restore(orphan, &orphan.name).with_context(|| format!("seed {seed}"))?;
         }
+        world.wait_for_purges().with_context(|| format!("seed {seed}"))?;
         world.cluster.finish()?;
     }
     Ok(())
