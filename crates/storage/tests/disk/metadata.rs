@@ -90,8 +90,9 @@ fn saves_leave_a_full_disk_what_it_needs_to_free_itself() {
     replace(&mut rig, 1, b"a");
     rig.pass(rig.options.tick * 2);
     rig.take_all_free_space();
-    let mut saves = (2..1000).map(|index| append(&mut rig, index, &[7; 20_000]));
-    assert!(saves.any(|it| it == [MetadataOutcome::NoSpace]));
+    let mut saves = (2..5000).map(|index| append(&mut rig, index, &[7; 20_000]));
+    let last = saves.find(|it| !matches!(it[..], [MetadataOutcome::Saved(_)]));
+    assert_eq!(last, Some(vec![MetadataOutcome::NoSpace]));
 
     rig.write(Change::Delete { replica_id: REPLICA });
     rig.pass(rig.options.tick * 10);

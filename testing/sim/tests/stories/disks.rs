@@ -308,16 +308,18 @@ fn retries_of_a_batch_that_fits_on_no_disk_hold_up_no_smaller_ones() {
         let files = sim.drive(bay).files.clone();
         files.set_capacity(Some(files.used_bytes() + (1 << 20)));
     }
-    let [large, small] = [600_000, 1].map(|bytes| Parcel::plain(scans, &"x".repeat(bytes)));
-    let mut round = || {
-        let [large, small] = [&large, &small]
-            .map(|it| sim.leader(scans).is_some_and(|leader| sim.write_at(leader, it).is_ok()));
+    sim.run_for(seconds(3));
+    let mut round = |number: u32| {
+        let [large, small] = [600_000, 1].map(|bytes| {
+            let parcel = Parcel::plain(scans, &format!("{number}{}", "x".repeat(bytes)));
+            sim.leader(scans).is_some_and(|leader| sim.write_at(leader, &parcel).is_ok())
+        });
         sim.run_for(millis(500));
         assert!(!large);
         small
     };
 
     // Each leader hands over once, in case another disk has the space.
-    (0..20).for_each(|_| _ = round());
-    assert!((0..40).all(|_| round()));
+    (0..20).for_each(|it| _ = round(it));
+    assert!((20..60).all(round));
 }
