@@ -26,7 +26,12 @@ pub async fn verify_at(
         Found::LostHead { name, .. } => name,
         _ => objects.at(manifest, at).await?.name(manifest),
     };
-    let damage = match examine(&objects.port, name).await? {
+    let mut condition = examine(&objects.port, name).await?;
+    // No offset leads to a manifest that has no records of its own.
+    if matches!(condition, Condition::Intact) && name.end == manifest.end && name != manifest {
+        condition = examine(&objects.port, manifest).await?;
+    }
+    let damage = match condition {
         Condition::Intact => None,
         Condition::Impaired(why) | Condition::Lost(why) => Some(why),
     };

@@ -200,7 +200,10 @@ pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>, furthe
     let to = rules::skip_offsets(partition, from, further);
     rules::note_forced(partition, leader.and_then(|it| it.last_batch).unwrap_or(from), committed);
     let kept = keep_uploaded(partition, leader, to).map(|end| {
-        format!("; but the object store keeps the records before offset {end}, and no others")
+        format!(
+"; but the object store keeps the records before offset {end}. Later uploads that restored controllers \
+             have forgotten are given up too, so first copy any with `hawser restore TOPIC --as NAME`"
+)
     });
     let torn = Tearing::by_losing_tail(leader, partition).map(|tearing| {
         partition.written_off = Some(tearing.added_to(partition).into());

@@ -220,3 +220,16 @@ fn objects_that_were_deleted_while_they_were_missing_make_no_others_expire() {
     let later = rig.batches_in(listed[0].end..rig.end()).iter().map(|it| it.size() as u64);
     assert_eq!(rig.uploaded.as_ref().unwrap().bytes - listed[0].bytes, later.sum::<u64>());
 }
+
+#[test]
+fn a_lost_manifest_without_records_is_named_with_the_last_object() {
+    let mut rig = Rig::new(22, SMALL).with_objects(1, 9);
+    rig.start = Offset::new(5);
+    rig.upload(0);
+    let manifest = rig.manifest();
+    lose(&mut rig, manifest);
+
+    let verdict = rig.run(Command::Verify { manifest, at: rig.start });
+    let key = object_key(manifest);
+    assert!(matches!(verdict, Ok(Reply::Verified { damage: Some(it), .. }) if it.contains(&key)));
+}

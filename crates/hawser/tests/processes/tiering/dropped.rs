@@ -1,4 +1,4 @@
-//! A cluster is lost, or goes back to a backup, before it has purged a folder.
+//! A cluster is lost, or goes back to a backup, and forgets a purge that was due, or an upload.
 
 use super::*;
 
@@ -72,4 +72,31 @@ fn a_topic_that_a_backup_has_brought_back_is_no_longer_deleted_once_it_uploads()
     say(&new, "restore scans")?;
     assert_eq!(say(&new, "consume scans --until end")?, "1\n2\n3\n");
     new.finish()
+}
+
+#[test]
+#[should_panic(expected = "an uploaded record was given up")]
+fn an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup() {
+    let read = || -> Result<String> {
+        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let mut cluster = with_two_objects(store.path())?;
+        back_up(&cluster, backup.path())?;
+        cluster.up()?;
+        feed(&mut command(&cluster, "produce scans"), "3\n")?;
+        wait_for_objects(&cluster, "scans", 3)?;
+        cluster.down()?;
+        let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
+        ids.iter().try_for_each(|&id| cluster.wipe(id))?;
+        copy(backup.path(), cluster.dir())?;
+        cluster.wipe(1)?;
+        ids.iter().try_for_each(|&id| cluster.spawn(id))?;
+        retry_for(PATIENCE, || {
+            _ = say(&cluster, "controller recover");
+            _ = say(&cluster, "elect-unclean scans 0");
+            say(&cluster, "elect-unclean scans 0 --accept-loss")
+        })?;
+        let found = retry_for(PATIENCE, || say(&cluster, "consume scans --until end"))?;
+        cluster.finish().map(|()| found)
+    };
+    assert!(read().unwrap() == "1\n2\n3\n", "an uploaded record was given up");
 }
