@@ -98,7 +98,7 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 | Four stories of KafkaJS demand that error for a timely write, where they demanded that it is taken | One was an expected failure, which passes because its assertion was turned round. [A visible error replaces a silent loss](bugs/concurrent-sends-of-kafkajs-fail-the-probe.md), so they are stricter for P7 and P21, and looser for P1 | Done: P1 names it, and the four old demands are back as [expected failures](bugs/kafkajs-is-refused-what-looks-late.md) |
 | A rewind beside an open reader, and a standby's InitProducerId, are refused once | Both were taken at once, and [some admin clients repeat nothing](bugs/admin-client-must-repeat-a-change.md). A late InitProducerId no longer closes its connection, and its second try is tested only with the socket closed | Try two late ones behind a proxy |
 | `lossy_link_fences_a_broker` has left CI | Its successor lasts 3 s where it lasted 120, and spares every new connection. So it tests [the fix's mechanism](bugs/lossy-link-fences-a-broker.md), and not the old fault, which passed three runs outside CI | Run the old script in CI, with losses in a fixed pattern |
-| The seeded test of tiering waits for purges before it goes back to a backup | **Its timing was changed after [seed 7002 failed](store-ownership.md#checked).** No unfinished purge meets a return to a backup any more. It does check more purges, now in MinIO too | Stage that seed's order in a test, and say what becomes of the deleted topic's objects |
+| The seeded test of tiering waits for purges before it goes back to a backup | **Its timing was changed after [seed 7002 failed](store-ownership.md#checked).** No unfinished purge meets a return to a backup any more. It does check more purges, now in MinIO too | Done: [fixed](bugs/forgotten-purge-leaves-a-namesake.md), and the wait has moved to the end of the run |
 | The new fault `LateMounts` is withheld until every broker is listed with a disk | **It was narrowed after three seeds failed by a bug of the product.** That [is fixed](bugs/backup-lists-a-founder-without-disks.md) | Done: the condition is gone |
 | The seeded test of mirrors is rewritten | It adds Kafka, transactions, compaction and wiped disks. But a whole site crashes at one step in 30, where it did at up to one in five, and no site has just one broker | Done: a whole Hawser site crashes at one step in five, and every third seed has sites of one broker |
 | Two stories of the coordinators' budget allow half as many ids again after a failover | They allowed none. Dormant ids explain a third more, and a forgotten count would still fail | Keep them |

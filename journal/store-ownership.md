@@ -50,6 +50,6 @@ These were compared by reasoning.
 | on | what held |
 |---|---|
 | `f4eca870` | The checker's 12 tiered scenarios, and five others with `+tiered`, on seed 562160087 |
-| `cff2664e` | The seeded test on seeds 7000 to 7049, in a folder and in MinIO. Seed 7002 had failed before: the cluster went back to its backup while a purge waited out the first 15 s. The test now waits for purges |
+| `cff2664e` | The seeded test on seeds 7000 to 7049, in a folder and in MinIO. Seed 7002 had failed before: the cluster went back to its backup while a purge waited out the first 15 s. That [is fixed](bugs/forgotten-purge-leaves-a-namesake.md) |
 
 The script of a lost log start deletes objects while most brokers are down, which no longer happens. [Patched](results/lost-log-start-needs-the-old-release.patch) so that `f8a60b92` sets the scene, it holds, and still fails on that release.

@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [A deletion amid a change of stores made later records expire early](store-change-expires-records-early.md)
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
 - [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
@@ -187,6 +188,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A restore took a folder whose purge was forgotten for a live topic](forgotten-purge-leaves-a-namesake.md)
+- [`hawser verify` passed although the committed manifest was missing](verify-passes-a-missing-manifest.md)
+- [A second restore hid the committed records of a producer](second-restore-hides-committed-records.md)
 - [A paused broker denied a write by its old ACLs](paused-broker-denies-a-granted-write.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
@@ -354,6 +358,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: stalls, crashes and other broken promises
 
+- [One large batch slowed every writer of a nearly full disk](large-batch-slows-a-nearly-full-disk.md)
+- [The order of a move off full disks timed out](move-off-full-disks-times-out.md)
 - [One cut-off bootstrap broker kept new KafkaJS clients out of the cluster](cut-off-seed-keeps-kafkajs-out.md)
 - [A test of the migration's fuzz target failed now and then](random-secret-fails-a-fuzz-seed.md)
 - [On full disks the command line's deletions and moves never took effect](full-disks-hold-back-a-refusal.md)
@@ -680,6 +686,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A restore of more than the disks hold fills them](restore-fills-the-disks.md)
+- [An unclean election gives up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that restarts while the token issuer is down takes its leaders back, and admits no token](keyless-broker-leads.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
