@@ -178,6 +178,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late](old-reports-renew-the-access-lease.md)
 - [A producer from before logins, or before feature level 3, could be fenced by another user](producer-from-before-logins-is-fenced.md)
 - [A revocation was acknowledged while a broker that was cut off or paused still served the user](revocation-acknowledged-too-soon.md)
+- [Expired tokens hid guesses at the admin's password from the audit log](refused-logins-share-one-allowance.md)
+- [A denied change of a mirror left no denial in the audit log](denied-change-of-a-mirror-is-not-logged.md)
 - [SCRAM told a stranger which users exist](scram-tells-which-users-exist.md)
 - [A broker whose machine had been suspended served a revoked user](suspended-broker-serves-a-revoked-user.md)
 - [A broker whose clocks had all stood still showed a revoked user records that were written after the revocation](thawed-broker-shows-later-records.md)
@@ -257,6 +259,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped](bare-skip-passes-for-records.md)
 - [`hawser consume --until end` left out records without a warning, if a transaction ended as it started](consume-stops-short-in-silence.md)
 - [`hawser controller add` advised a setting that would undo a change of address](controller-advice-has-an-old-address.md)
+- [The admin's commands stayed at a cut-off broker, and answered wrongly](admins-commands-stay-at-a-cut-off-broker.md)
+- [Setting the same password again called it wrong in logins that were under way](same-password-is-called-wrong.md)
 - [Restored controllers used offsets again if a broker that was back showed them only empty disks](empty-disk-passes-for-a-heard-broker.md)
 - [A move that was ending was shown as stalled, with no reason](ending-move-is-called-stalled.md)
 - [`hawser rebalance` said "Done" although none of its moves had arrived](given-up-rebalance-called-done.md)
@@ -699,6 +703,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
+- [A node without logins, whose disks are empty or cannot be read, serves strangers](open-node-without-metadata-serves-strangers.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)

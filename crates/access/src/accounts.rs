@@ -33,7 +33,7 @@ struct Admin {
     credentials: BTreeMap<ScramHash, Credential>,
 }
 
-/// Why a login failed. This is only for the log: the client always gets the same message.
+/// Why a login failed. This is only for the log: every refusal has the same message.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refused {
     Malformed,
@@ -162,6 +162,16 @@ impl Accounts {
 pub(crate) fn settle(user: Option<User>, is_proven: bool) -> Result<User, Refused> {
     let user = user.ok_or(Refused::UnknownUser)?;
     if is_proven { Ok(user) } else { Err(Refused::WrongPassword(user.name)) }
+}
+
+impl Refused {
+    /// The account that was tried. Empty unless it exists.
+    pub fn user(&self) -> &str {
+        match self {
+            Self::Malformed | Self::NotOffered | Self::UnknownUser => "",
+            Self::WrongPassword(user) | Self::TwoPasswords(user) | Self::Revoked(user) => user,
+        }
+    }
 }
 
 impl fmt::Display for Refused {

@@ -21,6 +21,7 @@ use crate::User;
 /// The targets of the kinds of line. Each has the field `user`.
 pub const CHANGES: &str = "audit::changes";
 pub const DENIALS: &str = "audit::denials";
+pub const LOGINS: &str = "audit::logins";
 pub const OFFSETS: &str = "audit::commits";
 
 const LONGEST_TEXT_BYTES: usize = 1000;
@@ -98,6 +99,13 @@ impl Author {
 pub fn log_denial(user: &str, client: IpAddr, what: impl Display) {
     let user = beginning(user);
     tracing::info!(target: DENIALS, audit = "denial", user, %client, "{}", clipped(what));
+}
+
+/// `user` is the account that was tried, or empty. Anybody can cause these lines, so they do not use up
+/// that user's allowance for denials.
+pub fn log_refused_login(user: &str, client: IpAddr, why: impl Display) {
+    let user = beginning(user);
+    tracing::info!(target: LOGINS, audit = "denial", user, %client, "refusing a login: {}", clipped(why));
 }
 
 /// The active controller logs each change of a user or an ACL, also one that a mirror makes. So a client's

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hawser_access::Operation::{Alter, AlterConfigs, Create, Delete, Describe};
-use hawser_access::{Resource, Rights};
+use hawser_access::{Resource, Rights, audit};
 use hawser_model::metadata::Cluster;
 use hawser_model::{ProducerId, TopicId};
 use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
@@ -134,6 +134,9 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
             | MirrorChange::Permit(_),
         ) if !rights.are_unlimited() => {
             let why = "a mirror writes topics and groups past their ACLs, so it takes a super user";
+            if let Some((user, host)) = rights.user_and_host() {
+                audit::log_denial(user, host, why);
+            }
             Err(Rejection::new(ErrorCode::ClusterAuthorizationFailed, why))
         }
         Request::Mirror(..) => rights.demand(Alter, Resource::Cluster),

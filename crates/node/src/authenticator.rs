@@ -83,7 +83,7 @@ pub struct Caller<'a> {
 #[derive(Debug, PartialEq, Eq)]
 pub enum NoLogin {
     Wrong,
-    /// This node may have missed a change of the password. The client is to try another node.
+    /// This node may have missed a change of the password, or one came during the login. The client is to try again.
     Undecided,
 }
 
@@ -251,7 +251,7 @@ impl Authenticator {
         let Known { accounts, access, .. } = self.known.read().clone();
         let chosen = (caller.offer, mechanism);
         let step = sasl::begin(chosen, message, &accounts, &access, &rand::random());
-        self.note_outcome(caller.address, step).await.or(Err(NoLogin::Wrong))
+        self.note_outcome(caller.address, step, Refused::user).await.or(Err(NoLogin::Wrong))
     }
 
     /// Verifies a SCRAM client's proof. Returns the user, and the final message to send to the
@@ -312,7 +312,7 @@ impl Authenticator {
             let user = self.known.read().accounts.user(&name, Proof::Token { lifetime });
             named.is_none_or(|it| it == name).then_some(user).ok_or(BadToken::OtherUser)
         };
-        self.note_outcome(client, verdict.await).await
+        self.note_outcome(client, verdict.await, |_| "").await
     }
 
     async fn in_turn<T: Send + 'static>(
@@ -334,7 +334,11 @@ impl Authenticator {
         verdict: Result<T, Refused>,
     ) -> Result<T, NoLogin> {
         self.throttle.await_turn(client, name, verdict.is_ok()).await;
-        self.note_outcome(client, verdict).await.or(Err(NoLogin::Wrong))
+        self.note_outcome(client, verdict, Refused::user).await.map_err(|why| match why {
+            // The new password may be the same one, with another salt.
+            Refused::Revoked(_) => NoLogin::Undecided,
+            _ => NoLogin::Wrong,
+        })
     }
 
     /// Logs and delays a refusal, and returns when the client may be told the outcome.
@@ -342,10 +346,11 @@ impl Authenticator {
         &self,
         client: IpAddr,
         outcome: Result<T, E>,
+        user: fn(&E) -> &str,
     ) -> Result<T, E> {
         if let Err(why) = &outcome {
             self.metrics.logins_refused.inc();
-            hawser_access::audit::log_denial("", client, format_args!("refusing a login: {why}"));
+            hawser_access::audit::log_refused_login(user(why), client, why);
             tokio::time::sleep(REFUSAL_DELAY).await;
             crate::log::await_audit();
         }

@@ -20,6 +20,16 @@ pub struct Identity {
     pub boot: String,
     /// Its address for the listener that was reached, if it has registered.
     pub advertised: Option<String>,
+    pub contact: Contact,
+}
+
+/// How much a broker hears of its cluster, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Contact {
+    InTouch,
+    NoController,
+    /// Most other brokers are out of its reach too, or say that it is fenced.
+    CutOff,
 }
 
 impl Identity {
@@ -30,13 +40,23 @@ impl Identity {
         let metadata = connection.call(&no_topics, METADATA_VERSION)?;
         // A broker names itself as the controller.
         let broker = metadata.controller_id;
-        let told = connection.setting(Resource::Broker, &broker.to_string(), "hawser.identity")?;
-        let parts = told.as_deref().and_then(|told| told.split_once('/'));
+        let told =
+            connection.settings(Resource::Broker, &broker.to_string(), Some("hawser.identity"))?;
+        let value =
+            |name: &str| told.configs.iter().find(|it| it.name.as_str() == name)?.value.as_deref();
+        let parts = value("hawser.identity").and_then(|told| told.split_once('/'));
         let (metadata_log, boot) = parts.context("that broker is of an earlier release")?;
         let cluster = metadata.cluster_id.context("that broker names no cluster")?.to_string();
         let listed = metadata.brokers.iter().find(|it| it.node_id == broker);
         let advertised = listed.map(|it| address_of(&it.host, it.port));
+        let contact = match value("hawser.out.of.touch") {
+            _ if metadata_log.is_empty() => Contact::NoController,
+            None => Contact::InTouch,
+            Some("cluster") => Contact::CutOff,
+            Some(_) => Contact::NoController,
+        };
         Ok(Self {
+            contact,
             cluster,
             broker,
             advertised,

@@ -5,7 +5,7 @@
 //! A command deals with one cluster: that of the first broker which answers it. Nothing is asked of
 //! a broker of any other, and a request over HTTP names the process that it is meant for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -23,7 +23,7 @@ use hawser_protocol::peer::admin::{MetadataWait, Operation, Plan, Reply, Request
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::identity::{Identity, METADATA_VERSION};
+use super::identity::{Contact, Identity, METADATA_VERSION};
 use super::{Connection, Login, Resource, http, id_of, name_of};
 
 /// How long an operation is repeated while a new active controller waits for the brokers' reports.
@@ -66,22 +66,41 @@ impl Target {
     }
 
     pub(super) fn connect(&self, address: &str) -> Result<Connection> {
+        Ok(self.reach(address)?.0)
+    }
+
+    fn reach(&self, address: &str) -> Result<(Connection, Contact)> {
         let mut connection = Connection::open(address, &self.login.for_kafka()?)?;
         let identity = Identity::of(&mut connection)?;
         let first = match identity.has_joined() {
             true => self.first_to_answer.get_or_init(|| identity.clone().into()),
             false => self.first_to_answer.get().map_or(&identity, Box::as_ref),
         };
-        first.ensure_same_cluster(&identity, address).map(|()| connection)
+        first.ensure_same_cluster(&identity, address).map(|()| (connection, identity.contact))
     }
 
-    /// Tries each address in turn, so that a command outlives the broker that it began with.
     pub fn with_any_broker<T>(&self, call: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
+        self.with_best_broker(|broker, _| call(broker))
+    }
+
+    /// Tries each address in turn, so that a command outlives the broker that it began with. Brokers that hear
+    /// no controller come last: they still serve the admin, who may have to recover the cluster through them.
+    fn with_best_broker<T>(
+        &self,
+        call: impl Fn(&mut Connection, Contact) -> Result<T>,
+    ) -> Result<T> {
         let mut outcome = Err(anyhow!("give a broker's address with --bootstrap"));
-        let in_turn = self.bootstrap.iter().enumerate().cycle();
-        let first = self.last_to_answer.load(Ordering::Relaxed);
-        for (index, address) in in_turn.skip(first).take(self.bootstrap.len()) {
-            outcome = self.connect(address).and_then(|mut broker| call(&mut broker));
+        let (first, count) = (self.last_to_answer.load(Ordering::Relaxed), self.bootstrap.len());
+        let mut untried = BTreeSet::from_iter((0..count).map(|turn| (Contact::InTouch, turn)));
+        while let Some((expected, turn)) = untried.pop_first() {
+            let index = (first + turn) % count;
+            outcome = match self.reach(&self.bootstrap[index]) {
+                Ok((_, contact)) if contact > expected && !untried.is_empty() => {
+                    untried.insert((contact, turn));
+                    continue;
+                }
+                reached => reached.and_then(|(mut broker, contact)| call(&mut broker, contact)),
+            };
             if outcome.is_ok() {
                 self.last_to_answer.store(index, Ordering::Relaxed);
                 break;
@@ -105,7 +124,15 @@ impl Target {
 
     pub(super) fn metadata_with_errors(&self, topics: &[String]) -> Result<MetadataResponse> {
         let request = request_about(topics);
-        self.with_any_broker(|broker| broker.call(&request, METADATA_VERSION))
+        self.with_best_broker(|broker, contact| {
+            ensure!(
+                contact != Contact::CutOff,
+                "the broker at {} is cut off from its cluster, so its topics may be out of date; \
+                 give another with --bootstrap",
+                broker.address()
+            );
+            broker.call(&request, METADATA_VERSION)
+        })
     }
 
     pub(super) fn addresses(&self) -> Result<BTreeMap<BrokerId, String>> {
@@ -146,11 +173,10 @@ impl Target {
 
     /// The same cluster, as a mirror would survey it.
     pub fn remote(&self) -> Result<Remote> {
-        Ok(Remote::new(
-            self.bootstrap.clone(),
-            self.login.for_kafka()?,
-            self.with_any_broker(cluster_id)?,
-        ))
+        let (address, cluster) =
+            self.with_any_broker(|it| Ok((it.address().to_owned(), cluster_id(it)?)))?;
+        // It learns the other addresses from this broker, which lists none that is fenced.
+        Ok(Remote::new(vec![address], self.login.for_kafka()?, cluster))
     }
 
     /// Like [`Self::ask`], or through the HTTP address of a broker whose Kafka port may be closed.

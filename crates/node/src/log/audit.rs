@@ -11,7 +11,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_access::audit::{CHANGES, DENIALS, OFFSETS};
+use hawser_access::audit::{CHANGES, DENIALS, LOGINS, OFFSETS};
 use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing::{Event, Subscriber};
@@ -19,7 +19,7 @@ use tracing_subscriber::layer::{Context, Layer};
 
 const INTERVAL: Duration = Duration::from_secs(10);
 /// How many lines of each kind a user may cause in one interval.
-const ALLOWANCES: [(&str, u64); 3] = [(CHANGES, 2000), (DENIALS, 50), (OFFSETS, 5)];
+const ALLOWANCES: [(&str, u64); 4] = [(CHANGES, 2000), (DENIALS, 50), (LOGINS, 50), (OFFSETS, 5)];
 /// Further users in one interval get one line of a kind.
 const USERS_WITH_AN_ALLOWANCE: usize = 100;
 /// Further ones are counted together, with the clients that have not logged in.

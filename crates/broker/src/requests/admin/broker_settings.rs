@@ -15,6 +15,8 @@ use crate::view::View;
 /// The config by which the command line knows that it has reached the cluster and the process that
 /// it means. Any user may read it, and it is given only when asked for alone.
 pub const IDENTITY: &str = "hawser.identity";
+/// It follows [`IDENTITY`] at a broker that hears no controller, so that a command can prefer another.
+pub const OUT_OF_TOUCH: &str = "hawser.out.of.touch";
 
 pub const ROOT_LOGGER: &str = "root";
 

@@ -89,6 +89,14 @@ pub struct Admin<'a, 'b> {
 }
 
 impl<'a, 'b> Admin<'a, 'b> {
+    /// What this broker has lost touch with, if anything.
+    pub fn out_of_touch_with(&self) -> Option<&'static str> {
+        match self.view.standing {
+            crate::view::Standing::LeftBehind => Some("cluster"),
+            _ => self.cx.is_controller_unreachable().then_some("controllers"),
+        }
+    }
+
     pub fn new(
         cx: &'a mut Context<'b>,
         author: Author,

@@ -101,7 +101,9 @@ fn row(
 ) -> DescribeConfigsResult {
     let (code, message) = controller::on_the_wire(&found);
     let mut settings = found.unwrap_or_default();
-    if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
+    if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty())
+        && !is_own_identity(resource)
+    {
         settings.retain(|setting| keys.contains(&setting.name));
     }
     for setting in &mut settings {
@@ -167,7 +169,11 @@ fn settings_of(
             })
         }
         BROKER if asks_only_for(IDENTITY, resource) => {
-            Ok(vec![setting(IDENTITY, broker_settings::identity(admin.view), Source::Default)])
+            let identity = (IDENTITY, broker_settings::identity(admin.view));
+            let lost =
+                admin.out_of_touch_with().map(|it| (broker_settings::OUT_OF_TOUCH, it.to_owned()));
+            let rows = [identity].into_iter().chain(lost);
+            Ok(rows.map(|(name, value)| setting(name, value, Source::Default)).collect())
         }
         BROKER => {
             of_broker(admin, of_controller, broker_settings::broker_named(&resource.resource_name)?)

@@ -12,6 +12,7 @@ use hawser_protocol::kafka::messages::*;
 use serde_json::Value;
 
 use super::{Locked, http, name, one_broker, password, scan, with};
+use crate::client::Connection;
 
 /// How long a node waits for its standard error.
 const MOST_WAIT: Duration = Duration::from_millis(250);
@@ -166,4 +167,43 @@ fn a_denial_waits_a_little_for_a_standard_error_that_is_full() -> Result<()> {
 
     assert!(began.elapsed() >= MOST_WAIT, "it was answered while a kill would have lost its line");
     locked.cluster.kill(1)
+}
+
+#[test]
+fn a_denied_change_of_a_mirror_is_logged() -> Result<()> {
+    let locked = start()?;
+    let request = r#"POST /admin {"Mirror":["east",{"Reopen":{"run":1}}]}"#;
+    let truck = http::login("truck", &password("truck"));
+
+    assert_eq!(http::status(locked.cluster.node(1), request, &[&truck]), 403);
+
+    expect(&locked, "denial", "truck", "takes a super user")?;
+    locked.finish()
+}
+
+#[test]
+fn a_flood_of_refused_logins_hides_no_other_users() -> Result<()> {
+    let locked = start()?;
+    let guess = |user| {
+        let login = http::login(user, "a guess");
+        assert_eq!(http::status(locked.cluster.node(1), "GET /", &[&login]), 401);
+    };
+    let babble = || {
+        let mut stranger = Connection::to(locked.cluster.node(1).kafka.as_ref().unwrap())?;
+        stranger.call(&with!(SaslHandshakeRequest { mechanism: name("PLAIN") }), 1)?;
+        stranger.call(&with!(SaslAuthenticateRequest { auth_bytes: "babble".into() }), 2)
+    };
+    for _ in 0..3 {
+        std::thread::scope(|threads| {
+            for _ in 0..10 {
+                threads.spawn(|| (0..6).for_each(|_| assert_ne!(babble().unwrap().error_code, 0)));
+            }
+        });
+        ["admin", "truck"].into_iter().for_each(guess);
+    }
+
+    let counts = || ["admin", "truck"].map(|user| messages(&locked, "denial", user).len());
+    wait_until("each guess", || counts() == [3, 3])?;
+    expect(&locked, "overflow", "", "logins")?;
+    locked.finish()
 }

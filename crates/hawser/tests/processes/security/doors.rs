@@ -177,3 +177,24 @@ fn and_of_one_that_offers_sha_256_and_has_a_listener_with_plain_alone() -> Resul
 fn and_of_one_that_offers_no_scram() -> Result<()> {
     ScramHash::ALL.into_iter().try_for_each(|hash| check(&[Plain], &[Plain], hash))
 }
+
+#[test]
+fn a_login_whose_password_is_set_again_meanwhile_is_broken_off_and_not_refused() -> Result<()> {
+    let locked = Locked::start(one_broker())?;
+    let set = || feed(&mut locked.hawser("admin", "user set truck"), OLD);
+    set()?;
+    let mut connection = Connection::to(locked.cluster.node(1).kafka.as_ref().unwrap())?;
+    connection.call(&with!(SaslHandshakeRequest { mechanism: name(Scram(Sha512).name()) }), 1)?;
+    let mut say = |words: String| {
+        connection.call(&with!(SaslAuthenticateRequest { auth_bytes: words.into() }), 2)
+    };
+    let client = scram::Client::new(Sha512, "truck", &[1; 32]);
+    let challenge = say(client.greeting())?.auth_bytes;
+    let proof = client.prove(str::from_utf8(&challenge)?, &Secret::new(OLD));
+
+    set()?;
+
+    let outcome = say(proof.context("no challenge")?.0);
+    assert!(outcome.as_ref().is_err_and(|it| it.is::<std::io::Error>()), "{outcome:?}");
+    locked.finish()
+}

@@ -173,3 +173,35 @@ fn kafkajs_goes_on_to_its_next_bootstrap_broker_to_log_in() -> Result<()> {
         &password("truck"),
     )
 }
+
+#[test]
+fn the_admins_commands_pass_over_a_broker_that_hears_no_controller() -> Result<()> {
+    let mut locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    let other_secret = tempfile::NamedTempFile::new()?;
+    std::fs::write(&other_secret, "broker 1 alone lacks this")?;
+    let setting = format!("--set=security.node_secret_file={}", other_secret.path().display());
+    for id in [2, 3, 1001] {
+        locked.cluster.terminate(id)?;
+        locked.cluster.spawn_with(id, |node| _ = node.arg(&setting))?;
+    }
+    [2, 3].into_iter().try_for_each(|id| locked.cluster.wait_until_ready(id))?;
+    wait_until("broker 1 to lose its lease", || locked.log_in_at(1, "truck").is_err())?;
+
+    let status = locked.hawser("admin", "status").output()?;
+
+    assert!(String::from_utf8_lossy(&status.stdout).contains("1001 is active"), "{status:?}");
+    run(&mut locked.hawser("admin", "topic create bills --replication-factor 2")).map(drop)
+}
+
+#[test]
+fn no_command_lists_the_topics_of_a_broker_that_is_cut_off() -> Result<()> {
+    let locked = Locked::with_truck(Cluster::builder().controllers(1))?;
+    // To broker 3 this looks the same as if the others went on, and deleted the topic.
+    locked.cluster.kill_together(&[1001, 1, 2])?;
+
+    let words = format!("topic list -b {}", locked.cluster.node(3).kafka.as_ref().unwrap());
+    wait_until("a refusal", || {
+        run(&mut locked.hawser("admin", &words))
+            .is_err_and(|it| format!("{it:#}").contains("is cut off"))
+    })
+}

@@ -117,3 +117,27 @@ fn after_ten_wrong_proofs_of_the_node_secret_only_ten_a_second_are_answered() ->
     assert!(began.elapsed() > Duration::from_secs(3));
     locked.finish()
 }
+
+#[test]
+#[should_panic(expected = "a stranger is served")]
+fn acls_bind_strangers_at_an_open_controller_whose_disk_cannot_be_read() {
+    let secret = tempfile::NamedTempFile::new().unwrap();
+    let mut cluster = with_acls_and_no_logins(&secret).unwrap();
+    cluster.kill(1001).unwrap();
+    for name in ["metadata.log", "metadata.spare"] {
+        let path = cluster.node(1001).disks[0].join(name);
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+    }
+    cluster.spawn(1001).unwrap();
+    let controller = cluster.node(1001);
+    let has_failed = || controller.get("/health").is_ok_and(|it| it.contains("failed"));
+    wait_until("the failure", has_failed).unwrap();
+
+    let ask = |request| status(controller, request, &["host: localhost"]);
+    for request in ["GET /api/records/1/pay/0/0", r#"POST /admin "Status""#] {
+        assert_ne!(ask(request), 200, "{request}");
+    }
+    let overview = super::http::answer(controller, "GET /api/cluster", &["host: localhost"]);
+    assert!(!overview.contains("pay"), "{overview}");
+    assert_ne!(ask("GET /metrics"), 200, "a stranger is served: {overview}");
+}
