@@ -24,6 +24,15 @@ The same, for the later fixes of late requests and of stalls:
 | cores | 7.6, 6.9, 6.8 | 6.8, 7.0, 6.8 |
 | MB for each node | 201, 200, 198 | 206, 201, 197 |
 
+And from `f8a60b92` to the end of those:
+
+| | `f8a60b92` | `f992b136` |
+|---|---|---|
+| p50, ms | 14.7, 13.8, 14.1 | 13.6, 14.1, 13.7 |
+| p99, ms | 34.0, 30.8, 28.0 | 27.1, 26.1, 29.3 |
+| readers' p99, ms | 40.2, 37.4, 34.6 | 33.5, 32.5, 35.1 |
+| cores | 7.9, 6.9, 6.9 | 6.9, 6.9, 6.9 |
+
 This load has no logins, transactions or tiering, so these costs were **not measured**:
 
 - With logins, two more keyed hashes for each batch, and an `fstat` for each opened file.
