@@ -1,6 +1,6 @@
 # A second restore hid the committed records of a producer
 
-Fixed. Found by a tester (P109).
+Changed as a precaution. It was a tester's lead (P109), and has not been reproduced: the test below also passes without the change.
 
 **Cause.** A restored producer's id was derived from its cluster. A topic that was restored within that cluster had an aborted transaction under this id, and the next restore gave the producer's later records the same one.
 
