@@ -9,6 +9,7 @@ Open in part. Found by two testers of the clients. Nothing is lost, and the repe
 - `REQUEST_TIMED_OUT` for a deletion of records, or an overtaken change, within 4 s of a pause, or as the first request within 130 s of a cut. TCP can hold one back that long.
 
 **Fixed.** A new coordinator used to refuse every such change on an older connection, even in a new group. It now [knows when and by whom each offset was committed](../abandoned-requests.md#what-outlasts-a-move).
+At first the last author also let a reader's connection through, and a tester's late commit undid an earlier rewind. So it counts only for a connection that has never moved an offset forward.
 
 **Why the rest stays.** Each [looks just like a late request](../abandoned-requests.md#where-two-histories-look-the-same), which would silently set an offset back or delete records.
 

@@ -336,7 +336,9 @@ fn store(
     let least = if_changed.forward.min(Doubt::Overtaken);
     let (advanced_at, stored_at) =
         (late.advanced_at(source), commit.offsets.first().map(|it| it.1.at));
-    let is_after_election = least != Doubt::None && commit.member.is_empty();
+    // A reader may have been rewound before the last commit, so its author speaks only for an operator's.
+    let is_operators = commit.member.is_empty() && advanced_at.is_none();
+    let is_after_election = least != Doubt::None && is_operators;
     let places = (0..commit.offsets.len()).filter(|_| is_after_election);
     let changed_here =
         Vec::from_iter(places.map(|it| late.has_changed_since(&subjects, it, elected_at)));

@@ -48,6 +48,25 @@ fn a_new_coordinator_takes_a_rewind_of_what_is_older_than_the_connection() {
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
 }
 
+#[test]
+fn a_readers_late_commit_undoes_no_rewind_that_a_member_has_followed_at_another_coordinator() {
+    let (mut sim, scans, offsets, coordinator) = billing();
+    let proxied = sim.open(coordinator);
+    commit_on(&mut sim, &proxied, scans, 900).unwrap();
+    lead_elsewhere(&mut sim, offsets, |sim| {
+        let heir = sim.leader(offsets).unwrap();
+        commit_offset(sim, heir, scans, 7).unwrap();
+        let [commit, _] = commits_of_a_member(sim, heir, scans);
+        sim.request(heir, &commit, 9).unwrap();
+        let leave = ConsumerGroupHeartbeatRequest::default().with_group_id(GROUP.into());
+        sim.request(heir, &leave.with_member_id("member".into()).with_member_epoch(-1), 1).unwrap();
+    });
+
+    _ = commit_on(&mut sim, &proxied, scans, 1000);
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(73));
+}
+
 // A known bug: journal/bugs/admin-client-must-repeat-a-change.md
 #[test]
 #[should_panic = "left: Err(CoordinatorLoadInProgress)"]
