@@ -18,9 +18,11 @@ A serial number in each batch would be exact, but would change the layout of eve
 
 **What is left.** Each of these gives "unknown", never a wrong outcome:
 
-- Only 256 runs are kept. Beyond those, the outcome is known if no transaction with the other outcome has been forgotten since the partition's last marker.
+- Only 256 runs are kept. A partition's runs before its last eight are merged first, so a busy partition does not push out those of one that is offline. Then the oldest go.
+  No bounded record can keep all: any old marker may be lost, and n transactions can end in 2^n ways.
 - The runs go when the transactional id expires.
 - A partition that may lack an earlier marker too is told only an outcome that all the producer's later transactions there share.
 
 **Tests.** `the_outcome_is_told_whatever_the_producer_did_before_and_after`, `an_outcome_is_never_wrong_and_unknown_only_once_runs_are_forgotten`,
-`aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere`, `so_is_one_whose_marker_is_lost_with_the_producer_state`. `an_outcome_is_known_however_many_transactions_have_followed` is expected to fail.
+`aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere`, `so_is_one_whose_marker_is_lost_with_the_producer_state`, `an_outcome_is_known_however_many_transactions_have_followed_elsewhere`, `merged_runs_give_no_wrong_outcome_and_spare_each_partitions_latest`.
+`an_outcome_is_known_however_many_transactions_have_followed_in_its_partition` is expected to fail.

@@ -9,6 +9,7 @@
 //! those that have been forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 
 use hawser_model::{PartitionId, TransactionSerial};
 use hawser_protocol::batch::Outcome::{self, Abort, Commit};
@@ -16,6 +17,8 @@ use hawser_protocol::peer::transaction::OpenTransaction;
 
 /// Every record of the transactional id has them all, at ten to twenty bytes each.
 const MOST_RUNS: usize = 256;
+/// A partition keeps this many of its latest runs until all older ones of the others are gone.
+const SPARED_RUNS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcomes {
@@ -37,6 +40,8 @@ struct Run {
     block: PartitionId,
     /// A bit for each of them.
     members: u64,
+    /// The members for which it also stands for earlier transactions that ended the other way.
+    mixed: u64,
     last: (TransactionSerial, Outcome),
 }
 
@@ -50,6 +55,7 @@ struct StoredOutcomes {
     runs: Vec<(PartitionId, (TransactionSerial, Outcome))>,
     /// The further members of the runs that have any, by their places in `runs`.
     further: BTreeMap<usize, u64>,
+    mixed: BTreeMap<usize, u64>,
     forgotten_commit: TransactionSerial,
     forgotten_abort: TransactionSerial,
     last: Option<(TransactionSerial, Outcome)>,
@@ -65,6 +71,7 @@ hawser_format::schema! {
         3 last: Option<(TransactionSerial, Outcome)> [optional],
         4 is_cut_short: bool [optional],
         5 further: BTreeMap<usize, u64> [optional],
+        6 mixed: BTreeMap<usize, u64> [optional],
     }
 }
 
@@ -78,18 +85,27 @@ impl From<&Outcomes> for StoredOutcomes {
         };
         let further = runs.iter().map(|it| it.members & (it.members - 1)).enumerate();
         let further = further.filter(|it| it.1 != 0).collect();
+        let mixed = runs.iter().map(|it| it.mixed).enumerate().filter(|it| it.1 != 0).collect();
         let runs = runs.iter().map(|it| (first(it), it.last)).collect();
-        Self { runs, further, forgotten_commit, forgotten_abort, last, is_cut_short }
+        Self { runs, further, mixed, forgotten_commit, forgotten_abort, last, is_cut_short }
     }
 }
 
 impl From<StoredOutcomes> for Outcomes {
     fn from(stored: StoredOutcomes) -> Self {
-        let StoredOutcomes { runs, further, forgotten_commit, forgotten_abort, last, is_cut_short } =
-            stored;
+        let StoredOutcomes {
+            runs,
+            further,
+            mixed,
+            forgotten_commit,
+            forgotten_abort,
+            last,
+            is_cut_short,
+        } = stored;
         let runs = runs.into_iter().enumerate().map(|(place, (first, last))| {
             let (block, bit) = place_of(first);
-            Run { block, members: bit | further.get(&place).unwrap_or(&0), last }
+            let [further, mixed] = [&further, &mixed].map(|it| *it.get(&place).unwrap_or(&0));
+            Run { block, members: bit | further, mixed, last }
         });
         Self { runs: runs.collect(), forgotten_commit, forgotten_abort, last, is_cut_short }
     }
@@ -131,13 +147,39 @@ impl Outcomes {
             run.members ^= if run.last.1 == outcome { met } else { 0 };
         }
         self.runs.retain(|it| it.members != 0);
-        let run = |(block, members)| Run { block, members, last: (serial, outcome) };
+        let run = |(block, members)| Run { block, members, mixed: 0, last: (serial, outcome) };
         self.runs.extend(added.into_iter().take(MOST_RUNS + 1).map(run));
+        if self.runs.len() > MOST_RUNS {
+            self.merge_old_runs();
+        }
         let kept = self.runs.split_off(self.runs.len().saturating_sub(MOST_RUNS));
-        for Run { last: (serial, outcome), .. } in std::mem::replace(&mut self.runs, kept) {
+        for Run { last: (serial, outcome), mixed, .. } in replace(&mut self.runs, kept) {
             self.forget(serial, outcome);
+            if mixed != 0 {
+                (self.forgotten_commit, self.forgotten_abort) = (serial, serial);
+            }
         }
         self.last = Some((serial, outcome));
+    }
+
+    /// Makes space at the cost of the busiest partitions, so that they do not push out the last runs of
+    /// one that is offline. A partition's latest run is never mixed, since [`Self::note`] may replace it.
+    fn merge_old_runs(&mut self) {
+        // The members of each block that have more than 0, 1, 2... later runs.
+        let mut later = BTreeMap::<_, [u64; SPARED_RUNS]>::new();
+        let mut old = Vec::new();
+        for (place, run) in self.runs.iter().enumerate().rev() {
+            let counts = later.entry(run.block).or_default().iter_mut();
+            let beyond = counts.fold(run.members, |carry, it| carry & replace(it, *it | carry));
+            old.extend((beyond == run.members).then_some(place));
+        }
+        for &place in &old[old.len().saturating_sub(self.runs.len() - MOST_RUNS)..] {
+            let Run { block, mut members, .. } = self.runs.remove(place);
+            for next in self.runs[place..].iter_mut().filter(|it| it.block == block) {
+                next.mixed |= next.members & members;
+                members &= !next.members;
+            }
+        }
     }
 
     fn forget(&mut self, serial: TransactionSerial, outcome: Outcome) {
@@ -151,8 +193,8 @@ impl Outcomes {
         let is_later = |serial: TransactionSerial| serial.follows(open.last_marker);
         let (block, bit) = place_of(open.partition);
         let runs = self.runs.iter().filter(|it| it.block == block && it.members & bit != 0);
-        let mut runs = runs.map(|it| it.last).filter(|it| is_later(it.0)).peekable();
-        let own = runs.peek().copied().filter(|_| open.is_next);
+        let mut runs = runs.filter(|it| is_later(it.last.0)).peekable();
+        let own = runs.peek().map(|it| it.last).filter(|_| open.is_next);
         if let Some((serial, outcome)) = own
             && serial == open.last_marker.next()
         {
@@ -163,10 +205,10 @@ impl Outcomes {
         }
         let forgotten = [(self.forgotten_commit, Commit), (self.forgotten_abort, Abort)];
         let mut possible = (runs.take(if own.is_some() { 1 } else { usize::MAX }))
-            .chain(forgotten.into_iter().filter(|it| is_later(it.0)))
-            .map(|(_, outcome)| outcome);
-        let first = possible.next()?;
-        possible.all(|it| it == first).then_some(first)
+            .map(|it| (it.mixed & bit == 0).then_some(it.last.1))
+            .chain(forgotten.into_iter().filter(|it| is_later(it.0)).map(|it| Some(it.1)));
+        let first = possible.next()??;
+        possible.all(|it| it == Some(first)).then_some(first)
     }
 }
 
@@ -188,11 +230,21 @@ mod tests {
         assert_eq!(Outcomes::from(StoredOutcomes::from(&outcomes)), outcomes);
     }
 
+    #[test]
+    fn an_outcome_is_known_however_many_transactions_have_followed_elsewhere() {
+        check_abort_before_many_in(1);
+    }
+
     /// See `journal/bugs/known-outcome-is-listed-as-unknown.md`.
     #[test]
     #[should_panic = "the outcome is forgotten"]
-    fn an_outcome_is_known_however_many_transactions_have_followed() {
-        let [partition, other] = [0, 1].map(|index| PartitionId { topic: TopicId::new(1), index });
+    fn an_outcome_is_known_however_many_transactions_have_followed_in_its_partition() {
+        check_abort_before_many_in(0);
+    }
+
+    fn check_abort_before_many_in(index: u32) {
+        let [partition, other] =
+            [0, index].map(|index| PartitionId { topic: TopicId::new(1), index });
         let mut outcomes = Outcomes::default();
         outcomes.note(TransactionSerial::new(1), Abort, &[partition].into());
         for (serial, outcome) in
@@ -214,6 +266,35 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn merged_runs_give_no_wrong_outcome_and_spare_each_partitions_latest(
+            transactions in vec((0..4u32, 1..3u32, any::<bool>()), 500..700),
+            is_pushed_out in any::<bool>(),
+        ) {
+            let partition = |index| PartitionId { topic: TopicId::new(1), index };
+            let (mut outcomes, mut truth) = (Outcomes::default(), Vec::new());
+            let wide = is_pushed_out.then_some((9, 500, true));
+            for (serial, (first, count, is_commit)) in (1..).map(TransactionSerial::new).zip(transactions.into_iter().chain(wide)) {
+                let added = BTreeSet::from_iter((first..first + count).map(|it| partition(it * 20)));
+                let outcome = if is_commit { Commit } else { Abort };
+                outcomes.note(serial, outcome, &added);
+                truth.push((serial, outcome, added));
+            }
+            prop_assert_eq!(&Outcomes::from(StoredOutcomes::from(&outcomes)), &outcomes);
+            for partition in (0..5).map(|it| partition(it * 20)) {
+                let (producer, mut last_marker) = (ProducerId::new(1), TransactionSerial::default());
+                let own = Vec::from_iter(truth.iter().filter(|it| it.2.contains(&partition)));
+                for (later, &&(serial, outcome, _)) in own.iter().rev().enumerate().rev() {
+                    for is_next in [true, false] {
+                        let open = OpenTransaction { partition, producer, last_marker, spans_loss: true, is_next, is_unmarked: false };
+                        let may_be_unknown = is_pushed_out || !is_next || later + 1 >= SPARED_RUNS;
+                        prop_assert!(outcomes.of(open).map_or(may_be_unknown, |it| it == outcome));
+                    }
+                    last_marker = serial;
+                }
+            }
+        }
+
         /// A transaction adds a range of partitions. With the largest stride, runs are forgotten.
         #[test]
         fn an_outcome_is_never_wrong_and_unknown_only_once_runs_are_forgotten(
