@@ -456,6 +456,7 @@ impl Quorum {
             term: self.raft.term(),
             last: self.last(),
             committed: proofs.max_by_key(|proof| proof.position),
+            seen_by_brokers: Some(self.guard.seen_by_brokers()),
             roster: self.roster.1.clone(),
             has_heard_brokers: witnesses.awaited(&self.roster.1, log).is_none()
                 && seen.all(|it| it.position <= self.last()),
@@ -482,12 +483,15 @@ impl Quorum {
     fn seal(&self, to: NodeId, body: Body) -> Effect {
         let unused = Link::new(self.boot);
         let (link, cluster) = (self.links.get(&to).unwrap_or(&unused), &self.image.cluster);
+        // An emptied controller does not know the cluster's level, and nothing of a finding is stored.
+        let theirs = link.their_levels.filter(|_| matches!(body, Body::Finding(..)));
+        let common = theirs.and_then(|it| it.newest_in_common(FeatureLevels::SUPPORTED));
         let bytes = link.seal(
             cluster.metadata_log_id(),
             body,
             &self.topic_defaults,
             (self.is_stalled(), self.is_store_full),
-            cluster.feature_level(),
+            common.unwrap_or(cluster.feature_level()),
         );
         Effect::Send { to, message: Message::Quorum(bytes) }
     }

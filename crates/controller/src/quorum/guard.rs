@@ -40,6 +40,8 @@ pub struct Report {
     pub term: u64,
     pub last: Position,
     pub committed: Option<Witness>,
+    /// The most of each history that brokers have shown it. `None` if its release does not say.
+    pub seen_by_brokers: Option<Vec<Witness>>,
     /// The last in its log.
     pub roster: Roster,
     /// Enough of those brokers are telling it that they have seen no more than it has.
@@ -71,6 +73,8 @@ pub struct Guard {
     has_skipped_terms: bool,
     /// How far each history is known to have been committed.
     proofs: BTreeMap<MetadataLogId, Witness>,
+    /// Those that brokers gave. A controller's may be only a salvage that was never elected.
+    brokers_proofs: BTreeMap<MetadataLogId, Witness>,
     pub witnesses: Witnesses,
     /// Whether what a broker has seen counts among the proofs. Once there is a leader, it is for that
     /// to refuse a broker that has seen more.
@@ -99,6 +103,7 @@ impl Guard {
             stage: Stage::fresh(),
             has_skipped_terms: false,
             proofs: BTreeMap::new(),
+            brokers_proofs: BTreeMap::new(),
             witnesses: Witnesses::default(),
             heeds_brokers: false,
             consent: Default::default(),
@@ -125,7 +130,7 @@ impl Guard {
 
     pub fn take_testimony(&mut self, now: Instant, broker: NodeId, said: Option<Testimony>) {
         if self.heeds_brokers {
-            said.iter().flat_map(|it| &it.seen).for_each(|&it| self.prove(Some(it)));
+            said.iter().flat_map(|it| &it.seen).for_each(|&it| self.prove_by_broker(it));
         }
         self.witnesses.hear(now, broker, said);
     }
@@ -133,12 +138,13 @@ impl Guard {
     pub fn heed_brokers(&mut self) {
         self.heeds_brokers = true;
         let seen = Vec::from_iter(self.witnesses.all().flat_map(|(_, said)| said.seen.clone()));
-        seen.into_iter().for_each(|it| self.prove(Some(it)));
+        seen.into_iter().for_each(|it| self.prove_by_broker(it));
     }
 
     pub fn note_leader(&mut self) {
         if std::mem::take(&mut self.heeds_brokers) {
             self.proofs.clear();
+            self.brokers_proofs.clear();
         }
     }
 
@@ -158,9 +164,20 @@ impl Guard {
 
     pub fn prove(&mut self, witness: Option<Witness>) {
         if let Some(witness) = witness {
-            let proof = self.proofs.entry(witness.metadata_log_id).or_insert(witness);
-            *proof = std::cmp::max_by_key(*proof, witness, |it| it.position);
+            keep_furthest(&mut self.proofs, witness);
         }
+    }
+
+    fn prove_by_broker(&mut self, witness: Witness) {
+        keep_furthest(&mut self.proofs, witness);
+        keep_furthest(&mut self.brokers_proofs, witness);
+    }
+
+    pub fn seen_by_brokers(&self) -> Vec<Witness> {
+        let mut all = self.brokers_proofs.clone();
+        let present = self.witnesses.all().flat_map(|(_, said)| &said.seen);
+        present.for_each(|&it| keep_furthest(&mut all, it));
+        all.into_values().collect()
     }
 
     /// How far our history is known to have been committed. While we have none, any may be ours.
@@ -254,6 +271,11 @@ impl Guard {
     }
 }
 
+fn keep_furthest(proofs: &mut BTreeMap<MetadataLogId, Witness>, witness: Witness) {
+    let proof = proofs.entry(witness.metadata_log_id).or_insert(witness);
+    *proof = std::cmp::max_by_key(*proof, witness, |it| it.position);
+}
+
 impl Stage {
     fn fresh() -> Self {
         Self::Surveying { reports: BTreeMap::new(), majority_since: None }
@@ -265,6 +287,7 @@ hawser_format::schema! {
         0 term: u64, 1 last: Position, 2 committed: Option<Witness>,
         4 is_salvaged: bool, 5 members: Membership, 6 controllers: Vec<Controller>,
         7 roster: Roster, 8 has_heard_brokers: bool, 9 is_surveying: bool, 10 is_leader: bool,
+        11 seen_by_brokers: Option<Vec<Witness>> [since 5, ignorable],
     }
 }
 

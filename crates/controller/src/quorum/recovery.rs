@@ -86,6 +86,16 @@ impl LossSearch {
     }
 }
 
+/// What a controller's own log or some broker's disk has had. The rest of what it takes for committed
+/// has come from other controllers, which pass on the word of a salvage long after that is gone.
+fn seen_on_disks(finding: &Report) -> Vec<Witness> {
+    let Some(by_brokers) = &finding.seen_by_brokers else {
+        return Vec::from_iter(finding.committed);
+    };
+    let own = finding.committed.filter(|it| it.position <= finding.last);
+    by_brokers.iter().copied().chain(own).collect()
+}
+
 impl Quorum {
     /// If the operator has chosen another history than ours, we go on as if our disk had been emptied.
     /// That takes a broker which offers that history, and no recovery since the operator was shown it.
@@ -228,7 +238,8 @@ impl Quorum {
             let mut further = findings.values().filter(|it| it.last > self.last());
             further.any(|it| it.committed == Some(proof) && it.last >= proof.position)
         };
-        let hearsay = proofs.iter().filter(|it| {
+        let on_disks = Vec::from_iter(findings.values().flat_map(seen_on_disks));
+        let hearsay = on_disks.iter().filter(|it| {
             !silent.is_empty()
                 && !is_in_a_log(**it)
                 && from.is_none()

@@ -121,10 +121,7 @@ fn a_recovery_that_a_restart_has_interrupted_is_not_taken_for_a_change_that_woul
     assert_awaited(&mut sim, &[C]);
     sim.ask(A, Request::Recover(sim.metadata_wait().unwrap().recovery.unwrap().into()));
     // One controller recovers and is elected, but its snapshot reaches no other.
-    let name = sim.target(scans).topic;
-    let cut = sim.lose(move |it| {
-        matches!(&it.message, Some(Message::Quorum(bytes)) if bytes.windows(name.len()).any(|it| it == name.as_bytes()))
-    });
+    let cut = withhold_snapshots(&mut sim, scans);
     sim.run_until(|sim| sim.controller_beyond(1 << 20).is_some());
     sim.run_for(seconds(1));
     sim.kill(A, Blackout);
@@ -134,6 +131,36 @@ fn a_recovery_that_a_restart_has_interrupted_is_not_taken_for_a_change_that_woul
 
     let names_a_loss = |sim: &Sim| sim.metadata_wait().is_some_and(|it| it.text.contains("undone"));
     assert!(!sim.run_at_most(seconds(20), names_a_loss));
+}
+
+/// The simulator found this as seed 1000009000001377.
+#[test]
+fn nor_is_a_recovery_that_was_lost_before_its_election() {
+    let (mut sim, scans, _) = three_replicas();
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    start(&mut sim, &[&CONTROLLERS[..], &[A, B]].concat());
+    assert_awaited(&mut sim, &[C]);
+    sim.ask(A, Request::Recover(sim.metadata_wait().unwrap().recovery.unwrap().into()));
+    sim.run_until(|sim| sim.controller_beyond(1 << 20).is_some());
+    let salvager = sim.controller_beyond(1 << 20).unwrap();
+    // The others hear of it, but get no snapshot.
+    let cut = withhold_snapshots(&mut sim, scans);
+    sim.run_for(seconds(4));
+    lose(&mut sim, &[salvager]);
+    sim.clear(cut);
+
+    sim.start(salvager);
+
+    assert_awaited(&mut sim, &[C]);
+    assert_eq!(sim.metadata_wait().unwrap().recovery.unwrap().undone, None);
+}
+
+fn withhold_snapshots(sim: &mut Sim, with: PartitionId) -> ObstacleId {
+    let name = sim.target(with).topic;
+    sim.lose(move |it| {
+        matches!(&it.message, Some(Message::Quorum(bytes)) if bytes.windows(name.len()).any(|it| it == name.as_bytes()))
+    })
 }
 
 fn fill(sim: &mut Sim, brokers: [NodeId; 3]) -> Vec<Bay> {
