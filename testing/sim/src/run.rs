@@ -210,7 +210,8 @@ fn see_records_expire(sim: &mut Sim, storm: &mut Storm) {
         due.retain(|&(id, retention, end)| {
             let start = sim.cluster().partition(id).map_or(end, |it| it.start.offset);
             let leap = sim.checks.leap_after_a_disaster().min(began);
-            let afresh = sim.checks.aged_afresh_at(id, start).unwrap_or_default();
+            let awaited = start.min(hawser_model::Offset::new(end.get().saturating_sub(1)));
+            let afresh = sim.checks.aged_afresh_at(id, awaited).unwrap_or_default();
             let delay = MOST_EXPIRY_DELAY + leap + afresh.saturating_sub(began).min(retention);
             let is_in_time = sim.now() - began <= retention + delay;
             assert!(is_in_time, "{id} still starts at {start}, and all before {end} is overdue");

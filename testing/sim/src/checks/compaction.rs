@@ -52,7 +52,10 @@ impl Checks {
     pub fn may_lack(&self, id: PartitionId, entry: &Entry, since: Timestamp) -> bool {
         self.is_compacted(id) && {
             let mut records = self.written(id, entry).iter().filter(|it| it.time >= since);
-            records.all(|record| self.may_go(id, entry, record))
+            // The log may start within the batch.
+            let start = self.histories[&id].start;
+            let is_deleted = |it: &Written| it.offset < start && start < entry.end();
+            records.all(|record| is_deleted(record) || self.may_go(id, entry, record))
         }
     }
 
