@@ -199,6 +199,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A late JoinGroup spoke for a member that had joined again since](late-join-speaks-for-a-member.md)
 - [A retry whose original had left memory got another append time after a change of the timestamp type](old-retry-goes-by-the-present-timestamp-type.md)
 - [A recovery that a restart had interrupted passed for a change that would be undone](interrupted-recovery-passes-for-a-lost-change.md)
+- [A recovery that was lost before its election passed for a change that would be undone](dropped-recovery-passes-for-a-lost-change.md)
 - [A log start offset was shown, and acted on, a moment before the brokers had stored it](log-start-is-shown-before-it-is-stored.md)
 - [A topic that the second site had deleted was back after a reversal, and no command named it](deleted-topic-returns-on-the-way-back.md)
 - [A second mirror of the same name reported the first one's topics as missing](second-wave-reports-a-false-loss.md)
@@ -435,6 +436,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After two restores, failovers that had been lost passed for a second history](lost-failovers-pass-for-a-second-history.md)
 - [A cut-off leader led alone for good, if its successor crashed at once](cut-off-leader-forgets-its-commit-bound.md)
 - [Nothing expired after the cluster time had leapt ahead and then gone back](suspension-outlives-a-set-back-time.md)
+- [After one long suspension, each short one delayed all expiry by as long](short-suspensions-repeat-a-long-one.md)
 - [The simulator took a second cluster for a fork of the metadata](simulator-takes-a-second-cluster-for-a-fork.md)
 - [A salvage released holders that every commit had needed](salvage-releases-needed-holders.md)
 - [A salvage can leave a partition without a holder, for the sake of a branch that never served it](salvage-demotes-holders-for-a-branch-that-never-served.md)

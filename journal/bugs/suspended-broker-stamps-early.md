@@ -9,7 +9,7 @@ Fixed. Lost data. The review's faults 5.
 **Fix.** The controller's next answer shows the broker how much it missed. From then on it counts every earlier stamp as that much later, and tells the controller,
 which stores that and tells the other brokers. If it dies first, [a leader gap](suspended-broker-dies-unheard.md) covers its stamps.
 
-**Cost.** After a suspension, all that was written before expires late by the longest suspension so far. At level 2 the controller keeps this only in memory, and
+**Cost.** After a suspension, all that was written before expires late by the longest [of like length](short-suspensions-repeat-a-long-one.md) so far. At level 2 the controller keeps this only in memory, and
 the broker repeats it for as long as it runs.
 
 **Tests.** `what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_retention` fails on the old code. Three in ten of the simulator's pauses are suspensions.

@@ -31,9 +31,12 @@ pub struct ClusterTime {
     least_stamp: Timestamp,
     /// The cluster time in the last reply.
     confirmed: Option<Timestamp>,
+    /// The controller's, with this process's own suspensions.
     adjustments: AgeAdjustments,
-    /// For how long this process's own monotonic clock is known to have stood still.
-    own_suspension: Interruption,
+    /// Covers those of them that the controller's last reply lacked.
+    untold: Interruption,
+    /// Only the suspensions: when this process's own monotonic clock is known to have stood still.
+    own: AgeAdjustments,
     /// Lower and upper bounds on the date. `None` until most nodes' clocks have agreed.
     wall: Option<(Bound, Bound)>,
 }
@@ -56,7 +59,7 @@ impl ClusterTime {
     }
 
     pub fn own_suspension(&self) -> Interruption {
-        self.own_suspension
+        self.untold
     }
 
     pub fn confirmed(&self) -> Option<Timestamp> {
@@ -76,10 +79,21 @@ impl ClusterTime {
                 Some((Bound { time: earliest, at: awake }, Bound { time: latest, at: asked_at }));
         }
         self.follow(reply.uptime, now);
+        self.adjust(reply.uptime.adjustments);
+    }
+
+    fn adjust(&mut self, told: AgeAdjustments) {
+        (self.adjustments, self.untold) = (told, Interruption::default());
+        for own in self.own.suspensions() {
+            if !told.suspensions().any(|it| it.covering(own) == it) {
+                self.adjustments.add_suspension(own);
+                self.untold = self.untold.covering(own);
+            }
+        }
     }
 
     fn follow(&mut self, uptime: Uptime, now: Instant) {
-        (self.earliest, self.adjustments) = (Some(uptime.earliest), uptime.adjustments);
+        self.earliest = Some(uptime.earliest);
         (self.least_stamp, self.confirmed) = (uptime.least_stamp, Some(uptime.current));
         let told = Bound { time: uptime.current, at: self.asked_at };
         let Some(own) = self.latest.map(|it| it.carried_to(now)) else {
@@ -99,22 +113,21 @@ impl ClusterTime {
                  much later",
                 suspension.length
             );
-            self.own_suspension = self.own_suspension.covering(suspension);
+            self.own.add_suspension(suspension);
         }
-        self.own_suspension = self.own_suspension.ended_by(told.carried_to(now));
+        self.own.end_suspensions_by(told.carried_to(now));
         self.latest = Some(told);
     }
 
     pub fn now(&self, outside: Now, awake: Instant) -> ClusterNow {
         let agreed = self.wall.map_or(outside.wall, |(_, it)| it.carried_to(outside.instant));
         let believable = agreed - MOST_WALL_LAG..=agreed + MOST_WALL_LEAD;
-        let suspension = self.adjustments.suspension.covering(self.own_suspension);
         let latest = self.latest.map_or(outside.wall, |it| it.carried_to(outside.instant));
         ClusterNow {
             instant: awake,
             earliest: self.earliest.unwrap_or(Timestamp::MIN) - MARGIN,
             latest: latest.max(self.least_stamp),
-            adjustments: AgeAdjustments { suspension, ..self.adjustments },
+            adjustments: self.adjustments,
             leader_gaps: Default::default(),
             wall: if believable.contains(&outside.wall) { outside.wall } else { agreed },
             earliest_wall: self.wall.map_or(Timestamp::MIN, |(it, _)| it.carried_to(awake)),

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use hawser_model::{AgeAdjustments, Instant, Interruption, Now, Timestamp};
+use hawser_model::{AgeAdjustments, FeatureLevel, Instant, Interruption, Now, Timestamp};
 use hawser_protocol::peer::control::Uptime;
 
 /// How often the cluster time is written to the log. A change of controller loses up to this much.
@@ -151,9 +151,13 @@ impl Timekeeper {
         note.last_dated = Some(now);
     }
 
-    pub fn allow_for(&mut self, suspension: Interruption) {
-        let known = &mut self.current.adjustments.suspension;
-        *known = known.covering(suspension).ended_by(self.current.time);
+    pub fn allow_for(&mut self, suspension: Interruption, level: FeatureLevel) {
+        let known = &mut self.current.adjustments;
+        match level >= FeatureLevel::new(5) {
+            true => known.add_suspension(suspension),
+            false => known.suspension = known.suspension.covering(suspension),
+        }
+        known.end_suspensions_by(self.current.time);
     }
 
     /// The time for which the cluster did not run, if the wall clocks are right.

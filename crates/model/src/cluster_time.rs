@@ -23,6 +23,9 @@ pub const MOST_STAMP_LEAD: Duration = Duration::from_secs(5);
 const MOST_TIMESTAMP_LEAD: Duration = Duration::from_secs(3600);
 /// The date may leap, so a segment that waits only for it is looked at this often.
 const DATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Only suspensions that lie between the same two of these lengths are merged.
+const SHORT_SUSPENSIONS: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(16), Duration::from_secs(256)];
 
 /// A broker's view of the time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +52,9 @@ pub struct AgeAdjustments {
     pub began_at: Timestamp,
     /// A broker's monotonic clock stood still, so these stamps may be too early.
     pub suspension: Interruption,
+    /// Those that were under each of [`SHORT_SUSPENSIONS`]. Merged with a long one, every short
+    /// suspension would postpone all stamps by the long one's length again.
+    pub short_suspensions: [Interruption; 3],
     /// An outage that an operator has confirmed, which adds to the age of what came before it.
     pub outage: Interruption,
 }
@@ -81,9 +87,8 @@ impl ClusterNow {
 
     /// The latest cluster time at which a stamp may have been made, if its clock had stood still.
     pub fn corrected(self, stamp: Timestamp) -> Timestamp {
-        let AgeAdjustments { began_at, suspension, .. } = self.adjustments;
         let unconfirmed = self.leader_gaps.map(|gap| gap.postpone(stamp));
-        let stamp = suspension.postpone(stamp.max(began_at));
+        let stamp = self.adjustments.postpone(stamp.max(self.adjustments.began_at));
         unconfirmed.into_iter().fold(stamp, Timestamp::max)
     }
 
@@ -115,7 +120,7 @@ impl ClusterNow {
     /// The latest time at which this process may truly have made a stamp. `None` until a controller
     /// has told it of a later time, and so of any suspension before the stamp.
     pub fn confirm(self, stamp: Timestamp) -> Option<Timestamp> {
-        let stamp = self.adjustments.suspension.postpone(stamp);
+        let stamp = self.adjustments.postpone(stamp);
         (stamp < self.earliest).then_some(stamp)
     }
 
@@ -127,6 +132,29 @@ impl ClusterNow {
     /// How far the date is ahead of the cluster time.
     pub fn wall_lead_ms(self) -> i64 {
         self.wall.millis_after(self.latest)
+    }
+}
+
+impl AgeAdjustments {
+    pub fn suspensions(&self) -> impl Iterator<Item = Interruption> + use<> {
+        self.short_suspensions.into_iter().chain([self.suspension])
+    }
+
+    pub fn add_suspension(&mut self, new: Interruption) {
+        let place = SHORT_SUSPENSIONS.iter().position(|&limit| new.length < limit);
+        let known = place.map_or(&mut self.suspension, |it| &mut self.short_suspensions[it]);
+        *known = known.covering(new);
+    }
+
+    /// See [`Interruption::ended_by`].
+    pub fn end_suspensions_by(&mut self, now: Timestamp) {
+        self.suspension = self.suspension.ended_by(now);
+        self.short_suspensions = self.short_suspensions.map(|it| it.ended_by(now));
+    }
+
+    /// The latest time at which a stamp may truly have been made.
+    fn postpone(&self, stamp: Timestamp) -> Timestamp {
+        self.suspensions().map(|it| it.postpone(stamp)).fold(stamp, Timestamp::max)
     }
 }
 

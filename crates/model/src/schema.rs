@@ -39,7 +39,10 @@ schema! {
 
 // The cluster time.
 schema! {
-    struct AgeAdjustments { 0 began_at: Timestamp, 1 suspension: Interruption, 2 outage: Interruption }
+    struct AgeAdjustments {
+        0 began_at: Timestamp, 1 suspension: Interruption, 2 outage: Interruption,
+        3 short_suspensions: [Interruption; 3] [since 5],
+    }
     struct Interruption { 0 stamps_before: Timestamp, 1 length: Duration }
 }
 

@@ -63,7 +63,7 @@ impl Clocks {
         asked: ClockReading,
     ) -> Option<TimeReply> {
         self.wall_clocks.hear(broker, asked, self.now.instant);
-        self.timekeeper.allow_for(asked.suspension);
+        self.timekeeper.allow_for(asked.suspension, pending.cluster().feature_level());
         self.review_clocks(pending);
 
         let wall = self.wall_clocks.agreed(self.now.instant);

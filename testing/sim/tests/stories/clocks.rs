@@ -414,6 +414,25 @@ fn what_a_leader_writes_as_it_wakes_from_a_suspension_is_kept_for_its_whole_rete
     expires_after(&mut sim, scans, seconds(16), seconds(6));
 }
 
+#[test]
+fn short_suspensions_do_not_delay_expiry_by_an_earlier_long_one() {
+    let mut sim = Sim::with(Setup::default());
+    let scans = sim.create_partition_with([A, B], &[("retention.ms", "10000")]);
+    let freeze = |sim: &mut Sim, length| {
+        sim.suspend(C);
+        sim.run_for(length);
+        sim.resume(C);
+        sim.run_for(seconds(3));
+    };
+    sim.run_for(seconds(2));
+    freeze(&mut sim, seconds(70));
+    sim.write(&stamped_now(&sim, scans, "parcel-17"));
+
+    (0..6).for_each(|_| freeze(&mut sim, millis(100)));
+
+    assert_eq!(sim.start_offset(scans), 1);
+}
+
 /// The leader hears only a controller that was deposed while suspended, and is 15 s behind.
 fn write_by_a_deposed_controllers_time() -> (Sim, PartitionId) {
     let mut sim = Sim::with(Setup::default());
