@@ -1,7 +1,12 @@
 # `hawser status` can say Healthy while a node still has a controller's old address
 
-Open, and it has no test yet (P48). Found by reading the manual against the promises, where it stands in [the runbook](../../docs/runbooks/controller.md#limits).
+Open. It breaks P48. Found by reading the manual against the promises, where it stands in [the runbook](../../docs/runbooks/controller.md#limits).
 
-**Cause,** probably: the status knows who reaches the active controller, and not who reaches a standby.
+**How it shows.** A dedicated controller moves, and only the controllers have been restarted. The status is healthy, although no broker can reach that one.
 
-**Tried.** With three nodes that have both roles, the status rightly stayed degraded until the last restart. Dedicated controllers were not tried, nor was a fix.
+**Cause.** The status knows who reaches the active controller, and not who reaches a standby.
+
+**A cure, untried.** Each node tells the controllers which of them it cannot reach, and at which address. The status is degraded if the active controller hears that one at another address.
+To count every broken link to a standby would also hold up rolling restarts that are safe.
+
+**Test.** `status_is_healthy_amid_a_change_of_address` is expected to fail.

@@ -11,6 +11,7 @@ macro_rules! scripts {
 
 scripts! { expect_failure:
     bare_mount_point_passes_for_a_new_disk
+    status_is_healthy_amid_a_change_of_address
 }
 
 scripts! { expect_success:
