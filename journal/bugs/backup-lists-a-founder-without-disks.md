@@ -12,6 +12,6 @@ A log in which no broker has a disk still counts as a new cluster's, so wrong pe
 
 The simulator had withheld the fault until every broker was listed with a disk, and no longer does. Its operator's test of whether a broker's disks are really gone now covers such a broker.
 
-**Cost.** It takes `hawser resume --empty-disks` if half of the brokers, but not all, have never had a working disk, and get their first while the controllers restart.
+**Cost.** It takes `hawser resume --empty-disks` if half of the brokers, but not all, are listed with no disk, and get new ones while the controllers restart.
 
 **Tests.** `unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_attached`, `unmounted_disks_are_awaited_although_the_backup_is_from_before_any_would_open`, `a_power_cut_before_the_first_disks_are_attached_needs_no_operator`.

@@ -118,3 +118,13 @@ Every forced election now leaps its leader epoch, as one with a skip did. That s
 | 1000007000000667, 1000007000005057 | The controllers waited for good | The product: [an interrupted recovery passed for a lost change](interrupted-recovery-passes-for-a-lost-change.md). The first was replayed with the cure, and passes |
 | 1000007000003480, 1000007000004386, 1000007000004900 | Restored controllers went on without unmounted disks | The product: [the backup listed a founder without disks](backup-lists-a-founder-without-disks.md) |
 | 1000007000003851 | A transactional producer never finished | The simulator. Its topic was lost 6 ms after its creation, before that had counted, and another topic got the id. The check went by the id alone |
+
+**On `60aac036`,** those six pass. Of 8,000 new seeds from 1000008100000000 and 5,500 from 1000009000000000, 7 failed. The verdicts are model-labelled.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000009000001377, 1000009000003218, 1000008100002876 | The controllers waited for good | The product: [a lost recovery passed for a lost change](dropped-recovery-passes-for-a-lost-change.md) |
+| 1000009000000882 | A read lacked a batch | The check. The log started within that batch, and compaction had removed the rest of it |
+| 1000008100000948 | Retention was late | The check dropped its allowance for a set-back time as soon as the last record had gone |
+| 1000008100004877 | The controllers waited for good | A right wait. The operator did not count an emptied broker whose only disk had been removed from the metadata |
+| 1000009000000378 | A partition stayed offline | **Open:** a needless wait for a dead disk. A move added a replica to an offline partition between two salvages. The second then asked for one more voucher, but did not list the new replica as one |

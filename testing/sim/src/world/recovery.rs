@@ -119,7 +119,9 @@ impl Sim {
     /// Whether the disks that may have had a broker's two copies of the metadata are gone, and their successors
     /// are not registered yet.
     pub(crate) fn has_lost_its_copies(&self, broker: NodeId) -> bool {
-        if let Some(new) = self.cluster().broker(broker).filter(|it| it.disks.is_empty()) {
+        if let Some(new) = self.cluster().broker(broker)
+            && new.disks.values().all(|it| it.state == DiskState::Replaced)
+        {
             let gone = new.first_disks.iter().filter(|&&it| self.bay_of(broker, it).is_none());
             return gone.count() >= new.first_disks.len().min(2);
         }
