@@ -62,6 +62,7 @@ impl FromBroker {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "most messages are of the large kind")]
 pub enum FromController {
     /// Says that the sender is not the active controller.
     Standby,
