@@ -131,3 +131,15 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 | Retention needs half of the brokers, and a move that full disks cannot store times out | Costs in availability, which are stated |
 | A cluster deletes no object if half of its brokers run on copies, where it took most. A new disk path or host counts as a copy | **A wider exception** to P108, which only the page on tiering states |
 | New steps for the operator: restarts after `helm upgrade`, a node secret for a mirror's password, and repeating a refused DeleteTopics | Each is a fix's stated cost |
+
+## Changed since `f992b136`
+
+No second reader has judged these yet.
+
+- `has_lost_its_copies` also counts brokers that are listed without disks, so the simulated operator consents in more cases.
+- `may_lack` excuses records before a log start that lies inside their batch. The check of expiry keeps its allowance for a setback once the last record has gone.
+- The simulated transactor excuses `INVALID_TXN_STATE` only after an abort or a move. The story of a late end at version 1 expects an error.
+- The story of controllers that each lack a link became a script. A tester found that looser, and it got the story's bounds again.
+- The seeded test of tiering waits for purges only at its end, and excuses folders that a backup made the cluster forget.
+- The seeded test of mirrors has rights, quotas and more crashes. Two of the mirror's expected failures were rewritten, and now pass.
+- `a_save_that_does_not_fit` saves 32 MiB where it saved 100 kB.
