@@ -52,7 +52,7 @@ pub struct AgeAdjustments {
     pub began_at: Timestamp,
     /// A broker's monotonic clock stood still, so these stamps may be too early.
     pub suspension: Interruption,
-    /// Those that were under each of [`SHORT_SUSPENSIONS`]. Merged with a long one, every short
+    /// Those that were under each of `SHORT_SUSPENSIONS`. Merged with a long one, every short
     /// suspension would postpone all stamps by the long one's length again.
     pub short_suspensions: [Interruption; 3],
     /// An outage that an operator has confirmed, which adds to the age of what came before it.
