@@ -76,7 +76,15 @@ async fn a_stranger_gets_only_a_few_answers() {
 
 #[tokio::test]
 async fn a_batch_that_its_user_may_not_write_is_not_decompressed() {
-    let mut rig = Rig::secure(|_| {}).await;
+    let authenticator = Authenticator::with_admin(&Secret::new("secret"));
+    let mut rig = Rig::with(Some(authenticator.clone()), |_| {}).await;
+    // As a broker does that has its lease.
+    tokio::spawn(async move {
+        loop {
+            authenticator.vouch(crate::clock::now(), true);
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    });
     let mut nobody = rig.logged_in("nobody");
     nobody.write_all(&produce(Compression::Zstd, &[8 * MIB])).await.unwrap();
     let refusal = rig.write().await.1.partitions.remove(0).batch.map(drop).unwrap_err();
