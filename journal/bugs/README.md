@@ -692,6 +692,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [A restore of more than the disks hold fills them](restore-fills-the-disks.md)
 - [An unclean election gives up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)

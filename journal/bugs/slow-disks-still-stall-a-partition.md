@@ -19,11 +19,13 @@ Fixed. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-m
 | A read of headers stops bisecting at 4 MiB, which it would read anyway. A read goes through all that it has in memory even after its turn, where it used to return one batch and read the rest again | 31 s |
 | Parts of journal indexes stay cached for 15 to 30 s, and not for 1 to 2, which was less than the wait for a turn. After a read of 50 ms, a sweep reads runs together that lie within 256 KiB | 13 s |
 
+**Taken back.** The longer life of cached indexes failed two older tests: a removed index was not rebuilt, and [a seed of the crash model](crash-model-fails-on-a-full-corrupt-disk.md).
+
 **Wrong guess.** That remembering the bisections would do. Once they were gone, a trace showed four fifths of the time going to a few dozen small batches in the journal.
 
-**Cost.** A read of headers may read up to 4 MiB more to find its first batch. The index cache keeps its 16 MiB at most for longer. Each batch that is read takes two more comparisons. None was measured.
+**Cost.** A read of headers may read up to 4 MiB more to find its first batch. Each batch that is read takes two more comparisons. None was measured.
 
 **Limit.** A search still takes time in proportion to how far back its batch is.
 And a writer that waits for less than a commit takes gets no acknowledgement.
 
-**Tests.** The four in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`.
+**Tests.** The three in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`.

@@ -3,7 +3,7 @@
 //!
 //! # Invariant
 //!
-//! It holds at most two generations of about [`GENERATION_BYTES`], and nothing after twice [`GENERATION_TICKS`] idle.
+//! It holds at most two generations of about [`GENERATION_BYTES`], and nothing after two idle ticks.
 //! Nothing that was read before an index was stored anew is kept after that.
 
 use std::mem::take;
@@ -16,8 +16,6 @@ use crate::name::JournalId;
 
 /// The runs of three journal files of 1 KiB batches, or the directories of half a million replicas.
 const GENERATION_BYTES: usize = 8 << 20;
-/// On a slow disk, a read waits for many ticks between its turns.
-const GENERATION_TICKS: u32 = 15;
 const ENTRY_BYTES: usize = 64;
 
 #[derive(Default)]
@@ -36,7 +34,6 @@ struct Generation {
     directories: Map<JournalId, Directory>,
     runs: Map<(JournalId, ReplicaId), Arc<[Run]>>,
     bytes: usize,
-    ticks: u32,
 }
 
 impl IndexCache {
@@ -74,15 +71,8 @@ impl IndexCache {
         }
     }
 
-    pub fn tick(&mut self) {
-        self.young.ticks += 1;
-        if self.young.ticks >= GENERATION_TICKS {
-            self.age();
-        }
-    }
-
     /// Drops what has not been used since the last call.
-    fn age(&mut self) {
+    pub fn age(&mut self) {
         self.old = take(&mut self.young);
     }
 

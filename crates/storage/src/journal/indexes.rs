@@ -124,9 +124,9 @@ impl Indexes {
         Ok(())
     }
 
-    /// Frees the memory of the lookups that have not been repeated for a while.
+    /// Frees the memory of the lookups that have not been repeated since the last tick.
     pub fn tick(&self) {
-        self.cache.lock().tick();
+        self.cache.lock().age();
     }
 
     /// Indexes a journal file afresh, up to the position `end`.

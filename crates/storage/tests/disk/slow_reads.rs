@@ -79,13 +79,3 @@ fn a_very_slow_disk_reads_scattered_batches_together() {
         [1, 60].map(|it| operations_to_read_headers(&mut with_scattered_batches(), 0..10, it));
     assert!(slow + 4 <= quick, "{slow} slow operations, and {quick} quick ones");
 }
-
-#[test]
-fn an_index_is_not_read_again_by_a_read_that_has_waited_a_few_ticks_for_its_turn() {
-    let mut rig = with_scattered_batches();
-    let [first, at_once] = [(); 2].map(|()| operations_to_read_headers(&mut rig, 0..1, 1));
-    assert!(at_once < first);
-
-    rig.pass(5 * rig.options.tick);
-    assert_eq!(operations_to_read_headers(&mut rig, 0..1, 1), at_once);
-}

@@ -76,6 +76,15 @@ fn corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up() {
     run_seeds_widely(Trouble::FullAndCorrupt);
 }
 
+/// See journal/bugs/crash-model-fails-on-a-full-corrupt-disk.md.
+#[test]
+#[should_panic = "contains(&found.committed)"]
+fn seed_3438_of_a_corrupt_disk_that_fills_up() {
+    World::new(3438, Trouble::FullAndCorrupt, Options::tiny()).run();
+    let options = Options { sort_delay: Duration::from_secs(3), ..Options::tiny() };
+    World { is_wide: true, ..World::new(3438, Trouble::FullAndCorrupt, options) }.run();
+}
+
 #[test]
 fn all_of_that_holds_whether_the_disk_sorts_at_once_or_never() {
     for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
