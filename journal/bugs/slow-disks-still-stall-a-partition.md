@@ -19,7 +19,7 @@ Fixed. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-m
 | A read of headers stops bisecting at 4 MiB, which it would read anyway. A read goes through all that it has in memory even after its turn, where it used to return one batch and read the rest again | 31 s |
 | Parts of journal indexes stay cached for 15 to 30 s, and not for 1 to 2, which was less than the wait for a turn. After a read of 50 ms, a sweep reads runs together that lie within 256 KiB | 13 s |
 
-**Taken back.** The longer life of cached indexes failed two older tests: a removed index was not rebuilt, and [a seed of the crash model](crash-model-fails-on-a-full-corrupt-disk.md).
+**Taken back.** The longer life of cached indexes failed two older tests: a removed index was not rebuilt, and [a seed of the crash model](crash-model-fails-on-a-full-corrupt-disk.md). Without it the longest wait was 10 s.
 
 **Wrong guess.** That remembering the bisections would do. Once they were gone, a trace showed four fifths of the time going to a few dozen small batches in the journal.
 
