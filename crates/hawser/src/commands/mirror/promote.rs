@@ -82,6 +82,10 @@ pub fn when_caught_up(
             concluded(&reports).unwrap_or_else(|| look_back(target, name, &reports[0].forks, None));
         return print_unforced(target, name, &Promotion { missing, ..Promotion::default() });
     }
+    ensure!(
+        reports[0].about.as_ref().is_none_or(|it| !it.from.is_empty()),
+        "nothing was promoted, since '{name}' is a restore; run its `hawser restore` again to finish it"
+    );
     ensure_running(name, &reports)?;
     let mut quiet = None;
     let look = loop {

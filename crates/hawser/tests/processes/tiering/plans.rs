@@ -94,6 +94,23 @@ fn a_restore_keeps_what_its_source_expires_later_and_names_what_that_expires_fir
 }
 
 #[test]
+fn a_restore_that_was_promoted_halfway_is_never_called_whole() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let (old, new) = (with_three_objects(store.path())?, start(store.path())?);
+    stop_halfway(store.path(), &new)?;
+    let unforced =
+        crate::complaint_of(&mut command(&new, "mirror promote restore-scans --wait 1s"));
+    say(&new, "mirror promote restore-scans --force")?;
+    feed(&mut command(&new, "produce scans"), "7\n8\n9\n")?;
+
+    let complaint = crate::complaint_of(&mut command(&new, "restore scans"));
+
+    assert!(complaint.contains("before it was restored in full"), "{complaint}");
+    assert!(unforced.contains("run its `hawser restore` again"), "{unforced}");
+    old.finish().and(new.finish())
+}
+
+#[test]
 fn a_restore_gives_up_nothing_while_its_share_is_away() -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));

@@ -78,6 +78,12 @@ pub fn wait(
             bar.inc(1);
         }
         let reports = status::reports(target, &mirror.name)?;
+        // Only `mirror promote --force` records forks. Later writes may have filled the log up to the plan's end.
+        let mut forks = reports[0].forks.get(topic).into_iter().flatten().zip(&planned);
+        ensure!(
+            forks.all(|(fork, manifest)| manifest.is_none_or(|it| it.end <= *fork)),
+            "'{topic}' was promoted by force before it was restored in full; restore it --as another name"
+        );
         if whole.len() < planned.len() {
             status::ensure_running(&mirror.name, &reports)?;
         }
