@@ -7,7 +7,7 @@ Fixed. A tester found this cost of [the fix for needless refusals](reversal-take
 **Fix.** Equal records vouch for nothing but themselves. A Hawser source tells a mirror when it appended each batch, and the promotion keeps a digest of that for each partition's last one. If the first site still has that very batch, it has all before it unchanged.
 
 **Wrong guess.** That append times never repeat. They stand still for two seconds after a start, at a value that the backup determines, and the new test failed. Doubting every such batch then failed the seeded test with needless refusals.
-Now one is doubted if an earlier batch of its leader epoch has a later timestamp. So to be misled, a reversal needs both histories written within two seconds of a start from one backup, and timestamps that no clock gave.
+Now one is doubted if an earlier batch of its leader epoch has a later timestamp. So [to be misled](reversal-misses-a-fork-at-a-start.md), a reversal needs both histories written within two seconds of a start from one backup, and timestamps that no clock gave.
 
 **Rejected by argument.** Comparing ages: a site's time stops while it is down. A digest of all records: each side compacts by itself.
 

@@ -206,6 +206,13 @@ mod tests {
         assert_eq!(got("193", "___", 3, b'3'), 0);
     }
 
+    /// Both histories were appended while the time stood still after a start, and the new records have old timestamps.
+    #[test]
+    #[should_panic(expected = "new records count as got")]
+    fn nor_does_one_that_was_appended_at_the_same_time_and_is_the_newest() {
+        assert_eq!(got("013", "___", 3, b'3'), 0, "new records count as got");
+    }
+
     #[test]
     fn a_record_that_the_other_site_lacks_counts_only_up_to_the_last_batch_that_it_copied() {
         for (other, tail, end) in [
