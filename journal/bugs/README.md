@@ -190,6 +190,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: wrong answers
 
+- [A restore that had been promoted halfway was called whole](promoted-restore-is-called-whole.md)
+- [A look that had begun for one mirror changed the next mirror of that name](outdated-look-changes-the-next-mirror.md)
 - [A restore took a folder whose purge was forgotten for a live topic](forgotten-purge-leaves-a-namesake.md)
 - [`hawser verify` passed although the committed manifest was missing](verify-passes-a-missing-manifest.md)
 - [A second restore hid the committed records of a producer](second-restore-hides-committed-records.md)
@@ -692,6 +694,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
+- [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
+- [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [A restore of more than the disks hold fills them](restore-fills-the-disks.md)
 - [An unclean election gives up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)

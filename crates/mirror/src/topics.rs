@@ -52,8 +52,11 @@ impl Selector {
     }
 
     fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
-        !listed.is_internal
-            && !Topic::is_internal_name(name)
+        !listed.is_internal && self.takes_name(name)
+    }
+
+    pub fn takes_name(&self, name: &str) -> bool {
+        !Topic::is_internal_name(name)
             && self.topics.is_match(name)
             && !self.excluded_topics.is_match(name)
     }

@@ -174,6 +174,13 @@ impl Home {
         answer
     }
 
+    /// It has every decision from before this call.
+    async fn latest_metadata(&self) -> Result<Cluster> {
+        let answer = self.relay.ask(Rights::UNLIMITED, admin::Request::Barrier).await;
+        answer.context("no controller answered in time")?;
+        self.status.own_metadata().await.context("this broker is not responding")
+    }
+
     /// Blocks until the controller has answered.
     fn change(&self, mirror: &str, change: MirrorChange) -> Result<Vec<Result<(), Rejection>>> {
         let request = admin::Request::Mirror(mirror.to_owned(), change);

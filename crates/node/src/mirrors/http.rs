@@ -8,16 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hawser_access::Rights;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::history::{Digests, Wanted};
-use hawser_mirror::progress::{About, DENIED_GROUPS, DENIED_TOPICS, NO_TOPIC, Report};
+use hawser_mirror::progress::{
+    About, DENIED_GROUPS, DENIED_TOPICS, NO_TOPIC, Report, TOPICS_DENIED_BY_NAME,
+};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState, Permission, Source, Topic};
 use hawser_model::mirroring;
-use hawser_protocol::peer::admin::{MirrorChange, Request};
+use hawser_protocol::peer::admin::MirrorChange;
 
 use super::topics::describe;
 use super::worker::{now, reach};
@@ -28,7 +29,7 @@ use crate::client::Remote;
 impl Mirrors {
     /// One for each mirror, and for each deleted one that has left read-only topics.
     pub async fn reports(self: &Arc<Self>) -> Result<Vec<Report>> {
-        let (mirrors, cluster) = (Arc::clone(self), self.latest_metadata().await?);
+        let (mirrors, cluster) = (Arc::clone(self), self.home.latest_metadata().await?);
         let report = move || {
             let copies = cluster.topics().filter_map(|it| Some(&it.mirrored()?.mirror));
             let names = BTreeSet::from_iter(cluster.mirrors().map(|it| &it.name).chain(copies));
@@ -123,7 +124,8 @@ impl Mirrors {
             let takes_group = |it: &str| selector.takes_group(it);
             let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
             let sight = source.check_sight_of_groups(&mirror.selection.groups);
-            let blind_spots = blind_spots(&mut source, &selector, &sight)?;
+            let stored = source.check_stored_topics(&selector, &catalog);
+            let blind_spots = blind_spots(&mut source, &selector, (&stored, &sight))?;
             // Before the offsets, so that those include whatever has ceased to be pending.
             let pending = sight.and_then(|_| match is_full {
                 true => source.pending_groups(&catalog, takes_group),
@@ -137,7 +139,8 @@ impl Mirrors {
             }
             let configs = source
                 .check_sight_of_topics(&selector)
-                .and_then(|()| source.check_agreed_retention(&catalog))
+                .and(stored)
+                .and_then(|_| source.check_agreed_retention(&catalog))
                 .and_then(|()| super::topics::check_configs(&mut source, cluster, &name));
             let settings_problem =
                 match configs.and_then(|()| permits::uncopied(&mut source, cluster, &name)) {
@@ -205,31 +208,27 @@ impl Mirrors {
         .await
     }
 
-    /// It has every decision from before this call.
-    async fn latest_metadata(&self) -> Result<Cluster> {
-        let answer = self.home.relay.ask(Rights::UNLIMITED, Request::Barrier).await;
-        answer.context("no controller answered in time")?;
-        self.home.status.own_metadata().await.context("this broker is not responding")
-    }
-
     /// A source that hangs must not use up the threads that also hash passwords and look up names.
     async fn ask_source<T: Send + 'static>(
         self: &Arc<Self>,
         act: impl FnOnce(&Self, &Cluster) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let turn = Arc::clone(&self.turns).acquire_owned().await?;
-        let (mirrors, cluster) = (Arc::clone(self), self.latest_metadata().await?);
+        let (mirrors, cluster) = (Arc::clone(self), self.home.latest_metadata().await?);
         self.home.helpers.spawn_blocking(move || (act(&mirrors, &cluster), turn).0).await?
     }
 }
 
-/// See [`Survey::blind_spots`]. Takes what [`Remote::check_sight_of_groups`] has found.
+/// See [`Survey::blind_spots`]. Takes what [`Remote::check_stored_topics`] and [`Remote::check_sight_of_groups`] have found.
 fn blind_spots(
     source: &mut Remote,
     selector: &Selector,
-    sight: &Result<bool>,
+    (stored, sight): (&Result<bool>, &Result<bool>),
 ) -> Result<Vec<String>> {
-    let topics = source.first_hidden(&selector.sample_topics)?.map(|_| DENIED_TOPICS);
+    let topics = match matches!(stored, Ok(false)) && !selector.sample_topics.is_empty() {
+        true if source.first_hidden(&selector.sample_topics)?.is_some() => Some(DENIED_TOPICS),
+        may_hide => may_hide.then_some(TOPICS_DENIED_BY_NAME),
+    };
     let groups = matches!(sight, Ok(false)).then_some(DENIED_GROUPS);
     Ok(topics.into_iter().chain(groups).map(str::to_owned).collect())
 }
@@ -275,11 +274,10 @@ fn plan(
         }
     }
     let sight = source.check_sight_of_groups(pattern);
-    let hidden = source.check_sight_of_topics(selector).err().map(|why| format!("{why:#}"));
-    blind_spots(source, selector, &sight)?
-        .into_iter()
-        .chain(hidden)
-        .for_each(|it| remark(it, None));
+    let stored = source.check_stored_topics(selector, &catalog);
+    let unseen = blind_spots(source, selector, (&stored, &sight))?;
+    let hidden = source.check_sight_of_topics(selector).and(stored).err();
+    unseen.into_iter().chain(hidden.map(|why| format!("{why:#}"))).for_each(|it| remark(it, None));
     let failure = failure.or(sight.err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));
     let groups =

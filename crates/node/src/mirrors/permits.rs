@@ -44,7 +44,7 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, _: Selector) {
                 }
             };
             if let Some(permits) = due {
-                let outcomes = worker.home.change(name, MirrorChange::Permit(permits))?;
+                let outcomes = worker.change(cluster, MirrorChange::Permit(permits))?;
                 outcomes.into_iter().try_for_each(|it| it.map_err(|why| anyhow!(why.message)))?;
             }
             history.context("only revocations and new denials are followed")?;

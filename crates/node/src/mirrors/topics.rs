@@ -60,7 +60,7 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         if !cluster.feature_level().admits(&change) {
             first.map_or(Ok(()), Err)?;
         } else if !is_recorded {
-            worker.home.change(name, change)?;
+            worker.change(cluster, change)?;
         }
         anyhow::ensure!(
             !catalog.is_empty() || topics::copies(cluster, name).next().is_some(),
@@ -103,7 +103,7 @@ fn follow_each(
         trimmed.extend((0..*partitions).filter(|it| start(it) != Some(Offset::ZERO)));
     }
     let names = Vec::from_iter(changed.iter().map(|it| it.name.clone()));
-    let answers = worker.home.change(&worker.mirror.name, MirrorChange::Follow(changed))?;
+    let answers = worker.change(cluster, MirrorChange::Follow(changed))?;
     let refused = names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it.err()?)));
     faults.extend(refused.map(|(name, why)| {
         (name, format!("this cluster refuses its partitions or configs: {}", why.message))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hawser_mirror::fetcher::{Key, Lag, Task};
 use hawser_mirror::history;
 use hawser_mirror::progress::{Lags, Moved};
@@ -12,7 +12,7 @@ use hawser_mirror::topics::{self, Selector};
 use hawser_mirror::trust::Trust;
 use hawser_model::metadata::{Cluster, Mirror, MirrorState};
 use hawser_model::{Instant, Map, PartitionId, Timestamp};
-use hawser_protocol::peer::admin::MirrorChange;
+use hawser_protocol::peer::admin::{MirrorChange, Rejection};
 use parking_lot::{Condvar, Mutex};
 
 use super::{Home, credentials};
@@ -76,14 +76,37 @@ impl Worker {
         }
     }
 
-    /// Returns false if its work is over. Another mirror may have been created under its name.
-    pub fn learn(&self, cluster: &Arc<Cluster>) -> bool {
-        let goes_on = cluster.mirror(&self.mirror.name).is_some_and(|it| {
+    /// Another mirror may have been created under its name.
+    fn goes_on(&self, cluster: &Cluster) -> bool {
+        cluster.mirror(&self.mirror.name).is_some_and(|it| {
             let Mirror { source, source_cluster, selection, .. } = &self.mirror;
             it.state != MirrorState::Promoted
                 && (&it.source, &it.source_cluster, &it.selection)
                     == (source, source_cluster, selection)
+        })
+    }
+
+    /// Asks for what a look at the source has found, unless the metadata that it has `seen` is outdated. A slow source, a
+    /// pause or a starting broker's first snapshot can make it so, and the controller knows a mirror only by its name.
+    pub fn change(
+        &self,
+        seen: &Cluster,
+        change: MirrorChange,
+    ) -> Result<Vec<Result<(), Rejection>>> {
+        let (name, home) = (&self.mirror.name, &self.home);
+        let latest = home.status.thread.block_on(home.latest_metadata())?;
+        let [then, now] = [seen, &latest].map(|it| {
+            let permits = it.mirror(name).filter(|_| matches!(change, MirrorChange::Permit(_)));
+            let own = it.broker(home.id).map(|it| (it.broker_epoch, it.is_up()));
+            (own, permits.map(|it| &it.permits))
         });
+        ensure!(self.goes_on(&latest) && then == now, "this cluster has changed during the look");
+        home.change(name, change)
+    }
+
+    /// Returns false if its work is over.
+    pub fn learn(&self, cluster: &Arc<Cluster>) -> bool {
+        let goes_on = self.goes_on(cluster);
         *self.cluster.lock() = goes_on.then(|| Arc::clone(cluster));
         self.announce();
         goes_on

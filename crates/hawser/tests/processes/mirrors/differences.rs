@@ -1,5 +1,8 @@
 //! A copy must lack what its source has removed, and what cannot be seen holds up a promotion.
 
+use std::fs;
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use hawser_harness::{Cluster, PATIENCE, retry_for, run, wait_until};
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
@@ -116,6 +119,95 @@ fn a_hidden_topic_holds_up_the_promotion_if_it_is_named_and_else_is_said_to_be_p
     let promoted = say(&copy, "mirror promote old")?;
     assert!([created, promoted].iter().all(|it| it.contains("the source may hide topics")));
     copy.finish().and(source.finish())
+}
+
+/// Tries to promote a mirror of all topics, whose user is denied `bills` and has this right too.
+fn promote_without_bills(right: &str) -> Result<(Locked, Cluster, Result<String>)> {
+    let source = source_with(&["describe --group *", "describe --topic bills --deny", right])?;
+    let copy = one_broker().start()?;
+    administer(&source, "topic create bills")?;
+    create_as_reader(&source, &copy, ".*")?;
+    let outcome = say(&copy, "mirror promote old --wait 20s");
+    Ok((source, copy, outcome))
+}
+
+#[test]
+fn a_hidden_topic_that_only_matches_holds_up_the_promotion() -> Result<()> {
+    let (source, copy, outcome) = promote_without_bills("describe --cluster")?;
+
+    let complaint = format!("{:#}", outcome.unwrap_err());
+    assert!(complaint.contains("bills: --topics matches it"), "{complaint}");
+    assert!(say(&copy, "mirror status old").is_err());
+
+    say(&copy, "mirror delete old")?;
+    create_as_reader(&source, &copy, ".* --exclude bills")?;
+    assert!(!say(&copy, "mirror promote old")?.contains("could not be checked"));
+    copy.finish().and(source.finish())
+}
+
+#[test]
+#[should_panic(expected = "a hidden topic is only said to be possible")]
+fn so_does_one_whose_user_may_not_describe_the_cluster() {
+    let (_source, _copy, outcome) = promote_without_bills("describe --group billing").unwrap();
+
+    if let Ok(said) = outcome {
+        assert!(said.contains("a topic that the source denies"), "{said}");
+        panic!("a hidden topic is only said to be possible");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the copy of a deleted topic holds up the promotion")]
+fn a_topic_that_the_source_has_deleted_is_gone_after_the_promotion() {
+    let (source, copy) = pair().unwrap();
+    say(&source, "topic create bills --partitions 1").and_then(|_| catch_up(&copy)).unwrap();
+    say(&source, "topic delete bills").unwrap();
+
+    let outcome = retry_for(Duration::from_secs(5), || say(&copy, "mirror promote old"));
+
+    if let Err(why) = outcome {
+        assert!(format!("{why:#}").contains("bills: stopped, because the source has deleted"));
+        panic!("the copy of a deleted topic holds up the promotion");
+    }
+    assert!(!say(&copy, "topic list").unwrap().contains("bills"));
+}
+
+#[test]
+fn a_copy_outlasts_a_restore_of_its_source_from_before_the_topic() -> Result<()> {
+    let (mut source, copy) = pair()?;
+    let backup = tempfile::tempdir()?;
+    source.down().and_then(|()| copy_nodes(&source, source.dir(), backup.path()))?;
+    source.up().and_then(|()| say(&source, "topic create bills --partitions 1"))?;
+    feed(&mut command(&source, "produce bills"), "paid\n").and_then(|_| catch_up(&copy))?;
+
+    source.down().and_then(|()| copy_nodes(&source, backup.path(), source.dir()))?;
+    source.up().and_then(|()| say(&source, "topic create later --partitions 1"))?;
+    wait_until("a look", || say(&copy, "topic list").is_ok_and(|it| it.contains("later")))?;
+
+    assert_eq!(say(&copy, "consume bills --until end")?, "paid\n");
+    copy.finish().and(source.finish())
+}
+
+#[test]
+fn a_look_at_a_slow_source_changes_nothing_for_the_next_mirror_of_that_name() -> Result<()> {
+    let ((slow, copy), other) = (pair()?, one_broker().start()?);
+    let stewards = || {
+        let threads = fs::read_dir(format!("/proc/{}/task", copy.node(1).pid)).ok()?.flatten();
+        let names = threads.filter_map(|it| fs::read_to_string(it.path().join("comm")).ok());
+        Some(names.filter(|it| it.trim() == "mirror-topics").count())
+    };
+    say(&copy, "mirror pause old").and_then(|_| say(&copy, "topic delete scans"))?;
+    slow.pause(1).and_then(|()| say(&copy, "mirror resume old"))?;
+    // Nothing shows that a look has begun. They begin twice a second.
+    std::thread::sleep(Duration::from_secs(1));
+    say(&copy, "mirror delete old")?;
+    say(&copy, &format!("mirror create old --from {}", other.bootstrap()))?;
+
+    slow.resume(1).and_then(|()| say(&other, "topic create bills --partitions 1"))?;
+    catch_up(&copy).and_then(|()| wait_until("the old look's end", || stewards() == Some(1)))?;
+
+    assert!(!say(&copy, "topic list")?.contains("scans"));
+    copy.finish().and(slow.finish()).and(other.finish())
 }
 
 #[test]

@@ -78,11 +78,7 @@ impl Remote {
             self.call_any(&metadata_request(Some(&[Topic::GROUPS])), METADATA_VERSION)?.topics;
         let sees_leaders =
             shards.iter().all(|it| it.error_code != ErrorCode::TopicAuthorizationFailed.code());
-        let request =
-            DescribeClusterRequest::default().with_include_cluster_authorized_operations(true);
-        let allowed =
-            self.call_any(&request, DESCRIBE_CLUSTER_VERSION)?.cluster_authorized_operations;
-        let lists_all = allowed & 1 << Operation::Describe as i8 != 0;
+        let lists_all = self.may_describe_cluster()?;
         if sees_leaders && lists_all {
             return Ok(true);
         }
@@ -99,6 +95,14 @@ impl Remote {
             }
         }
         Ok(lists_all || samples.are_all)
+    }
+
+    pub(super) fn may_describe_cluster(&mut self) -> Result<bool> {
+        let request =
+            DescribeClusterRequest::default().with_include_cluster_authorized_operations(true);
+        let allowed =
+            self.call_any(&request, DESCRIBE_CLUSTER_VERSION)?.cluster_authorized_operations;
+        Ok(allowed & 1 << Operation::Describe as i8 != 0)
     }
 
     /// The groups for which a transaction that is not over has an offset in one of these topics. Each partition is

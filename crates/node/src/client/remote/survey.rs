@@ -1,6 +1,6 @@
 //! Asks a cluster for where its logs start and end, and for its topics' configs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_mirror::survey::{Catalog, End, ListedTopic, Survey, SurveyedTopic};
@@ -17,7 +17,7 @@ use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
 use hawser_protocol::kafka::messages::{
-    BrokerId, DescribeConfigsRequest, ListOffsetsRequest, TopicName,
+    BrokerId, DescribeConfigsRequest, DescribeLogDirsRequest, ListOffsetsRequest, TopicName,
 };
 
 use super::{METADATA_VERSION, Remote, metadata_request};
@@ -25,6 +25,9 @@ use crate::client::{Resource, all_acls, check};
 
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
 const DESCRIBE_ACLS_VERSION: i16 = 2;
+const DESCRIBE_LOG_DIRS_VERSION: i16 = 2;
+/// Logs of Kafka's own that Hawser does not have. Only a listing marks them as internal.
+const KAFKAS_OWN: [&str; 2] = ["__cluster_metadata", "__share_group_state"];
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Replica ids and isolation levels, for the high watermark, the last stable offset and Kafka's log end offset. In this
@@ -124,6 +127,33 @@ impl Remote {
             ),
             None => Ok(()),
         }
+    }
+
+    /// Fails if the source stores a topic that the mirror is to copy, and hides it from the user. Describe on the cluster
+    /// shows every topic on the disks. Returns false without that, or if some broker does not describe its disks.
+    pub fn check_stored_topics(&mut self, selector: &Selector, listed: &Catalog) -> Result<bool> {
+        if !self.may_describe_cluster()? {
+            return Ok(false);
+        }
+        let request = DescribeLogDirsRequest::default().with_topics(None);
+        let requests = self.addresses().keys().map(|it| (*it, request.clone())).collect();
+        let mut answers = self.call_each(&requests, DESCRIBE_LOG_DIRS_VERSION);
+        answers.retain(|_, it| !it.results.is_empty());
+        let stored = answers.values().flat_map(|it| &it.results).flat_map(|it| &it.topics);
+        let stored = BTreeSet::from_iter(stored.map(|it| it.name.as_str()));
+        let unlisted = stored.into_iter().filter(|name| {
+            !listed.contains_key(*name) && !KAFKAS_OWN.contains(name) && selector.takes_name(name)
+        });
+        // It may only have been created or deleted since the listing.
+        for names in Vec::from_iter(unlisted.map(str::to_owned)).chunks(NAMES_AT_ONCE) {
+            if let Some(name) = self.first_hidden(names)? {
+                bail!(
+                    "{name}: --topics matches it, but the mirror's user has no right to it at the source; allow \
+                     that, or create the mirror anew with --exclude"
+                );
+            }
+        }
+        Ok(answers.len() == requests.len())
     }
 
     pub fn first_hidden(&mut self, topics: &[String]) -> Result<Option<String>> {

@@ -67,6 +67,26 @@ fn a_dead_coordinator_is_noticed_by_a_user_who_may_not_describe_its_topic() -> R
 }
 
 #[test]
+fn a_topic_that_kafka_hides_from_a_pattern_is_named() -> Result<()> {
+    let settings = [
+        "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+        "allow.everyone.if.no.acl.found=true",
+    ];
+    let (old, new) =
+        (Subject::kafka_with(1, &[&QUICK, &settings[..]].concat())?, Subject::hawser(1)?);
+    old.admin().create_topic("scans", 1).and_then(|()| old.admin().create_topic("bills", 1))?;
+    let denial = "--deny-principal User:ANONYMOUS --operation Describe --topic bills";
+    administer(&old, "AclCommand", &format!("--add {denial}"))?;
+    mirror(&new, &format!("create old --from {}", old.bootstrap()))?;
+
+    expect_refusal(&new, "bills: --topics matches it")?;
+
+    administer(&old, "AclCommand", &format!("--remove --force {denial}"))?;
+    assert!(mirror(&new, "promote old --wait 3m")?.contains("bills, scans"));
+    new.finish()
+}
+
+#[test]
 fn brokers_whose_default_retentions_differ_are_named() -> Result<()> {
     let (mut old, new) = (Subject::kafka_with(2, &QUICK)?, Subject::hawser(1)?);
     old.admin().create_topic("scans", 1)?;
