@@ -8,6 +8,7 @@
 //! `Unreadable` once, so that the broker does not wait for it, and `Opening` again once it is open.
 
 pub mod folders;
+mod fstab;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;

@@ -19,6 +19,7 @@ scripts! { expect_success:
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
     idle_transactional_ids_fill_a_coordinator
+    listed_mount_point_passes_for_a_new_disk
     no_controller_reaches_every_broker
     repair_gives_way_to_other_programs
     run_of_losses_fences_a_broker

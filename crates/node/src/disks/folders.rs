@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::fs::Access;
 use rustix::io::Errno;
 
+use super::fstab::{FSTAB, bare_mount_point_of};
 use crate::config::{Config, Role, Testing};
 use crate::{process, shortage, threads};
 
@@ -70,6 +71,12 @@ impl Folders {
         on_shortage: impl Fn() + Send + Sync + 'static,
     ) -> io::Result<Arc<RetryingFileSystem>> {
         let files = self.vetted(path);
+        if let Some(point) = self.are_real().then(|| bare_mount_point_of(path)).flatten() {
+            return Err(io::Error::other(format!(
+                "nothing is mounted at {}; mount its disk, or take it out of {FSTAB}",
+                point.display()
+            )));
+        }
         let wait = move |error: &io::Error| {
             on_shortage();
             shortage::wait(attempt, error);
@@ -95,7 +102,8 @@ impl Folders {
         let mut answers = path.ancestors().map(|it| rustix::fs::access(it, Access::WRITE_OK));
         let nearest = answers.find(|it| *it != Err(Errno::NOENT));
         self.testing.memory_disks.is_none()
-            && matches!(nearest, Some(Err(Errno::ACCESS | Errno::PERM | Errno::ROFS)))
+            && (matches!(nearest, Some(Err(Errno::ACCESS | Errno::PERM | Errno::ROFS)))
+                || bare_mount_point_of(path).is_some())
     }
 
     /// Blocks until a disk that has failed lets go of its folder.
