@@ -24,7 +24,7 @@ Each kind of state is judged where it is kept, since only there can judging and 
 | request | judge | probed if | refused if |
 |---|---|---|---|
 | a change at the controller, also by Metadata or HTTP | `overtaking.rs` | its topic, partition, user, ACL, quota or settings have been changed since | it was also held up; or it deletes a topic that has been deleted and created again |
-| `POST /disks`, `POST /mirrors` | `http.rs` | always | |
+| `POST /disks`, `POST /mirrors`, a consent to a recovery | `http.rs` | always | |
 | DeleteRecords, DeleteGroups, OffsetDelete | `requests.rs` | always | it was held up; or a successor has deleted the same offsets |
 | OffsetCommit | `late_commits.rs` | it goes back over another's change, or forward over a newer connection's, a rewind, a deletion or an election | it was also held up; or it undoes a successor's change, or perhaps another coordinator's |
 | a JoinGroup, or a broker-assigned member's heartbeat | `late_commits.rs` | | its last came on a newer connection |

@@ -180,6 +180,9 @@ async fn ask(
     Json(request): Json<admin::Request>,
 ) -> Result<Json<admin::Reply>, Refusal> {
     node.ensure_is(addressee)?;
+    if matches!(request, admin::Request::Recover(_)) {
+        ensure_awaited(&line).await?;
+    }
     let silence = "no controller answered in time; the request may or may not have taken effect";
     match node.broker()?.0.ask_for((author, line), rights, request).await {
         Some(admin::Reply::Forbidden(why)) => Err(forbid(why.message)),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{Cluster, Intent, Topic};
+use hawser_protocol::peer::admin::MetadataWait;
 
 const MOST_LINES: usize = 100;
 
@@ -28,7 +29,7 @@ fn compare<T>(
         BTreeSet::from_iter(kept.keys().chain(lost.keys())).into_iter().filter_map(|name| {
             let fates = match (kept.get(name), lost.get(name)) {
                 (Some(kept), Some(lost)) => differs(kept, lost),
-                (Some(_), None) => vec!["exists, and did not in the history that was given up"],
+                (Some(_), None) => vec![MetadataWait::KEPT],
                 (None, _) => vec!["is gone"],
             };
             (!fates.is_empty()).then(|| format!("{kind} {name:?} {}", fates.join(", and ")))

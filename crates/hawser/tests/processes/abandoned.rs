@@ -4,11 +4,13 @@ use std::io::Write;
 
 use anyhow::Result;
 use hawser_harness::{Cluster, Node, PATIENCE, retry_for};
+use hawser_model::MetadataLogId;
+use hawser_model::metadata::{Position, Witness};
 use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
 use hawser_protocol::kafka::messages::{ApiVersionsRequest, IncrementalAlterConfigsRequest};
-use hawser_protocol::peer::admin::{Edit, Request, SettingsChange};
+use hawser_protocol::peer::admin::{Edit, Recovery, Request, SettingsChange};
 
 use crate::client::Connection;
 use crate::shell::say;
@@ -66,6 +68,29 @@ fn a_paused_broker_opens_no_disk_for_a_client_that_has_gone() -> Result<()> {
         Ok(())
     })?;
     assert!(!paused.log_text().contains("/dev/null/abandoned"), "it tried to open the disk");
+    cluster.finish()
+}
+
+#[test]
+fn a_paused_broker_passes_on_no_consent_to_a_recovery_for_a_client_that_has_gone() -> Result<()> {
+    let cluster = Cluster::builder().controllers(1).start()?;
+    let paused = cluster.node(3);
+    let position = Position { term: 9, index: 9 };
+    let from =
+        Witness { metadata_log_id: MetadataLogId::new(9), position, last_structural: position };
+    let consent = Request::Recover(Recovery { from: Some(from), ..Recovery::default() }.into());
+    let heard =
+        || cluster.node(1001).log_text().matches("ignoring the choice of a history").count();
+
+    cluster.pause(3)?;
+    post(&mut Connection::to(&paused.http)?, paused, "/admin", &serde_json::to_string(&consent)?)?;
+    cluster.resume(3)?;
+    say(&cluster, "status --wait 1m")?;
+
+    paused.post("/admin", &serde_json::to_value(&consent)?)?;
+    say(&cluster, &format!("status --wait 1m --http {}", paused.http))?;
+    hawser_harness::wait_until("the controller to hear the consent", || heard() > 0)?;
+    assert_eq!(heard(), 1, "the abandoned consent was passed on");
     cluster.finish()
 }
 

@@ -91,7 +91,9 @@ fn one_command_gives_up_a_second_cluster() -> Result<()> {
     start(&mut cluster, &[2, 3])?;
     wait_for_advice(&cluster, "status", "disks of brokers 2, 3 have another history")?;
 
-    assert!(recover(&cluster)?.contains("exists, and did not in the history that was given up"));
+    let said = recover(&cluster)?;
+    assert!(said.contains("exists, and did not in the history that was given up"));
+    assert!(said.contains("kept: topic") && !said.contains("undone: topic"), "{said}");
     cluster.kill(1)?;
     cluster.wipe(1)?;
     cluster.restart(1)?;

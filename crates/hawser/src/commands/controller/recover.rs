@@ -66,10 +66,12 @@ pub fn run(mut target: Target, Arguments { from, http }: &Arguments) -> Result<(
     if let Some(consent) = consent {
         // Only a choice gives up a history. After any other consent, the list may be an earlier recovery's.
         undone.retain(|_| consent.from.is_some());
-        undone
-            .into_iter()
-            .chain(describe_unseen(&consent))
-            .for_each(|it| eprintln!("undone: {it}"));
+        undone.into_iter().chain(describe_unseen(&consent)).for_each(|it| {
+            match it.ends_with(MetadataWait::KEPT) {
+                true => eprintln!("kept: {it}. Delete it again if it had been deleted there"),
+                false => eprintln!("undone: {it}"),
+            }
+        });
     }
     Ok(())
 }

@@ -45,6 +45,10 @@ impl MetadataWait {
     pub fn has_a_command(&self) -> bool {
         self.recovery.is_some() || !self.histories.is_empty()
     }
+
+    /// Ends a line of [`Self::undone_by_recovery`] that names what only the chosen history has. That may
+    /// have been created there, or deleted in the other.
+    pub const KEPT: &str = "exists, and did not in the history that was given up";
 }
 
 impl Recovery {
