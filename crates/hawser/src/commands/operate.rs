@@ -231,6 +231,15 @@ fn choose_disk_to_use(disks: &[DiskStatus], broker: NodeId, path: &str) -> Resul
 
 /// If several disks have been at one path, and nothing works there now, all of them are meant.
 fn choose_disks_to_remove(disks: &[DiskStatus], broker: NodeId, path: &str) -> Result<Vec<DiskId>> {
+    // The status lists a replaced disk only while replicas wait for it. Its successor cannot be meant.
+    let there = Vec::from_iter(disks.iter().filter(|it| Path::new(&it.path).ends_with(path)));
+    let (replaced, others): (Vec<&DiskStatus>, Vec<_>) =
+        there.iter().partition(|it| it.state == DiskState::Replaced);
+    if let [only] = replaced[..]
+        && others.iter().all(|it| it.state.is_in_use() && it.path == only.path)
+    {
+        return Ok(vec![only.id]);
+    }
     let listed = disks.iter().filter(|it| it.state != DiskState::Replaced);
     let matching = Vec::from_iter(listed.filter(|it| Path::new(&it.path).ends_with(path)));
     let is_missing_there = |it: &&DiskStatus| !it.state.is_in_use() && it.path == matching[0].path;
@@ -416,6 +425,15 @@ mod tests {
         assert_eq!(count(&[("/a/disk", Absent), ("/a/disk", Absent)]), 2);
         assert_eq!(count(&[("/a/disk", Absent), ("/b/disk", Absent)]), 0);
         assert_eq!(count(&[("/a/disk", Absent), ("/a/disk", Absent), ("/a/disk", Online)]), 0);
+    }
+
+    #[test]
+    fn a_disk_that_an_empty_one_has_replaced_is_removed_and_not_its_successor() {
+        let removed =
+            |disks: &[_]| choose_disks_to_remove(&listed(disks), NodeId::new(4), "disk").ok();
+        let (replaced, online) = (("/a/disk", DiskState::Replaced), ("/a/disk", Online));
+        assert_eq!(removed(&[online, replaced][..]), Some(vec![DiskId::new(101)]));
+        assert_eq!(removed(&[online, replaced, ("/b/disk", Absent)][..]), None);
     }
 
     #[test]
