@@ -604,6 +604,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A copy took scarce cores from live writes](copy-takes-scarce-cores.md)
 - [Restored controllers ignored the running brokers for good](restored-controllers-ignore-brokers.md)
 - [A salvage forgot the registration of a running broker, which then exited](salvage-forgets-a-registration.md)
+- [After two salvages, a partition waited needlessly for a dead disk](added-replica-does-not-vouch.md)
+- [`hawser controller recover` called a topic that it had kept undone](recovery-calls-a-kept-topic-undone.md)
+- [An abandoned `hawser controller recover` could still start a recovery](abandoned-consent-starts-a-recovery.md)
+- [`hawser remove-disk` said that an emptied disk was working](remove-disk-names-the-successor.md)
 - [A salvage left a partition offline, with intact replicas and no holder](salvage-leaves-no-holder.md)
 - [No salvage began if the highest id in the list was not a member](salvage-waits-for-a-non-member.md)
 - [The scrub missed a journal file that was lost together with its index](scrub-missed-a-lost-journal-file.md)

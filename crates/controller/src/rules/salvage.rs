@@ -6,6 +6,8 @@
 //! acknowledged record was on min ISR of the replicas. So if fewer than that are absent or have been
 //! reopened, one of the rest has it, and a comparison of those need not wait for anybody.
 
+use std::cmp::Reverse;
+
 use hawser_model::metadata::{Partition, Replica, ReplicaState, Vouchers};
 
 use super::{Environment, Health};
@@ -32,9 +34,16 @@ pub fn doubt_holders(
             ReplicaState::Behind => was_listed(it) != Some(false),
         };
         let needed = (replicas.len() as u32 + 1).saturating_sub((*min_isr).into());
+        let earlier_needed = earlier.as_ref().map_or(needed, |it| it.needed);
+        // A move has added replicas since, so more are needed. As many more may vouch, which leaves the
+        // earlier number to come from the earlier list.
+        let unlisted = replicas.iter().filter(|it| !it.state.is_holder() && !vouches(it));
+        let mut added = Vec::from_iter(unlisted.map(|it| it.id));
+        added.sort_by_key(|&it| Reverse(it));
+        added.truncate(needed.saturating_sub(earlier_needed) as usize);
         Box::new(Vouchers {
-            replicas: replicas.iter().filter(vouches).map(|it| it.id).collect(),
-            needed: earlier.as_ref().map_or(needed, |it| it.needed.max(needed)),
+            replicas: replicas.iter().filter(vouches).map(|it| it.id).chain(added).collect(),
+            needed: needed.max(earlier_needed),
         })
     });
     for holder in replicas.iter_mut().filter(|it| it.state.is_holder()) {
@@ -49,4 +58,48 @@ pub fn are_vouchers_enough(partition: &Partition, environment: &impl Environment
     let mut heard = listed
         .filter(|it| environment.health(it) > Health::Away && environment.report(it).is_some());
     heard.clone().count() >= vouchers.needed as usize && heard.any(|it| it.state.is_holder())
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{DiskId, NodeId, ReplicaId};
+
+    use super::*;
+
+    fn replica(number: u32, state: ReplicaState) -> Replica {
+        let (id, node) = (ReplicaId::new(number.into()), NodeId::new(number));
+        Replica { id, node, disk: DiskId::new(1), state }
+    }
+
+    /// Replica 3's disk has died. Returns the vouchers of a second salvage, after this change.
+    fn salvage_twice(change: impl FnOnce(&mut Vec<Replica>)) -> (Vec<u64>, u32) {
+        let mut partition = Partition {
+            version: Default::default(),
+            epoch: Default::default(),
+            leader: None,
+            replicas: [1, 2, 3].map(|it| replica(it, ReplicaState::InSync)).into(),
+            min_isr: 2,
+            known_committed: Default::default(),
+            start: Default::default(),
+            written_off: None,
+            moving: None,
+            evidence: Default::default(),
+            skips: Vec::new(),
+            leader_gaps: Default::default(),
+            tiered: None,
+        };
+        let has_kept_running = Some(|it: &Replica| it.node != NodeId::new(3));
+        doubt_holders(&mut partition, has_kept_running);
+        change(&mut partition.replicas);
+        doubt_holders(&mut partition, has_kept_running);
+        let Vouchers { replicas, needed } = *partition.evidence.vouchers.unwrap();
+        (replicas.iter().map(|it| it.get()).collect(), needed)
+    }
+
+    #[test]
+    fn a_replica_that_is_added_between_two_salvages_vouches_only_if_one_more_is_needed_for_it() {
+        let new = replica(4, ReplicaState::Behind);
+        assert_eq!(salvage_twice(|all| all.push(new)), (vec![1, 2, 4], 3));
+        assert_eq!(salvage_twice(|all| all[1] = new), (vec![1], 2));
+    }
 }
