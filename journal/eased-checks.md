@@ -143,3 +143,6 @@ No second reader has judged these yet.
 - The seeded test of tiering waits for purges only at its end, and excuses folders that a backup made the cluster forget.
 - The seeded test of mirrors has rights, quotas and more crashes. Two of the mirror's expected failures were rewritten, and now pass.
 - `a_save_that_does_not_fit` saves 32 MiB where it saved 100 kB.
+- The check of truncations goes by the published local start of a tiered log, as that of trims does. Seed 1000010000003821 had failed for a tail that was in the object store.
+- On a branch that restored controllers follow unaware, a tiered log's published start counts, and must be justified like any other. Seed 1000010000001391 had failed for a right answer beyond it.
+- `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value, where it demanded the torn one.

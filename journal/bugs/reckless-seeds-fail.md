@@ -127,4 +127,12 @@ Every forced election now leaps its leader epoch, as one with a skip did. That s
 | 1000009000000882 | A read lacked a batch | The check. The log started within that batch, and compaction had removed the rest of it |
 | 1000008100000948 | Retention was late | The check dropped its allowance for a set-back time as soon as the last record had gone |
 | 1000008100004877 | The controllers waited for good | A right wait. The operator did not count an emptied broker whose only disk had been removed from the metadata |
-| 1000009000000378 | A partition stayed offline | **Open:** a needless wait for a dead disk. A move added a replica to an offline partition between two salvages. The second then asked for one more voucher, but did not list the new replica as one |
+| 1000009000000378 | A partition stayed offline | The product: [a replica that was added between two salvages did not vouch](added-replica-does-not-vouch.md) |
+
+**On `024bbefc`,** 5 of about 9,000 seeds from 1000010000000000 failed, and the campaign was stopped. None showed a lost or changed record. The verdicts are model-labelled.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 1000010000000240, 1000010000002657, 1000010000007170 | KafkaJS's offsets were refused, with no abort or move before them | The product: [their first try set a barrier against their retry](kafkajs-is-refused-what-looks-late.md) |
+| 1000010000001391 | A search by time passed over a record | The check. Retention had just moved the log start past it, on a branch on which the check followed no start in the object store |
+| 1000010000003821 | A restored holder truncated committed records | The check. They were before the leader's local start, and so in the object store |

@@ -12,7 +12,15 @@ With any settings, the two branches also had different leaders in one leader epo
 
 **A skip that was ordered with most brokers down** can still be forgotten, and a tester showed two records acknowledged at offset 11,000,000,000 for that. Such a skip now goes 15 to 645 billion offsets further, to one of a million places that the Raft term picks.
 So an ordinary skip from the same end stops at least 15 billion short of it. Two forgotten skips met once in 64 times while the places were ten billion apart. They now share an offset about once in a million times for every 600,000 records that follow them.
-No rule can exclude that, since the remaining nodes are what they would be without the first skip. A skip by the date would, if clocks are right, but takes tens of thousands of empty batches.
+
+**Why no rule can exclude that.** Let a rule pick the skip's end from the remaining disks, the clocks and random numbers.
+
+1. The second skip starts from the same backup and the same log as the first, and no disk shows that there was a first. So the rule has the same inputs both times, except for the clocks.
+2. Clocks may be wrong, also all together, so they may read the same too.
+3. With the same inputs, whatever end the rule can pick the first time it can pick the second time. Both branches then acknowledge a record at that offset.
+
+So only the chance can be lowered, or the second skip be refused until the first one's broker returns, which it never does. The operator's `--restored` is the consent to go on without it.
+A skip by the date would lower the chance if clocks are right. To stay ahead of a million records a second, it would pass 31,500 billion offsets for each year of the log's age, in 31,500 empty batches, which every later backfill copies.
 
 **Tests.** `restored_controllers_resume_beyond_a_lost_skip_although_its_only_holder_was_emptied`, `and_far_short_of_one_that_no_remaining_disk_has_stored`, `skips_that_may_be_forgotten_end_apart_whichever_terms_two_restarts_draw`.
 `a_skip_passes_one_that_no_remaining_disk_has_stored` is expected to fail.

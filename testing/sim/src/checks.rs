@@ -111,6 +111,12 @@ impl Checks {
                 self.changes_published(*metadata_log_id, *after, changes);
                 if let Some((before, next)) = stray.zip(self.metadata.stray.clone()) {
                     self.tiers_published(&before, &next);
+                    // A disk is not told of a start that lies in the object store.
+                    for (id, it) in next.partitions().filter(|it| it.1.tiered.is_some()) {
+                        if before.partition(id).is_some_and(|before| before.start != it.start) {
+                            self.start_claimed(id, it.start.offset);
+                        }
+                    }
                 }
             }
             Message::ToBroker(FromController::Snapshot(cluster)) => {

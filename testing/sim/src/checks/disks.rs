@@ -355,9 +355,10 @@ impl Checks {
     ) {
         self.coverage.count("log: truncated");
         let replica = self.metadata.cluster.partition(id).and_then(|it| it.replica(replica_id));
+        let local_start = self.local_start(id);
         let history = self.histories.entry(id).or_default();
         for entry in cut.filter(|_| replica.is_some_and(|it| it.state.is_holder())) {
-            let is_kept = entry.end() > history.start;
+            let is_kept = entry.end() > local_start;
             let lost = is_kept && history.from(entry.base).next() == Some(&entry);
             assert!(!lost, "{replica:?} of {id} truncated {entry:?}, which is committed");
         }
