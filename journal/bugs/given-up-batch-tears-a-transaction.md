@@ -12,7 +12,7 @@ and the write-off keeps them. A `read_committed` fetch [passes over them](skip-s
 
 **Cost.** The metadata and the heartbeats have a new field at feature level 3, and nothing is hidden below that. An unclean election of a replica with gaps waits for a read of its log, and for a second if the first finds more corruption.
 
-None is hidden in a topic that has been compacted, since a hidden record would still replace its key's earlier value. One that was hidden before that is shown again.
+Below [feature level 5](torn-transaction-shows-in-other-partitions.md), none is hidden in a topic that has been compacted, since a hidden record would still replace its key's earlier value. One that was hidden before that is shown again.
 
 **Tests.** `only_the_transaction_that_has_lost_a_batch_is_hidden_and_none_of_it_is_deleted` fails without the fix. `a_corrupt_batch_at_any_position_costs_only_itself` and its neighbours used to demand that the rest is shown. They now demand that no whole transaction is named, that each torn one is unless a header is lost,
 that those are hidden and still stored, and that all else is shown. `a_corrupt_batch_found_at_a_restart_costs_only_its_transaction` has seven stock consumers read past a hidden batch. The script that first showed the bug passes, and has been removed.

@@ -156,6 +156,7 @@ schema! {
         4 unmarked: Vec<TornTransaction> [optional],
         5 committed: Vec<TornTransaction> [optional],
         6 markers_before: Vec<(Offset, crate::TransactionSerial)> [since 5],
+        7 uncompacted: Vec<Offset> [since 5],
     }
     struct TornTransaction { 0 producer: ProducerId, 1 offsets: Range<Offset> }
     struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }

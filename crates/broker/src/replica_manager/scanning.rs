@@ -22,11 +22,12 @@ use crate::waiter::{Outcome, ReplicaTask};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// Compaction takes records out of transactions anyway, and would let a hidden one replace its key's
-/// earlier value.
+/// Before feature level 5, compaction would let a hidden record replace its key's earlier value. The
+/// coordinators, which read the internal topics, hide nothing.
 pub fn hides_torn_transactions(view: &View, replica: &LocalReplica) -> bool {
     let topic = view.cluster.topic(replica.partition.topic);
-    topic.is_some_and(|it| !it.ever_compacted)
+    let is_heeded = view.cluster.brokers_store_everything();
+    topic.is_some_and(|it| !it.ever_compacted || is_heeded && !it.is_internal())
 }
 
 /// Reads the next batch headers, if an unclean election would need them.

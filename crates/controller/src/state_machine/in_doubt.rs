@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_model::metadata::{
-    Intent, Partition, Position, Record, Tiered, TornTransaction, WriteOff,
+    Cluster, Intent, Partition, Position, Record, Tiered, TornTransaction, WriteOff,
 };
 use hawser_model::{NodeId, Offset, PartitionId, ProducerId, TransactionSerial, intersection};
 use hawser_protocol::batch;
@@ -99,18 +99,28 @@ pub struct Tearing {
     /// Those of the `hidden` that can be found in their other partitions.
     serials: Vec<(ProducerId, TransactionSerial)>,
     markers_before: Vec<(Offset, TransactionSerial)>,
+    /// The first offsets of the `hidden`, if the feature level lets compaction take them for aborted.
+    uncompacted: Vec<Offset>,
 }
 
 impl Tearing {
     /// `gaps` are those of the replica's `all_gaps` that are given up. Another may yet be filled, and
     /// have the only batch that a transaction across it lacks.
-    pub fn new(reported: &Torn, gaps: &[Range<Offset>], all_gaps: &[Range<Offset>]) -> Self {
+    ///
+    /// A transaction that begins before `compaction_goal` may have replaced earlier values, and is left alone.
+    pub fn new(
+        cluster: &Cluster,
+        (reported, compaction_goal): (&Torn, Offset),
+        gaps: &[Range<Offset>],
+        all_gaps: &[Range<Offset>],
+    ) -> Self {
         let is_torn = |it: &TornTransaction| {
             let offsets = std::slice::from_ref(&it.offsets);
             intersection(offsets, all_gaps) == intersection(offsets, gaps)
         };
         let across =
             reported.transactions.iter().filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
+        let across = across.filter(|it| it.offsets.start >= compaction_goal);
         let (hidden, mut in_doubt): (Vec<_>, Vec<_>) = across.cloned().partition(is_torn);
         in_doubt.extend(reported.suspected.iter().cloned());
         let known = BTreeMap::from_iter(reported.serials.iter().copied());
@@ -119,7 +129,14 @@ impl Tearing {
             .filter_map(|it| Some((it.producer, *known.get(&it.offsets.start)?)))
             .collect();
         let markers_before = reported.markers_before.clone();
-        Self { hidden, in_doubt, unmarked: Vec::new(), serials, markers_before }
+        let is_storable = cluster.brokers_store_everything();
+        let uncompacted =
+            hidden.iter().filter(|_| is_storable).map(|it| it.offsets.start).collect();
+        Self { hidden, in_doubt, unmarked: Vec::new(), serials, markers_before, uncompacted }
+    }
+
+    pub fn hides_any(&self) -> bool {
+        !self.hidden.is_empty()
     }
 
     /// Hides the transactions that this partition hides in their other partitions too.
@@ -130,8 +147,9 @@ impl Tearing {
     }
 
     /// What the election of this replica does, which gives up all its gaps.
-    pub fn by_electing(survivor: &Candidate, partition: &Partition) -> Self {
-        let mut tearing = Self::new(&survivor.torn, &survivor.gaps, &survivor.gaps);
+    pub fn by_electing(cluster: &Cluster, survivor: &Candidate, partition: &Partition) -> Self {
+        let reported = (&survivor.torn, survivor.torn.compaction_goal);
+        let mut tearing = Self::new(cluster, reported, &survivor.gaps, &survivor.gaps);
         if let ProducerStateCondition::Rebuilt { unmarked } = &survivor.producer_state_condition {
             tearing.unmarked.clone_from(unmarked);
         }
@@ -175,7 +193,7 @@ impl Tearing {
                 .filter(|it| seen.insert((it.producer, it.offsets.start, it.offsets.end)))
                 .collect()
         };
-        let hidden = merge(earlier.hidden, &self.hidden);
+        let hidden: Vec<_> = merge(earlier.hidden, &self.hidden);
         let committed = merge(earlier.committed, &[]);
         let unmarked: Vec<_> = merge(earlier.unmarked, &self.unmarked);
         let in_doubt = merge(earlier.in_doubt, &self.in_doubt);
@@ -185,7 +203,10 @@ impl Tearing {
             .iter()
             .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
             .collect();
-        WriteOff { hidden, in_doubt, unmarked, committed, markers_before, ..earlier }
+        let spared = BTreeSet::from_iter(earlier.uncompacted.iter().chain(&self.uncompacted));
+        let starts = BTreeSet::from_iter(hidden.iter().map(|it| it.offsets.start));
+        let uncompacted = starts.into_iter().filter(|it| spared.contains(it)).collect();
+        WriteOff { hidden, in_doubt, unmarked, committed, markers_before, uncompacted, ..earlier }
     }
 
     fn describe_hiding_elsewhere(&self) -> String {
@@ -204,7 +225,7 @@ impl Tearing {
         };
         let mut text = format!(
             "{}if any of them are part of {} transaction, read_committed consumers are still shown the rest \
-             of it in its other partitions, and in a compacted topic",
+             of it in its other partitions, and perhaps in a compacted topic",
             if self.serials.is_empty() { String::new() } else { self.describe_hiding_elsewhere() },
             if self.serials.is_empty() { "a" } else { "any other" },
         );
@@ -219,7 +240,7 @@ impl Tearing {
             ),
             (
                 &self.hidden,
-                "committed transactions lose records, and only read_uncommitted consumers can read them here",
+                "committed transactions lose records, and until any compaction only read_uncommitted consumers can read them here",
             ),
         ] {
             if !transactions.is_empty() {

@@ -138,7 +138,7 @@ fn give_up(
         Some((candidate, replica)) => {
             let truncation = truncation_by_electing(pending, id, candidate, replica);
             let earlier = pending.partition(id).written_off.as_deref();
-            let tearing = Tearing::by_electing(candidate, pending.partition(id));
+            let tearing = Tearing::by_electing(pending.cluster(), candidate, pending.partition(id));
             let written_off = WriteOff {
                 gaps: with_earlier_gaps(&candidate.gaps, earlier, candidate.position.end),
                 truncation: truncation.or(pending.partition(id).truncation()),
@@ -283,7 +283,10 @@ fn write_off_leaders_gaps(
     }
     let of_leader = pending.partition(id).leader.and_then(|leader| progress.report(leader));
     let of_leader = of_leader.expect("it has reported these gaps");
-    let tearing = Tearing::new(&of_leader.torn, &gaps, &of_leader.gaps);
+    // A follower may have compacted to a goal of an earlier leader's.
+    let reports = pending.partition(id).replicas.iter().filter_map(|it| progress.report(it.id));
+    let goal = reports.map(|it| it.torn.compaction_goal).max().unwrap_or_default();
+    let tearing = Tearing::new(pending.cluster(), (&of_leader.torn, goal), &gaps, &of_leader.gaps);
     let mut losses = vec![describe_gaps(&gaps, &pending.partition(id).skips)];
     losses.extend([tearing.describe(), OPEN_TRANSACTIONS.to_owned()]);
     // A stale replica has what is given up. It goes once it can fill no other gap of the leader's.
@@ -295,7 +298,12 @@ fn write_off_leaders_gaps(
         pending.partition(id).replicas.iter().filter(|it| !pending.is_running(it) || is_stale(it));
     let fresh = (pending.cluster().next_replica().get()..).map(ReplicaId::new);
     let replacements: Vec<_> = away.map(|replica| replica.id).zip(fresh).collect();
+    let is_compacted = pending.cluster().topic(id.topic).is_some_and(|it| it.ever_compacted);
     pending.revise(id, |partition, _| {
+        // No follower is then sent a goal of compaction before it knows what is hidden.
+        if is_compacted && tearing.hides_any() {
+            partition.epoch = partition.epoch.next();
+        }
         replacements.iter().for_each(|&(old, fresh)| replace(partition, old, fresh));
         let written_off = tearing.added_to(partition).into();
         let written_off = partition.written_off.insert(written_off);

@@ -85,6 +85,19 @@ pub struct WriteOff {
     pub committed: Vec<TornTransaction>,
     /// The serial number of its producer's marker before an unmarked transaction, by that one's first offset.
     pub markers_before: Vec<(Offset, crate::TransactionSerial)>,
+    /// The first offsets, ascending, of the `hidden` ones that no compaction had reached. Compaction takes
+    /// these for aborted. In a compacted topic the others are shown, since they may have replaced their
+    /// keys' earlier values.
+    pub uncompacted: Vec<Offset>,
+}
+
+impl WriteOff {
+    /// The hidden transactions, if the topic was never compacted, and else those that stay hidden.
+    pub fn hidden_if(&self, is_compacted: bool) -> impl Iterator<Item = &TornTransaction> {
+        self.hidden.iter().filter(move |it| {
+            !is_compacted || self.uncompacted.binary_search(&it.offsets.start).is_ok()
+        })
+    }
 }
 
 /// A transaction that has, or may have, a batch in a gap.
@@ -216,8 +229,8 @@ impl Partition {
     }
 
     /// Whether an unclean election has hidden a transaction of this producer within these offsets.
-    pub fn hides(&self, producer: ProducerId, offsets: Range<Offset>) -> bool {
-        let mut hidden = self.written_off.iter().flat_map(|it| &it.hidden);
+    pub fn hides(&self, producer: ProducerId, offsets: Range<Offset>, is_compacted: bool) -> bool {
+        let mut hidden = self.written_off.iter().flat_map(|it| it.hidden_if(is_compacted));
         hidden.any(|it| it.producer == producer && it.overlaps(&offsets))
     }
 

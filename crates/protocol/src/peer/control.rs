@@ -377,6 +377,8 @@ pub struct Torn {
     pub serials: Vec<(Offset, TransactionSerial)>,
     /// See [`hawser_model::metadata::WriteOff::markers_before`].
     pub markers_before: Vec<(Offset, TransactionSerial)>,
+    /// While the replica has gaps: the furthest goal of compaction that it knows.
+    pub compaction_goal: Offset,
 }
 
 /// Whether a replica knows its producers and the outcomes of their transactions.
@@ -555,6 +557,7 @@ hawser_format::schema! {
         0 is_unknown: bool, 1 transactions: Vec<TornTransaction>, 2 suspected: Vec<TornTransaction>,
         3 serials: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
         4 markers_before: Vec<(Offset, TransactionSerial)> [since 5, ignorable],
+        5 compaction_goal: Offset [since 5, ignorable],
     }
     struct SeveredTail { 0 position: LogPosition, 1 gaps: Vec<Range<Offset>> }
     enum ProducerStateCondition { 0 Intact, 1 Rebuilding, 2 Rebuilt { 1 unmarked: Vec<TornTransaction> } }

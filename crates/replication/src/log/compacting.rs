@@ -26,13 +26,22 @@ impl Log {
     /// compacting up to `before`. There is none until the leader has reached the previous goal.
     ///
     /// The goal stops before any open transaction. It also stops before an aborted transaction
-    /// whose marker ends the log, because compaction never removes a partition's last record.
+    /// whose marker ends the log, because compaction never removes a partition's last record, and
+    /// before one that an operator may be about to hide.
     pub fn next_compaction_goal(&self, before: Offset) -> Option<Offset> {
         let last_aborted = self.producer_state.transactions.last_aborted();
         let final_abort = last_aborted.filter(|it| it.marker + 1 == self.committed);
         let limit = final_abort.map_or(Offset::MAX, |it| it.first).min(self.bounds().last_stable);
+        let torn = self.torn_transactions().into_iter().flatten().map(|it| it.offsets.start);
+        let limit = torn.filter(|&it| it >= self.compaction.targets.goal).fold(limit, Offset::min);
         let (goal, last_goal) = (before.min(limit), self.compaction.targets.goal);
         (self.marks().clean == last_goal && goal > last_goal.max(self.start)).then_some(goal)
+    }
+
+    /// See [`hawser_protocol::peer::control::Torn::compaction_goal`].
+    pub fn compaction_goal_at_gaps(&self) -> Offset {
+        let goal = self.marks().goal.max(self.compaction.targets.goal);
+        if self.gaps().is_empty() && self.severed.is_empty() { Offset::ZERO } else { goal }
     }
 
     /// Sets the goal that [`Self::next_compaction_goal`] gives. For a leader only.
@@ -71,6 +80,9 @@ impl Log {
             let aborted = self.producer_state.transactions.aborted_within(order.dirty.clone());
             let aborted = aborted.iter().filter(|it| !self.is_overruled(it.producer, it.marker));
             order.aborted = aborted.map(|it| (it.producer, it.first..it.marker)).collect();
+            let hidden = self.written_off.iter().flat_map(|it| it.hidden_if(true));
+            let hidden = hidden.filter(|it| it.overlaps(&order.dirty));
+            order.aborted.extend(hidden.map(|it| (it.producer, it.offsets.clone())));
             order.written_off = self.given_up().to_vec();
         }
         if self.marks() != earlier {

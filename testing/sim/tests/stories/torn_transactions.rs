@@ -119,14 +119,61 @@ fn a_lost_header_hides_no_transaction_that_is_whole() {
 fn a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later() {
     let (mut sim, mut truck) = truck(Protocol::V2);
     let earlier = sim.sender(truck.scans).pack_keyed("debit", Some("earlier"));
-    sim.write(&earlier);
-    let [debit, credit] = ["debit", "credit"].map(|it| truck.write(&mut sim, it).unwrap());
+    let earlier = sim.write(&earlier);
+    let [_, credit] = ["debit", "credit"].map(|it| truck.write(&mut sim, it).unwrap());
     truck.end(&mut sim, Commit).unwrap();
     give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
 
     EAGER.into_iter().for_each(|(name, value)| configure(&mut sim, A, truck.scans, name, value));
     sim.run_for(seconds(20));
 
+    assert_shows(&mut sim, &truck, &[earlier]);
+}
+
+/// A compacted partition in which "debit" has a value, and then a transaction writes it and "credit".
+/// Returns those three offsets.
+fn overwrite_in_a_compacted_topic() -> (Sim, Truck, [u64; 3]) {
+    let settings = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &settings);
+    let earlier = sim.sender(truck.scans).pack_keyed("debit", Some("earlier"));
+    let earlier = sim.write(&earlier);
+    let [debit, credit] = ["debit", "credit"].map(|it| truck.write(&mut sim, it).unwrap());
+    truck.end(&mut sim, Commit).unwrap();
+    (sim, truck, [earlier, debit, credit])
+}
+
+fn compact(sim: &mut Sim, id: PartitionId) {
+    EAGER.into_iter().for_each(|(name, value)| configure(sim, A, id, name, value));
+    configure(sim, A, id, "min.compaction.lag.ms", "0");
+    sim.run_for(seconds(20));
+}
+
+#[test]
+fn compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value() {
+    let (mut sim, truck, [earlier, debit, credit]) = overwrite_in_a_compacted_topic();
+    give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
+    assert_shows(&mut sim, &truck, &[earlier]);
+
+    compact(&mut sim, truck.scans);
+
+    for order in [[B, A, C], [C, A, B], [A, B, C]] {
+        reassign(&mut sim, truck.scans, order);
+        _ = sim.operate(Operation::ElectPreferred(truck.scans));
+        sim.run_until(|sim| sim.leader(truck.scans) == Some(order[0]));
+        sim.run_for(seconds(1));
+        assert_shows(&mut sim, &truck, &[earlier]);
+        assert!(sim.consume_batches(truck.scans).iter().all(|it| it.header.base.get() != debit));
+    }
+}
+
+#[test]
+fn a_key_does_not_vanish_if_its_transaction_is_torn_after_it_has_replaced_the_earlier_value() {
+    let (mut sim, truck, [_, debit, credit]) = overwrite_in_a_compacted_topic();
+    compact(&mut sim, truck.scans);
+
+    give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
+
+    sim.run_for(seconds(10));
     assert_shows(&mut sim, &truck, &[debit]);
 }
 
@@ -408,6 +455,17 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
 // A known bug: journal/bugs/torn-transaction-shows-in-other-partitions.md
 #[test]
 #[should_panic(expected = "a compacted topic shows its part")]
+fn a_torn_transaction_is_hidden_in_another_partition_that_is_compacted() {
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &[("cleanup.policy", "compact")]);
+    let credits = sim.create_partition([A, B, C]);
+
+    let [_, torn, _] = tear_a_transfer(&mut sim, &mut truck, credits);
+
+    let served = fetch_until_served(&mut sim, truck.scans, torn);
+    assert!(served > torn, "a compacted topic shows its part");
+}
+
+#[test]
 fn a_torn_transaction_is_hidden_in_a_compacted_topic_too() {
     let (mut sim, mut truck) = truck_with(
         Protocol::V2,

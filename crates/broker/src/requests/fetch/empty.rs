@@ -72,9 +72,10 @@ fn is_sent(cx: &Context, records: &Records, batch: &Batch) -> bool {
 /// Whether the batch was given up, or belongs to a torn transaction, which a `read_committed` consumer
 /// must not see.
 fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> bool {
-    let by = shunned_producer(records, header).filter(|_| can_hide(cx, records));
+    let by = shunned_producer(records, header);
+    let (offsets, is_compacted) = (header.base..header.end(), !can_hide(cx, records));
     cx.view.cluster.partition(records.partition).is_some_and(|it| {
-        is_given_up(it, header) || by.is_some_and(|by| it.hides(by, header.base..header.end()))
+        is_given_up(it, header) || by.is_some_and(|by| it.hides(by, offsets, is_compacted))
     })
 }
 
