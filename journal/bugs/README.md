@@ -9,6 +9,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
 - [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
 - [A restore took what a copy of the cluster did for the original's history](restore-takes-a-rehearsals-history.md)
+- [An unclean election gave up what was uploaded after the controllers' backup](backup-gave-up-uploaded-records.md)
 - [A cluster on images of another's devices deleted the original's objects](image-of-a-device-owns-the-store.md)
 - [A change that was delayed between broker and controller undid its connection's next one](delayed-link-undoes-a-connections-next-change.md)
 - [Writes with `acks=0` were dropped if their client exited](acks-0-writes-of-a-client-that-has-gone.md)
@@ -194,6 +195,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A look that had begun for one mirror changed the next mirror of that name](outdated-look-changes-the-next-mirror.md)
 - [A restore took a folder whose purge was forgotten for a live topic](forgotten-purge-leaves-a-namesake.md)
 - [`hawser verify` passed although the committed manifest was missing](verify-passes-a-missing-manifest.md)
+- [`hawser verify` checked only the first object if the newest was lost](verify-stops-at-the-first-object.md)
+- [A restore went on with another topic that had been given its name](restore-resumes-another-topic.md)
 - [A second restore hid the committed records of a producer](second-restore-hides-committed-records.md)
 - [A paused broker denied a write by its old ACLs](paused-broker-denies-a-granted-write.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
@@ -383,6 +386,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [After a pause, a change timed out because its own client had made an earlier one](own-change-times-out-after-a-pause.md)
 - [A topic with a slow codec stopped writes to other topics](slow-codec-stops-other-topics.md)
 - [`hawser verify` did not end under load, and took a namesake for its topic](verify-crawls-under-load.md)
+- [A restore of more than the disks hold filled them](restore-fills-the-disks.md)
 - [A share that hung took ever more of a broker's memory](hung-share-fills-memory.md)
 - [A slow partition whose leader kept changing never uploaded](new-leaders-put-off-uploads.md)
 - [Flink's exactly-once sink filled the transaction coordinators within days](idle-transactional-ids-fill-a-coordinator.md)
@@ -702,8 +706,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
-- [A restore of more than the disks hold fills them](restore-fills-the-disks.md)
-- [An unclean election gives up what was uploaded after the controllers' backup](backup-gives-up-uploaded-records.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A broker that restarts while the token issuer is down takes its leaders back, and admits no token](keyless-broker-leads.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)

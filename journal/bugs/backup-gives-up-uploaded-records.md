@@ -1,11 +1,16 @@
-# An unclean election gives up what was uploaded after the controllers' backup
+# An unclean election gave up what was uploaded after the controllers' backup
 
-Open. Found by a tester (P105). It takes the loss of every disk.
+Fixed. Lost data (P105), after the loss of every disk. Found by a tester.
 
-**Cause.** The election goes by the backup's pointer into the store.
+**Cause.** The election went by the backup's pointer into the store, and a controller cannot read the store.
 
-**Done.** It no longer says that the store has no other records, and points to `hawser restore --as`, which still gets them.
+**Fix.** `hawser elect-unclean` first has a broker look for a later manifest, and the controller commits that with the election. If the store cannot be read, or has
+several histories, or knows of a loss that the controllers have forgotten, the command refuses, and points to `hawser restore --as`. `--skip-store` accepts the loss.
+It needs feature level 5; below that it refuses likewise.
 
-**Not tried.** To commit the store's later manifest before the election.
+**Rejected.** Having the new leader adopt the manifest after the election. Readers would first pass over the records, and the election would hide the wrong transactions.
 
-**Test.** `an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup` is expected to fail.
+**Limits.** If a running replica has some of the forgotten offsets but not all, nothing shows that it and the store have one history. The plan then names the
+store's end, and says to stop that broker in order to keep the uploads. Kafka's unclean election and `hawser resume --restored` do not look in the store, and warn as before.
+
+**Tests.** `an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup`, `an_unclean_election_does_without_the_store_only_if_it_is_told_to`.

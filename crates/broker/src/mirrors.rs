@@ -180,7 +180,8 @@ fn find<'a>(
     let leading = replicas.replicas().leading(view.config.id, partition).ok()?;
     let (start, end) = (leading.log.earliest(), leading.log.end());
     let has_loss = partition.losses().next().is_some();
-    let log = CopiedLog { start, end, last: None, open: Vec::new(), has_loss };
+    let backlog_bytes = replicas.restore_backlog_bytes(view, leading.replica_id);
+    let log = CopiedLog { start, end, last: None, open: Vec::new(), has_loss, backlog_bytes };
     (leading.leader.epoch() == led.epoch).then_some((leading, log))
 }
 

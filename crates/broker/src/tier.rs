@@ -219,6 +219,14 @@ impl Tier {
         self.purges.tick(env, &mut self.store, disks.stored_metadata());
     }
 
+    /// See [`hawser_mirror::calls::CopiedLog::backlog_bytes`].
+    pub fn restore_backlog_bytes(&self, view: &View, hosted: &Hosted) -> Option<u64> {
+        let led = Led::by(view, hosted).filter(|it| view.cluster.restores_past_disks(it.topic))?;
+        let next = self.uploads.states_from(led.replica_id).next();
+        let (_, upload) = next.filter(|it| it.0 == led.replica_id)?;
+        Some(upload.backlog.ready(led, hosted).1)
+    }
+
     /// `None` if this broker leads no tiered partition, and has had no failure lately.
     pub fn lag(&self, view: &View) -> Option<UploadLag> {
         let failure = self.store.late_failure(view);

@@ -170,6 +170,7 @@ pub fn must_count(request: &Request) -> bool {
     let is_exempt = |it: &Operation| {
         matches!(it, ElectPreferred(_) | ElectSurvivor(_) | ElectUnclean(_))
             || matches!(it, RemoveBroker(_) | RemoveDisk(_) | Resume(_))
+            || matches!(it, Operation::ElectUncleanWith { .. })
     };
     !request.is_harmless_to_repeat()
         && !matches!(request, Request::Operate { operations, .. } if operations.iter().all(is_exempt))

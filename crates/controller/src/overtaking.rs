@@ -187,6 +187,7 @@ fn of_operation(operation: &Operation) -> (Subject, Option<PartitionId>) {
         | MoveToDisk { partition, .. }
         | ElectPreferred(partition)
         | ElectUnclean(partition)
+        | ElectUncleanWith { partition, .. }
         | ElectSurvivor(partition)
         | DecideTransaction { partition, .. } => (hash(("partition", partition)), Some(partition)),
         _ => (hash("cluster"), None),

@@ -96,6 +96,8 @@ pub struct CopiedLog {
     pub open: Vec<(ProducerId, Offset)>,
     /// Whether an unclean election has given up any of it.
     pub has_loss: bool,
+    /// Only for a restore: about how much will leave the disks as soon as the uploads get to it.
+    pub backlog_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -58,6 +58,8 @@ pub const RESTORE_LOSS: &str = "/api/restore-loss/{mirror}/{partition}/{offset}"
 /// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and the damaged manifests that
 /// may know more, with their keys.
 pub const STORED_HISTORIES: &str = "/api/stored-histories/{cluster}/{topic}/{partition}";
+/// GET from a broker: the `Uploaded` by which the object store goes beyond an offline partition's metadata, if it does.
+pub const LATER_UPLOADS: &str = "/api/later-uploads/{topic}/{partition}";
 /// GET from a broker: [`CheckedObjects`] for the partition's first objects that end after the offset, if any.
 pub const CHECKED_OBJECTS: &str = "/api/checked-objects/{topic}/{partition}/{offset}";
 /// POST the names of mirrored topics to a broker, which then compares its partitions with their source.

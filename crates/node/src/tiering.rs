@@ -109,8 +109,9 @@ impl Running {
             return Ok(());
         }
         Err(Failure::Unavailable(format!(
-            "it lacks this cluster's earlier uploads, such as {}. See that `tiering.url` is right, \
-             and that it is mounted. If they are lost, give them up with DeleteRecords",
+            "it lacks this cluster's earlier uploads, such as {}. See that `tiering.url` is right, that it is \
+             mounted, and that any copy into it has ended. Only if the earlier store is lost for good, give up the \
+             uploaded records of every tiered topic with DeleteRecords",
             topic_folder(first)
         )))
     }

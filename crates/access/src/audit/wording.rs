@@ -144,7 +144,9 @@ fn operation(author: &Author, cluster: &Cluster, operation: &Operation) {
         Operation::ElectPreferred(id) => {
             asks!(author, "elect the preferred leader of {}", name(id))
         }
-        Operation::ElectUnclean(id) | Operation::ElectSurvivor(id) => {
+        Operation::ElectUnclean(id)
+        | Operation::ElectUncleanWith { partition: id, .. }
+        | Operation::ElectSurvivor(id) => {
             asks!(author, "hold an unclean election for {}", name(id));
         }
         Operation::DecideTransaction { partition, producer, outcome, .. } => {

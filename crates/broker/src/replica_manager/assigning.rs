@@ -240,6 +240,9 @@ impl ReplicaManager {
         let takes_records = !disk.is_full() && (is_in_sync || !disk.is_swamped());
         let was_tiered = hosted.replica.log.tier().is_some();
         hosted.replica.log.set_tier(topic.is_tiered().then_some(partition));
+        if view.cluster.restores_past_disks(topic) {
+            hosted.replica.log.drop_all_spared();
+        }
         hosted.replica.assign(partition, takes_records, now.latest);
         if topic.is_tiered() || was_tiered {
             self.tier.follow(env, replica_id, Some(hosted));

@@ -44,6 +44,12 @@ impl ReplicaManager {
         self.tier.lag(view)
     }
 
+    /// See [`hawser_mirror::calls::CopiedLog::backlog_bytes`].
+    pub fn restore_backlog_bytes(&self, view: &View, replica_id: ReplicaId) -> u64 {
+        let hosted = self.replicas.get(replica_id);
+        hosted.and_then(|it| self.tier.restore_backlog_bytes(view, it)).unwrap_or(0)
+    }
+
     /// Handles a disk's report that the records before an offset have expired under `retention`. It
     /// is about the log start offset only if those are the whole log's limits, and the disk has the
     /// whole log, or exceeds `retention.bytes` by itself. Otherwise it is about the disk's own copy.

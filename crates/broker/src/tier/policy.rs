@@ -64,6 +64,18 @@ impl Backlog {
         if offsets == 0 { 0 } else { bytes }
     }
 
+    /// The offsets that could be uploaded now, and about their size.
+    pub fn ready(&self, led: Led, hosted: &Hosted) -> (Range<Offset>, u64) {
+        let (log, pending) = (&hosted.replica.log, pending(led, hosted));
+        // An object must list every aborted transaction in it, so none in it may be undecided.
+        let undecided = led.partition.transactions_in_doubt().map(|it| &it.offsets);
+        let undecided = undecided.filter(|it| it.end > pending.start).map(|it| it.start);
+        let end = undecided.fold(log.bounds().last_stable.min(log.stored_end()), Offset::min);
+        let range = pending.start..end;
+        let bytes = share(self.bytes(led, hosted), count(&range), count(&pending));
+        (range, bytes)
+    }
+
     pub fn overdue(&self, now: Instant) -> Duration {
         self.due_since.map_or(Duration::ZERO, |since| now - since)
     }
@@ -108,12 +120,7 @@ impl Backlog {
         if tiering.is_copy_disabled || pending.is_empty() {
             return Verdict::Wait { time: None, bytes: pending.is_empty().then_some(1) };
         }
-        // An object must list every aborted transaction in it, so none in it may be undecided.
-        let undecided = led.partition.transactions_in_doubt().map(|it| &it.offsets);
-        let undecided = undecided.filter(|it| it.end > pending.start).map(|it| it.start);
-        let end = undecided.fold(log.bounds().last_stable.min(log.stored_end()), Offset::min);
-        let range = pending.start..end;
-        let bytes = share(self.bytes(led, hosted), count(&range), count(&pending));
+        let (range, bytes) = self.ready(led, hosted);
         let age = self.earlier_age.saturating_add(now - *self.since.get_or_insert(now));
 
         let small_bytes = view.config.settings.small_object_bytes;
@@ -121,6 +128,7 @@ impl Backlog {
         let has_expired = log.tier().is_some_and(|it| it.expired_end > pending.start);
         let (due_age, due_bytes) = match tiering.copy_lag(local) {
             _ if has_expired => (Duration::ZERO, full_bytes),
+            _ if view.cluster.restores_past_disks(led.topic) => (SHORTEST_WAIT, full_bytes),
             Some(lag) => (
                 lag.age.unwrap_or(Duration::MAX),
                 lag.bytes.map_or(u64::MAX, |it| it.max(full_bytes)),

@@ -74,7 +74,11 @@ impl Chore for Upload {
         if let Some((written, _)) = self.written.as_deref() {
             let log = &hosted.replica.log;
             let expired_end = log.tier().map_or(Offset::ZERO, |it| it.expired_end);
-            work.proposals.advance(led, written, expired_end.max(log.start()), expired_end);
+            let local_start = match view.cluster.restores_past_disks(led.topic) {
+                true => written.end,
+                false => expired_end.max(log.start()),
+            };
+            work.proposals.advance(led, written, local_start, expired_end);
             return Next::Rest(Some(WAIT_FOR_CONTROLLER));
         }
         let (verdict, log) = (self.backlog.judge(view, led, hosted), &mut hosted.replica.log);

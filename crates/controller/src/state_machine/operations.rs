@@ -4,6 +4,8 @@
 //!
 //! A rejected operation changes nothing. A dry run is the same code, run on a copy of the state.
 
+mod later_uploads;
+
 use std::mem::discriminant;
 
 use hawser_model::metadata::{MoveReason, ReplicaState};
@@ -62,7 +64,9 @@ impl Operator<'_> {
         let operations = as_many_as_fit(pending, operations);
         let mut plans = if self.dry_run {
             for operation in operations {
-                if let Operation::ElectUnclean(id) = *operation {
+                if let Operation::ElectUnclean(id)
+                | Operation::ElectUncleanWith { partition: id, .. } = *operation
+                {
                     note_plan(pending, self.progress, id);
                 }
             }
@@ -109,6 +113,10 @@ impl Operator<'_> {
             Operation::ElectPreferred(id) => prefer(pending, known(pending, id)?),
             Operation::ElectUnclean(id) => {
                 elect_unclean(pending, progress, known(pending, id)?).map(remark)
+            }
+            Operation::ElectUncleanWith { partition, ref later } => {
+                later_uploads::elect(pending, progress, known(pending, partition)?, later)
+                    .map(remark)
             }
             Operation::ElectSurvivor(id) => {
                 elect_survivor(pending, progress, known(pending, id)?).map(remark)
@@ -234,6 +242,7 @@ fn subject_of(pending: &PendingImage, operation: &Operation) -> String {
         | Operation::Cancel(partition)
         | Operation::ElectPreferred(partition)
         | Operation::ElectUnclean(partition)
+        | Operation::ElectUncleanWith { partition, .. }
         | Operation::ElectSurvivor(partition) => pending.name(partition),
         Operation::Drain { broker, disk: Some(_) }
         | Operation::RemoveDisk(Place { broker, .. })

@@ -8,15 +8,18 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hawser_model::metadata::{BrokerState, DiskState};
-use hawser_model::{DiskId, NodeId};
+use hawser_model::metadata::{BrokerState, DiskState, Uploaded};
+use hawser_model::{DiskId, NodeId, PartitionId};
+use hawser_node::api;
 use hawser_protocol::peer::admin::{DiskStatus, MoveStatus, Operation, Place, Plan, Status};
 
-use crate::remote::Target;
+use crate::remote::{Resource, Target};
 use crate::show;
 
 /// A removal is reported as unfinished once all that is left of it has been held up for this long.
 const LONGEST_HOLDUP: Duration = Duration::from_secs(10);
+/// A broker reads the head of each of a partition's objects for its answer.
+const STORE_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -52,6 +55,9 @@ pub enum Command {
         /// Go ahead. Without this, it only says what would be lost
         #[arg(long)]
         accept_loss: bool,
+        /// Do not look in the object store for uploads that restored controllers have forgotten
+        #[arg(long)]
+        skip_store: bool,
         #[command(flatten)]
         options: OperationOptions,
     },
@@ -123,14 +129,36 @@ pub fn run(command: Command) -> Result<()> {
             disks.into_iter().try_for_each(remove)
         }
         Command::TrustClocks(options) => options.begin(Operation::TrustClocks),
-        Command::ElectUnclean { topic, partition, accept_loss, options } => {
+        Command::ElectUnclean { topic, partition, accept_loss, skip_store, options } => {
             let partition = options.target.partition(&topic, partition)?;
+            let later = if skip_store {
+                Ok(None)
+            } else {
+                later_uploads(&options.target, &topic, partition)
+            };
+            let later = later.context(
+                "nothing was done, since uploaded records might be lost; --skip-store accepts that",
+            )?;
+            let operation = later.map_or(Operation::ElectUnclean(partition), |later| {
+                Operation::ElectUncleanWith { partition, later }
+            });
             let options = OperationOptions { plan: options.plan || !accept_loss, ..options };
-            options.begin(Operation::ElectUnclean(partition))?;
+            options.begin(operation)?;
             ensure!(accept_loss, "nothing was done; add --accept-loss to go ahead");
             Ok(())
         }
     }
+}
+
+/// What the object store has of an offline partition, if that is more than the controllers know of.
+fn later_uploads(target: &Target, topic: &str, id: PartitionId) -> Result<Option<Box<Uploaded>>> {
+    let tiered =
+        target.with_any_broker(|it| it.setting(Resource::Topic, topic, "remote.storage.enable"))?;
+    if tiered.as_deref() != Some("true") {
+        return Ok(None);
+    }
+    let path = api::filled(api::LATER_UPLOADS, &[&id.topic.get(), &id.index]);
+    target.get(&target.any_http_port()?, &path, STORE_TIMEOUT)
 }
 
 fn move_partition(arguments: &Move) -> Result<()> {

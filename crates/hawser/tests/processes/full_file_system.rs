@@ -9,7 +9,7 @@ use hawser_harness::{
 };
 
 use crate::client;
-use crate::shell::{command, feed, say};
+use crate::shell::{ask, command, feed, say};
 
 const TOPIC_BYTES: u64 = 16 << 20;
 /// More than a controller writes between two snapshots.
@@ -136,4 +136,51 @@ fn the_status_asks_for_space_only_while_the_disks_are_full() -> Result<()> {
     wait_until("the status to be healthy", || status() == (true, false))?;
     client::write(cluster.bootstrap(), "parcel-18")?;
     cluster.finish()
+}
+
+#[test]
+fn a_restore_of_more_than_the_disks_hold_ends() -> Result<()> {
+    const FREE_BYTES: u64 = 192 << 20;
+    Sandbox::install_tools()?;
+    hawser_harness::binary()?;
+    let folder = tempfile::tempdir()?;
+    let small = folder.path().join("small");
+    let _volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![small.clone()])) {
+        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+        mounted => mounted?,
+    };
+    let url = format!("file://{}/store", folder.path().display());
+    let builder = || crate::one_broker().disks(1).set("tiering.url", url.clone());
+    let (old, records) = (builder().start()?, FREE_BYTES as usize / 1000);
+    let configs =
+        "--set remote.storage.enable=true --set local.retention.ms=86400000 --set segment.ms=100";
+    say(&old, &format!("topic create scans --partitions 1 {configs}"))?;
+    feed(&mut command(&old, "produce scans"), format!("{}\n", "x".repeat(1023)).repeat(records))?;
+    wait_until("the uploads", || {
+        ask(&old, "restore").is_ok_and(|it| it[0]["bytes"].as_u64() > Some(FREE_BYTES))
+    })?;
+    old.finish()?;
+
+    let filler = std::fs::File::create(small.join("filler"))?;
+    rustix::fs::fallocate(
+        filler,
+        rustix::fs::FallocateFlags::empty(),
+        0,
+        free_bytes(&small) - FREE_BYTES,
+    )?;
+    let new = builder().dir(small.join("cluster")).start()?;
+    wait_until("the disk to report its space", || {
+        ask(&new, "status")
+            .is_ok_and(|it| it["brokers"][0]["disks"][0]["free_bytes"].as_u64() > Some(0))
+    })?;
+    let mut restore = command(&new, "restore scans").spawn()?;
+    let ended = wait_until("the restore", || restore.try_wait().is_ok_and(|it| it.is_some()));
+    restore.kill()?;
+    assert!(restore.wait()?.success(), "{ended:?}");
+    assert_eq!(say(&new, "consume scans --until end --format %o")?.lines().count(), records);
+    // The local retention still keeps the records that only the store has.
+    let off = "--set remote.storage.enable=false --set remote.log.delete.on.disable=true";
+    let complaint = crate::complaint_of(&mut command(&new, &format!("topic settings scans {off}")));
+    assert!(complaint.contains("would delete offsets 0 to"), "{complaint}");
+    new.finish()
 }

@@ -36,7 +36,7 @@ fn stated(route: &str) -> Option<Need> {
         CONFIGS | RECORDS | MEMBERS | MIRRORS | MIRROR_SOURCE | MIRROR_SOURCE_IN_FULL => {
             Need::OnCluster(Describe)
         }
-        DISKS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
+        DISKS | LATER_UPLOADS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),
         NEW_MIRROR => Need::SuperUser("only a super user may create a mirror"),
         MIRROR_DIGESTS => {
             Need::SuperUser("only a super user may make a broker read another cluster")

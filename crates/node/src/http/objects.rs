@@ -6,7 +6,9 @@ use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures::future::try_join_all;
-use hawser_model::metadata::{Cluster, Loss, ManifestName, MirrorState, SourceTopicId};
+use hawser_model::metadata::{
+    Cluster, Loss, ManifestName, MirrorState, SourceTopicId, Tiered, Uploaded,
+};
 use hawser_model::{Offset, PartitionId, TopicId};
 use hawser_tiering::{
     Command, Failure, FolderSummary, History, Reply, TopicDescription, object_key,
@@ -24,6 +26,7 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::STORED_TOPICS, "{boot}"), get(topics))
         .route(&api::meant_for(api::STORED_HISTORIES, "{boot}"), get(histories))
         .route(&api::meant_for(api::CHECKED_OBJECTS, "{boot}"), get(check))
+        .route(&api::meant_for(api::LATER_UPLOADS, "{boot}"), get(later_uploads))
         .route(&api::meant_for(api::RESTORES, "{boot}"), get(restores))
         .route(&api::meant_for(api::RESTORE_LOSS, "{boot}"), get(loss))
 }
@@ -113,6 +116,57 @@ async fn histories(
     Ok(Json((told, unreadable.into_iter().map(|it| (it, object_key(it))).collect())))
 }
 
+/// Refuses if it cannot tell, or if the metadata could not take up what there is.
+async fn later_uploads(
+    State(node): Node,
+    Path((topic, index, boot)): Path<(u32, u32, String)>,
+) -> Result<Json<Option<Uploaded>>, Refusal> {
+    node.ensure_is(Some(Path(boot)))?;
+    let (cluster, topic) = (metadata(&node).await?, TopicId::new(topic));
+    let found = cluster.folder_of(topic).zip(cluster.partition(PartitionId { topic, index }));
+    let (folder, partition) = found.ok_or_else(|| refuse("the partition is not tiered"))?;
+    if partition.leader.is_some() {
+        return Ok(Json(None));
+    }
+    node.tiering.ensure_shared().await.map_err(refuse)?;
+    let found = node.tiering.ask(Command::Histories { folder, partition: index }).await;
+    let Reply::Histories { histories, .. } = found.map_err(refuse)? else {
+        unreachable!("each command has its own reply")
+    };
+    let known = partition.tiered.as_ref().map(|it| &it.uploaded);
+    let passed = partition.skips.last().map(|it| it.to).max(known.map(|it| it.end));
+    let passed = passed.unwrap_or_default().max(partition.start.offset);
+    // If the metadata's manifest ends a history, any other was abandoned, or is a copy's.
+    if histories.iter().any(|it| Some(it.uploaded.manifest) == known.map(|it| it.manifest))
+        || histories.iter().all(|it| it.uploaded.end <= passed)
+    {
+        return Ok(Json(None));
+    }
+    let unfit = |why| {
+        refuse(format!(
+            "the store has records beyond offset {passed} that the controllers do not know of, but {why}. \
+             `hawser restore TOPIC --as NAME` copies them"
+        ))
+    };
+    let [History { uploaded, is_of_copy: false, .. }] = &histories[..] else {
+        return Err(unfit("they may be of another history"));
+    };
+    let found = node.tiering.ask(Command::Withheld { manifest: uploaded.manifest }).await;
+    let Reply::Withheld(withheld) = found.map_err(refuse)? else {
+        unreachable!("each command has its own reply")
+    };
+    let hidden = Vec::from_iter(partition.written_off.iter().flat_map(|it| &it.hidden));
+    if withheld.hidden.iter().any(|it| !hidden.contains(&it))
+        || withheld.in_doubt.iter().any(|it| partition.transactions_in_doubt().all(|to| to != it))
+    {
+        return Err(unfit("a forgotten loss has torn transactions there"));
+    }
+    if cluster.feature_level() < Tiered::LEVEL {
+        return Err(unfit("an election keeps those only from feature level 5 on"));
+    }
+    Ok(Json(Some(uploaded.clone())))
+}
+
 async fn restores(
     State(node): Node,
     Path(boot): Path<String>,
@@ -169,7 +223,7 @@ async fn check(
     let list = Command::List { manifest, from: at, most: MOST_CHECKED };
     let listed = match node.tiering.ask(list).await {
         Ok(Reply::Listed(listed)) => Vec::from_iter(listed.iter().map(|it| (it.end, it.bytes))),
-        // Only the newest manifest could have listed it.
+        // Without a list, only the check finds out where the object ends.
         Err(Failure::NoManifest | Failure::Corrupt(_)) => vec![(manifest.end, 0)],
         outcome => return Err(refuse(outcome.expect_err("each command has its own reply"))),
     };
@@ -183,9 +237,11 @@ async fn check(
     }
     let (count, mut damage) = (checks.len() as u64, Vec::new());
     for reply in try_join_all(checks).await.map_err(refuse)? {
-        if let Reply::Verified { end, damage: Some(what) } = reply {
-            damage.push(format!("before offset {end}, {what}"));
-        }
+        let Reply::Verified { end: verified_end, damage: found } = reply else {
+            unreachable!("each command has its own reply")
+        };
+        end = verified_end;
+        damage.extend(found.map(|what| format!("before offset {end}, {what}")));
     }
     if !damage.is_empty() {
         node.tiering.ensure_shared().await.map_err(refuse)?;

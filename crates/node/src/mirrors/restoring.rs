@@ -25,11 +25,15 @@ use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld, topic_folder};
 
 use super::worker::Worker;
 use crate::api::Obstacle;
-use crate::threads;
+use crate::{clock, threads};
 
 const PARTITIONS_AT_ONCE: usize = 8;
 const READ_BYTES: u32 = 2 << 20;
 const IDLE_PAUSE: Duration = Duration::from_millis(200);
+/// A partition waits while so much of it awaits its upload, and all do while that is so of as many as are copied at once.
+const MOST_BACKLOG_BYTES: u64 = 32 << 20;
+/// A wait for uploads is reported once it has lasted this long.
+const USUAL_WAIT: Duration = Duration::from_secs(10);
 
 /// A partition that this broker leads.
 struct Part {
@@ -42,6 +46,8 @@ struct Part {
     transactions: OpenTransactions,
     /// Those that have failed least go first, so that none holds up the others.
     failures: u64,
+    /// The last [`CopiedLog::backlog_bytes`]. Only copying makes it grow.
+    backlog_bytes: u64,
 }
 
 pub fn start(worker: &Arc<Worker>) {
@@ -51,22 +57,47 @@ pub fn start(worker: &Arc<Worker>) {
 }
 
 fn restore(worker: &Worker) {
-    let mut parts = Vec::<Part>::new();
+    let (mut parts, mut waiting_since) = (Vec::<Part>::new(), None);
     while let Some(cluster) = worker.cluster() {
         let mut known =
             Map::from_iter(parts.drain(..).map(|it| ((it.led.partition, it.led.epoch), it)));
         for (_, (source, _), led) in topics::led(&cluster, &worker.mirror.name, worker.home.id) {
             let stored = worker.mirror.source.histories.get(&led.partition.index).copied();
-            let (copied, transactions, failures) = Default::default();
-            let new = Part { led, folder: source.into(), stored, copied, transactions, failures };
+            let (folder, (copied, transactions, failures, backlog_bytes)) =
+                (source.into(), Default::default());
+            let new = Part { led, folder, stored, copied, transactions, failures, backlog_bytes };
             parts.push(known.remove(&(led.partition, led.epoch)).unwrap_or(new));
         }
         parts.sort_by_key(|it| it.failures);
-        let due = parts.iter_mut().filter(|it| !it.is_done() && worker.is_running(&cluster));
-        if !copy_some(worker, due.take(PARTITIONS_AT_ONCE).collect()) {
+        let is_running = worker.is_running(&cluster) && parts.iter().any(|it| !it.is_done());
+        let limit = if is_running { backlog_limit(worker, &mut parts) } else { 0 };
+        let due = parts.iter_mut().filter(|it| !it.is_done() && it.backlog_bytes < limit);
+        let (due, now) = (Vec::from_iter(due.take(PARTITIONS_AT_ONCE)), clock::instant());
+        waiting_since = (is_running && due.is_empty()).then(|| waiting_since.unwrap_or(now));
+        let is_stuck = waiting_since.is_some_and(|since| now - since > USUAL_WAIT);
+        let why = is_stuck.then(|| anyhow!("it waits for its uploads; see `hawser status`"));
+        worker.note("keeping the restore from filling the disks", why.map_or(Ok(()), Err));
+        if !copy_some(worker, due) {
             sleep(IDLE_PAUSE);
         }
     }
+}
+
+/// The backlog below which a partition may go on. It asks anew for those that would hold any up.
+fn backlog_limit(worker: &Worker, parts: &mut [Part]) -> u64 {
+    let limit = |parts: &[Part]| {
+        let bytes = parts.iter().map(|it| it.backlog_bytes).sum::<u64>();
+        if bytes < MOST_BACKLOG_BYTES * PARTITIONS_AT_ONCE as u64 { MOST_BACKLOG_BYTES } else { 0 }
+    };
+    let least = limit(parts).max(1);
+    let behind = Vec::from_iter(parts.iter_mut().filter(|it| it.backlog_bytes >= least));
+    if !behind.is_empty() {
+        let found = ask(worker, Call::Peek(behind.iter().map(|it| it.led).collect()));
+        for (part, log) in behind.into_iter().zip(found) {
+            part.backlog_bytes = log.map_or(0, |it| it.backlog_bytes);
+        }
+    }
+    limit(parts)
 }
 
 /// Returns whether any batch was copied.
@@ -96,6 +127,7 @@ fn copy_some(worker: &Worker, mut parts: Vec<&mut Part>) -> bool {
     }
     let mut has_advanced = false;
     for ((part, has_read), log) in advancing.into_iter().zip(ask(worker, Call::Append(runs))) {
+        part.backlog_bytes = log.as_ref().map_or(part.backlog_bytes, |it| it.backlog_bytes);
         part.copied = log.map(|it| it.start..it.end);
         has_advanced |= part.copied.is_some() && has_read || part.is_done();
     }

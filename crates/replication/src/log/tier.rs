@@ -84,6 +84,11 @@ impl Log {
         awaited_bytes.take_if(|awaited| new_bytes >= awaited).is_some()
     }
 
+    /// Keeps none of the records that the disk does not need.
+    pub fn drop_all_spared(&mut self) {
+        self.trim(self.tier().map_or(Offset::ZERO, |it| it.spared_end));
+    }
+
     /// Of the records that the disk does not need, it keeps those that local retention asks for, unless
     /// a gap follows them. So a new replica backfills nothing from before the local start.
     pub fn drop_spared(&mut self) {

@@ -153,9 +153,9 @@ impl EventText {
             }
             Operation::Cancel(_) => (Severity::Routine, "stop moving"),
             Operation::ElectPreferred(_) => (Severity::Routine, "restore the preferred leader of"),
-            Operation::ElectUnclean(_) | Operation::ElectSurvivor(_) => {
-                (Severity::Failure, "hold an unclean election for")
-            }
+            Operation::ElectUnclean(_)
+            | Operation::ElectUncleanWith { .. }
+            | Operation::ElectSurvivor(_) => (Severity::Failure, "hold an unclean election for"),
             Operation::DecideTransaction { .. } => (Severity::Warning, "decide a transaction in"),
             Operation::Drain { .. } => (Severity::Routine, "drain"),
             Operation::Undrain { .. } => (Severity::Routine, "stop draining"),

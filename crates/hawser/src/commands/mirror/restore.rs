@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use hawser_model::Offset;
-use hawser_model::metadata::{Mirror, MirrorState, Origin};
+use hawser_model::metadata::{Mirror, MirrorState, Origin, TopicFolder};
 use hawser_model::text::escape_line;
 use hawser_node::api::{self, Restore, StoredTopic};
 use hawser_protocol::kafka::ErrorCode;
@@ -136,9 +136,12 @@ fn go_on(arguments: &Arguments, all: &[StoredTopic], mut restore: Restore) -> Re
     let Arguments { target, set, history, .. } = arguments;
     let Restore { mirror, topic, .. } = &restore;
     let stored = all.iter().find(|it| it.id == restore.source_id);
-    // Its folder may have been emptied since.
-    let is_meant = stored.is_some()
-        || arguments.topic.iter().any(|it| it == topic || *it == mirror.source_cluster);
+    // Its folder may have been emptied since. The new topic's name then means it, unless another stored one has that.
+    let id = remote::id_of(&target.topic(topic)?);
+    let is_new = |it: &StoredTopic| it.is_own && TopicFolder::from(it.id).topic == id;
+    let means_it =
+        |it: &String| it == topic && all.iter().all(is_new) || *it == mirror.source_cluster;
+    let is_meant = stored.is_some() || arguments.topic.iter().any(means_it);
     ensure!(
         is_meant && histories::allows(target, stored, &mirror.source, history),
         "the topic '{topic}' is being restored from {} by another plan; to change that, delete the topic, and to \

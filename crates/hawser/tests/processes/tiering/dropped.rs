@@ -74,29 +74,92 @@ fn a_topic_that_a_backup_has_brought_back_is_no_longer_deleted_once_it_uploads()
     new.finish()
 }
 
+/// Every disk is lost after the third record's upload. The controller gets its backup, which knows of two.
+fn with_a_forgotten_upload(store: &Path) -> Result<Cluster> {
+    let (backup, mut cluster) = (tempfile::tempdir()?, with_two_objects(store)?);
+    back_up(&cluster, backup.path())?;
+    cluster.up()?;
+    feed(&mut command(&cluster, "produce scans"), "3\n")?;
+    wait_for_objects(&cluster, "scans", 3)?;
+    cluster.down()?;
+    let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
+    ids.iter().try_for_each(|&id| cluster.wipe(id))?;
+    copy(backup.path(), cluster.dir())?;
+    cluster.wipe(1)?;
+    ids.iter().try_for_each(|&id| cluster.spawn(id))?;
+    retry_for(PATIENCE, || {
+        _ = say(&cluster, "controller recover");
+        let plan = say(&cluster, "elect-unclean scans 0 --accept-loss --plan")?;
+        ensure!(plan.contains("the object store keeps the records before offset"), "{plan}");
+        Ok(())
+    })?;
+    Ok(cluster)
+}
+
 #[test]
-#[should_panic(expected = "an uploaded record was given up")]
-fn an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup() {
-    let read = || -> Result<String> {
-        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        let mut cluster = with_two_objects(store.path())?;
-        back_up(&cluster, backup.path())?;
-        cluster.up()?;
-        feed(&mut command(&cluster, "produce scans"), "3\n")?;
-        wait_for_objects(&cluster, "scans", 3)?;
-        cluster.down()?;
-        let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
-        ids.iter().try_for_each(|&id| cluster.wipe(id))?;
-        copy(backup.path(), cluster.dir())?;
-        cluster.wipe(1)?;
-        ids.iter().try_for_each(|&id| cluster.spawn(id))?;
-        retry_for(PATIENCE, || {
-            _ = say(&cluster, "controller recover");
-            _ = say(&cluster, "elect-unclean scans 0");
-            say(&cluster, "elect-unclean scans 0 --accept-loss")
-        })?;
-        let found = retry_for(PATIENCE, || say(&cluster, "consume scans --until end"))?;
-        cluster.finish().map(|()| found)
-    };
-    assert!(read().unwrap() == "1\n2\n3\n", "an uploaded record was given up");
+fn an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = with_a_forgotten_upload(store.path())?;
+
+    let said = say(&cluster, "elect-unclean scans 0 --accept-loss")?;
+
+    assert!(said.contains("keeps the records before offset 3"), "{said}");
+    feed(&mut command(&cluster, "produce scans"), "4\n")?;
+    wait_for_objects(&cluster, "scans", 4)?;
+    assert_eq!(say(&cluster, "consume scans --until end")?, "1\n2\n3\n4\n");
+    cluster.finish()
+}
+
+#[test]
+fn an_unclean_election_does_without_the_store_only_if_it_is_told_to() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));
+    let cluster = with_a_forgotten_upload(&store)?;
+    fs::rename(&store, &away).and_then(|()| fs::create_dir_all(&store))?;
+
+    let complaint =
+        crate::complaint_of(&mut command(&cluster, "elect-unclean scans 0 --accept-loss"));
+
+    assert!(complaint.contains("--skip-store"), "{complaint}");
+    let said = say(&cluster, "elect-unclean scans 0 --accept-loss --skip-store")?;
+    assert!(said.contains("keeps the records before offset 2"), "{said}");
+    cluster.finish()
+}
+
+#[test]
+fn a_restore_does_not_go_on_with_another_topic_that_was_given_its_name() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let old = with_two_objects(store.path())?;
+    upload_numbers(&old, "bills", 1)?;
+    old.finish()?;
+    let new = start(store.path())?;
+    // It cannot print its result, and so keeps its plan.
+    let mut first = command(&new, "restore scans --as bills");
+    assert!(!first.stdout(fs::File::create("/dev/full")?).output()?.status.success());
+
+    let complaint = crate::complaint_of(&mut command(&new, "restore bills"));
+
+    assert!(complaint.contains("by another plan"), "{complaint}");
+    say(&new, "restore scans --as bills")?;
+    new.finish()
+}
+
+#[test]
+fn verify_names_a_lost_newest_object_and_checks_all_before_it() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let mut cluster = start(store.path())?;
+    upload_numbers(&cluster, "scans", 4)?;
+    cluster.down()?;
+    let keys = main_keys(store.path());
+    fs::remove_file(&keys[1])?;
+    fs::remove_file(&keys[3])?;
+    fs::remove_file(format!("{}.head", keys[3].display()))?;
+    cluster.up()?;
+
+    let said = String::from_utf8(command(&cluster, "verify scans").output()?.stdout)?;
+
+    for lost in [&keys[1], &keys[3]] {
+        assert!(said.contains(&*lost.strip_prefix(store.path())?.to_string_lossy()), "{said}");
+    }
+    cluster.finish()
 }

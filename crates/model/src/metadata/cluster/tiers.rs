@@ -18,6 +18,16 @@ impl Cluster {
         Some(TopicFolder { cluster: self.metadata_log_id?, topic: id, generation })
     }
 
+    /// Whether the topic is being restored, and the disks are not meant to keep all of it. Its ages count from the
+    /// restore, so its local retention cannot tell old history from new. Each record then leaves the disks once it
+    /// is uploaded, and is [owed](Tiered::owed) to them.
+    pub fn restores_past_disks(&self, topic: &Topic) -> bool {
+        let mirror = topic.mirrored().and_then(|it| self.mirror(&it.mirror));
+        mirror.is_some_and(|it| it.source.is_restore())
+            && topic.local_retention() != topic.retention()
+            && !topic.settings.tiering.is_copy_disabled
+    }
+
     /// The oldest first.
     pub fn dropped_folders(&self) -> &[TopicFolder] {
         &self.dropped_folders

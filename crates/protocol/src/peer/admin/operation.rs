@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use hawser_model::metadata::{Address, MoveReason};
+use hawser_model::metadata::{Address, MoveReason, Uploaded};
 use hawser_model::{DiskId, NodeId, Offset, PartitionId, ProducerId};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,11 @@ pub enum Operation {
     /// Gives an offline partition to the best replica that can be reached, or starts it empty if
     /// there is none. Whatever that replica lacks is lost, and the plan says so.
     ElectUnclean(PartitionId),
+    /// The same, where the object store has a `later` manifest than the metadata. Its records are kept if they can be.
+    ElectUncleanWith {
+        partition: PartitionId,
+        later: Box<Uploaded>,
+    },
     /// Kafka's unclean leader election. It is like `ElectUnclean`, but never starts a partition
     /// empty.
     ElectSurvivor(PartitionId),
@@ -146,6 +151,7 @@ hawser_format::schema! {
         50 DecideTransaction {
             0 partition: PartitionId, 1 producer: ProducerId, 2 first_offset: Offset, 3 outcome: Outcome,
         },
+        54 ElectUncleanWith { 0 partition: PartitionId, 1 later: Box<Uploaded> } [since 5],
     }
     struct Resume { 0 without: BTreeSet<NodeId>, 1 empty_disks: bool, 2 restored: bool, 3 in_sync: bool [optional] }
     fixed Place { broker: NodeId, disk: DiskId }
