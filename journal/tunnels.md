@@ -17,6 +17,6 @@ A link tries a tunnel once its attempts to connect have had no answer for 10 s (
 - Every 2 s the caller probes the relay, and tries the direct way.
 
 **Cost.** While a node's machine is down, each control link that has messages for it asks a relay every 2 s, which can put off a direct attempt by half a second.
-That was not measured. A link in a tunnel shows as a warning in the caller's log, and no longer in `hawser status`. The end of a process behind one is noticed only by a timeout.
+That was not measured. A link in a tunnel shows as a warning in the caller's log, and [in `hawser status`](bugs/tunnel-hides-a-blocked-link.md). The end of a process behind one is noticed only by a timeout.
 
 **Not covered.** The simulator has no connections, so it has no tunnels. Its story for the controllers became a script on real processes.

@@ -659,6 +659,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [A full disk does not compact a segment whose live records exceed its free space](full-disk-cannot-copy-a-large-segment.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
+- [A broker that restarted while the token issuer was down took its leaders back, and admitted no token](keyless-broker-leads.md)
+- [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
@@ -707,7 +709,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [A broker that restarts while the token issuer is down takes its leaders back, and admits no token](keyless-broker-leads.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)

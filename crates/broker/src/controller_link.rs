@@ -279,6 +279,8 @@ impl ControllerLink {
             final_commits: Vec::new(),
             set_aside: Vec::new(),
             unreachable: Vec::new(),
+            tunnels: Vec::new(),
+            lacks_token_keys: false,
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),

@@ -61,6 +61,8 @@ pub struct Active {
     /// Committed answers, each with the index that must be stored first, and since when it waits.
     uncounted: BTreeMap<AskId, (u64, Instant, Answer)>,
     pub refusals: Refusals,
+    /// The nodes that this one reaches only through a third.
+    pub tunnels: Vec<NodeId>,
     next_warning: Instant,
 }
 
@@ -113,6 +115,7 @@ impl Active {
             counting: Counting::new(image.cluster.position.index),
             uncounted: BTreeMap::new(),
             refusals: Refusals::default(),
+            tunnels: Vec::new(),
             // In an ordinary founding the other voters store the log a moment later.
             next_warning: since + WARNING_INTERVAL,
         }
@@ -260,6 +263,9 @@ impl Active {
         status.active_controller = self.id;
         status.missing_controllers = quorum.missing(now);
         status.full_controllers = full_controllers(&quorum.heard(now));
+        status.blocked_links.extend(self.tunnels.iter().map(|&other| (self.id, other)));
+        status.blocked_links.sort();
+        status.blocked_links.dedup();
         let too_few = || (!can_count(&quorum.image().cluster)).then(waits::for_half_of_the_brokers);
         let too_full = || self.counting.lacks_space(&quorum.image().cluster).then(waits::for_space);
         status.metadata_wait = self.refusals.wait(now, quorum).or_else(too_few).or_else(too_full);

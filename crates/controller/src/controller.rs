@@ -132,6 +132,13 @@ impl Controller {
         Some(self.active.as_ref()?.partitions(topic, first))
     }
 
+    /// Names the nodes that the I/O layer reaches only through a third, for the status.
+    pub fn note_tunnels(&mut self, others: Vec<NodeId>) {
+        if let Some(active) = &mut self.active {
+            active.tunnels = others;
+        }
+    }
+
     /// Handles all the events that have arrived, which may be none. Returns the latest time at
     /// which to call again.
     pub fn step(

@@ -67,6 +67,11 @@ pub trait Environment {
     /// the fewest is elected.
     fn leader_count(&self, replica: &Replica) -> u32;
 
+    /// Whether the replica's broker must turn away every client that logs in with a token.
+    fn lacks_token_keys(&self, _: &Replica) -> bool {
+        false
+    }
+
     /// False if either broker has reported that it cannot reach the other.
     fn are_linked(&self, _one: NodeId, _other: NodeId) -> bool {
         true

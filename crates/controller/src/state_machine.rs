@@ -205,6 +205,7 @@ impl StateMachine {
         }
         self.progress.transactions.take(id, heartbeat);
         self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
+        self.progress.tunnels.insert(id, heartbeat.tunnels.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
@@ -213,6 +214,7 @@ impl StateMachine {
         if let Some(time) = heartbeat.clock.confirmed {
             pending.confirm_time(id, time);
         }
+        pending.set_lacks_token_keys(id, heartbeat.lacks_token_keys);
         self.disks.follow(pending, id, heartbeat);
         self.sessions.follow_state(pending, id, heartbeat.stopping);
         // For a range that a salvage or a migration brought.

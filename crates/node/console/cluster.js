@@ -65,6 +65,8 @@ function judge(cluster) {
     [tally(brokers, "Stopping"), "broker", "stopping"],
     [missing_controllers.length, "controller", "missing"],
     [full_controllers.length, "controller", "short of disk space"],
+    [cluster.blocked_links.length, "link", "blocked"],
+    [cluster.brokers_without_keys.length, "broker", "without token keys"],
     ...["Failed", "Stalled", "Starved", "Full", "Absent"].map((state) => [
       tally(disks, state),
       "disk",

@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hawser_broker::{Broker, Caller, Effect, Event};
 use hawser_protocol::kafka::Response;
+use hawser_protocol::peer::Message;
+use hawser_protocol::peer::control::FromBroker;
 use tokio::sync::Notify;
 
 use crate::api::Phase;
@@ -126,7 +128,13 @@ impl BrokerLoop {
                 self.relay.probe(id, ask, proof)
             }
             Effect::Answer { id, reply } => self.relay.answer(id, reply),
-            Effect::Send { to, message } => self.peers.send(to, message),
+            Effect::Send { to, mut message } => {
+                if let Message::ToController(FromBroker::Heartbeat(heartbeat)) = &mut message {
+                    heartbeat.tunnels = self.peers.tunnels();
+                    heartbeat.lacks_token_keys = self.authenticator.lacks_keys();
+                }
+                self.peers.send(to, message)
+            }
             Effect::Controllers(controllers) => self.peers.set_controllers(&controllers),
             Effect::Locate { node, address } => self.peers.locate(node, &address),
             Effect::Disk { slot, command } => self.disks.submit(slot, command),

@@ -124,6 +124,7 @@ impl ControllerLoop {
             waiting.extend(events.drain(..));
             let has_time = |_: &mut Event| clock::now().instant - now.instant < TIME_PER_STEP;
             let due = std::iter::from_fn(|| waiting.pop_front_if(has_time));
+            controller.note_tunnels(self.peers.tunnels());
             let mut next = controller.step(now, due, &mut effects);
             match waiting.is_empty() {
                 true => self.peers.note_controller_step(),

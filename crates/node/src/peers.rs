@@ -88,6 +88,8 @@ pub struct Peers {
     snapshots: Broadcasts,
     refusals: LogThrottle,
     known: Mutex<Map<NodeId, Peer>>,
+    /// The far end of each link that is in a tunnel.
+    tunnelled: Mutex<Vec<NodeId>>,
     live_links_started: AtomicU64,
     /// How many large admin requests have come for the controller since it began its last step.
     large_asks: AtomicU64,
@@ -146,6 +148,7 @@ impl Peers {
             snapshots: Broadcasts::default(),
             refusals: LogThrottle::default(),
             known: Mutex::new(known.collect()),
+            tunnelled: Mutex::default(),
             live_links_started: AtomicU64::new(0),
             large_asks: AtomicU64::new(0),
             refusal: watch::Sender::default(),

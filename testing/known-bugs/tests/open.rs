@@ -24,4 +24,5 @@ scripts! { expect_success:
     repair_gives_way_to_other_programs
     run_of_losses_fences_a_broker
     run_of_lost_answers_fences_a_broker
+    tunnel_hides_a_blocked_link
 }

@@ -294,6 +294,8 @@ impl Rig {
             upload_lag: None,
             set_aside: Vec::new(),
             unreachable: Vec::new(),
+            tunnels: Vec::new(),
+            lacks_token_keys: false,
             proposals,
             candidates: Vec::new(),
             replicas: replicas.collect(),

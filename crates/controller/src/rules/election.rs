@@ -73,7 +73,8 @@ fn choose_trusted(partition: &Partition, environment: &impl Environment) -> Opti
             !blocks_move(partition, replica, environment),
         );
         let is_in_sync = replica.state == ReplicaState::InSync;
-        let claim = (environment.health(replica), reach, is_leader, is_in_sync);
+        let can_take_writes = (is_leader || is_in_sync) && !environment.lacks_token_keys(replica);
+        let claim = (environment.health(replica), reach, can_take_writes, is_leader, is_in_sync);
         (Reverse(claim), environment.leader_count(replica))
     });
     best.map(|replica| replica.id)

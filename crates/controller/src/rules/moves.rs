@@ -87,11 +87,11 @@ fn take_target(partition: &mut Partition, environment: &impl Environment) {
     let staying = target(partition);
     let moving = partition.moving.take().expect("it is moving");
     if partition.leader.is_some_and(|leader| !moving.target.contains(&leader)) {
-        let mut successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
-        let successor = match moving.reason {
-            MoveReason::Requested => successors.next(),
-            _ => successors.min_by_key(|successor| environment.leader_count(successor)),
-        };
+        let successors = staying.iter().filter(|replica| replica.state == ReplicaState::InSync);
+        let successor = successors.min_by_key(|it| {
+            let is_free_choice = moving.reason != MoveReason::Requested;
+            (environment.lacks_token_keys(it), is_free_choice.then(|| environment.leader_count(it)))
+        });
         set_leader(partition, Some(successor.expect("enough of the target is in sync").id));
     }
     partition.replicas = staying;

@@ -18,6 +18,7 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
     let is_due = |&(&id, &since): &(&PartitionId, &_)| {
         pending.now() - since >= pending.settings().leader_rebalance_delay
             && !is_preferred_stranded(pending, id)
+            && !is_preferred_keyless(pending, id)
     };
     let due = pending.displaced().iter().filter(is_due).map(|(&id, _)| id);
     Vec::from_iter(due.take(RETURNS_PER_PASS))
@@ -29,6 +30,13 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
 pub fn is_preferred_stranded(pending: &PendingImage, id: PartitionId) -> bool {
     let partition = pending.partition(id);
     rules::is_stranded(partition, &rules::target(partition)[0], &pending.view(id))
+}
+
+/// Whether the preferred replica's broker would turn away tokens that another in-sync one admits.
+pub fn is_preferred_keyless(pending: &PendingImage, id: PartitionId) -> bool {
+    let partition = pending.partition(id);
+    pending.lacks_token_keys(rules::target(partition)[0].node)
+        && partition.in_sync().any(|it| !pending.lacks_token_keys(it.node))
 }
 
 /// Makes the preferred replica the leader. It must be in the ISR.

@@ -58,6 +58,8 @@ pub struct PendingImage {
     spaces: Map<Place, Space>,
     /// The running brokers that each broker cannot reach, as last reported. No list is empty.
     unreachable: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The brokers that have none of the token issuer's keys, as last reported.
+    keyless: BTreeSet<NodeId>,
     confirmed_times: ConfirmedTimes,
 }
 
@@ -99,6 +101,7 @@ impl PendingImage {
             displaced: BTreeMap::new(),
             spaces: Map::default(),
             unreachable: BTreeMap::new(),
+            keyless: BTreeSet::new(),
             confirmed_times: ConfirmedTimes::default(),
         };
         for (id, partition) in image.cluster.partitions() {
@@ -299,6 +302,18 @@ impl PendingImage {
         if earlier.unwrap_or_default() != others {
             self.review_brokers(&[broker]);
         }
+    }
+
+    pub fn set_lacks_token_keys(&mut self, broker: NodeId, lacks: bool) {
+        let is_news =
+            if lacks { self.keyless.insert(broker) } else { self.keyless.remove(&broker) };
+        if is_news {
+            self.review_brokers(&[broker]);
+        }
+    }
+
+    pub fn lacks_token_keys(&self, broker: NodeId) -> bool {
+        self.keyless.contains(&broker)
     }
 
     pub fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
@@ -563,6 +578,10 @@ impl Environment for View<'_> {
 
     fn leader_count(&self, replica: &Replica) -> u32 {
         self.pending.index.broker(replica.node).leaders
+    }
+
+    fn lacks_token_keys(&self, replica: &Replica) -> bool {
+        self.pending.lacks_token_keys(replica.node)
     }
 
     fn are_linked(&self, one: NodeId, other: NodeId) -> bool {

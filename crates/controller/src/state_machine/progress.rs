@@ -32,6 +32,8 @@ pub struct ReplicaProgress {
     heard_in_session: BTreeMap<Place, (Nonce, Range<Instant>)>,
     pub transactions: DoubtReports,
     pub uploads: BTreeMap<NodeId, Option<UploadLag>>,
+    /// The nodes that each broker reaches only through a third.
+    pub tunnels: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 impl ReplicaProgress {

@@ -69,6 +69,14 @@ impl StatusSources<'_> {
             controllers: pending.cluster().controllers().to_vec(),
             missing_controllers: Vec::new(),
             full_controllers: Vec::new(),
+            blocked_links: (self.progress.tunnels.iter())
+                .filter(|(id, _)| pending.cluster().is_up(**id))
+                .flat_map(|(&id, others)| others.iter().map(move |&other| (id, other)))
+                .collect(),
+            brokers_without_keys: (pending.cluster().brokers())
+                .filter(|it| it.is_up() && pending.lacks_token_keys(it.id))
+                .map(|it| it.id)
+                .collect(),
             undone_by_recovery: pending.notes().undone.clone(),
             troubled_mirrors: (pending.cluster().mirrors())
                 .map(|it| {

@@ -5,6 +5,7 @@ mod chaos;
 mod event_log;
 mod failover;
 mod healing;
+mod keyless;
 mod large;
 mod moves;
 mod quorum;

@@ -108,6 +108,8 @@ fn health(status: &Status) -> Health {
     } else if status.totals.under_replicated + status.totals.poorly_spread > 0
         || !status.missing_controllers.is_empty()
         || !status.full_controllers.is_empty()
+        || !status.blocked_links.is_empty()
+        || !status.brokers_without_keys.is_empty()
         || status.metadata_wait.is_some()
         || !status.transactions.is_settled()
         || !status.brokers.iter().all(is_well)
@@ -190,6 +192,21 @@ fn summary(status: &Status) -> String {
             "\nThe disks of these controllers are full, so nothing can be added to the metadata: {}. \
              Free space on their file systems",
             show::list(&status.full_controllers)
+        );
+    }
+    if !status.blocked_links.is_empty() {
+        let links = status.blocked_links.iter().map(|(from, to)| format!("{from} to {to}"));
+        text += &format!(
+            "\nConnections between these nodes are blocked, and go through a controller: {}. Mend \
+             the network before you stop any controller",
+            Vec::from_iter(links).join(", ")
+        );
+    }
+    if !status.brokers_without_keys.is_empty() {
+        text += &format!(
+            "\nThese brokers have none of the token issuer's keys, and admit no token: {}. Their \
+             logs say why. Restart no node until they have them",
+            show::list(&status.brokers_without_keys)
         );
     }
     if status.brokers.iter().flat_map(|it| &it.disks).any(|it| it.state == DiskState::Full) {

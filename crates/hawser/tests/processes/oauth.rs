@@ -3,6 +3,7 @@
 mod dialogue;
 mod migration;
 
+use std::io::Write;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
@@ -252,14 +253,16 @@ fn kafkajs_tries_again_at_a_broker_that_has_no_keys_yet() -> Result<()> {
     cluster.finish()
 }
 
-fn leads_without_keys() -> Result<bool> {
+#[test]
+fn a_broker_that_can_admit_no_client_takes_no_leader_back() -> Result<()> {
     let mut issuer = Issuer::start()?;
     let shape = Cluster::builder().controllers(1).set("security.sasl", "OAUTHBEARER");
     let shape = shape.set("controller.leader_rebalance_delay", "2s");
     let mut cluster =
         issuer.settings().into_iter().fold(shape, |it, (key, value)| it.set(key, value)).start()?;
     let mut ops = Connection::to(cluster.node(2).kafka.as_ref().unwrap())?;
-    show(&mut ops, &issuer.token(json!({ "sub": "ops", "exp": now() + 600 }))?)?;
+    let token = issuer.token(json!({ "sub": "ops", "exp": now() + 600 }))?;
+    show(&mut ops, &token)?;
     let topic =
         create_topics_request::CreatableTopic::default().with_name(TopicName("scans".into()));
     let topics = vec![topic.with_num_partitions(3).with_replication_factor(3)];
@@ -269,17 +272,25 @@ fn leads_without_keys() -> Result<bool> {
     cluster.terminate(1)?;
     cluster.restart(1)?;
 
-    let led = wait_until("its leaders' return", || {
+    let mut leads = || {
         let listed = ops.call(&MetadataRequest::default().with_topics(None), 12).unwrap().topics;
         listed.iter().flat_map(|it| &it.partitions).any(|it| it.leader_id == 1)
-    });
-    Ok(led.is_ok())
-}
+    };
+    assert!(wait_until("its leaders' return", &mut leads).is_err(), "it leads");
+    let mut file = NamedTempFile::new()?;
+    file.write_all(token.as_bytes())?;
+    let status = |words| {
+        let mut status = command(&cluster, words);
+        status.env("HAWSER_BOOTSTRAP", cluster.node(2).kafka.as_ref().unwrap());
+        status.arg("--token-file").arg(file.path()).output()
+    };
+    let said = String::from_utf8(status("status")?.stdout)?;
+    assert!(said.starts_with("DEGRADED") && said.contains("admit no token: 1."), "{said}");
 
-#[test]
-#[should_panic = "it leads"]
-fn a_broker_that_can_admit_no_client_takes_no_leader_back() {
-    assert!(!leads_without_keys().unwrap(), "it leads");
+    issuer.signal(Signal::CONT)?;
+    wait_until("its leaders' return", leads)?;
+    assert!(status("status --wait 1m")?.status.success());
+    Ok(())
 }
 
 /// About one exit in twenty aborted, when a thread was beginning its first handshake.

@@ -161,6 +161,7 @@ impl Link {
             "connections to node {node} at {address} are blocked; going through node {}",
             relay.0
         );
+        let _listed = peers.list_tunnel(node);
         tokio::select! {
             Err(_) = self.carry(tunnel) => drop(peers.metrics.peer_links_broken.inc()),
             () = peers.outlive_tunnel(relay.0, node) => {}

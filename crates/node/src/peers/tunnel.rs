@@ -33,7 +33,32 @@ pub struct Tries {
     count: usize,
 }
 
+/// Has a link listed as in a tunnel, until it is dropped.
+pub struct Listed<'a> {
+    peers: &'a Peers,
+    to: NodeId,
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        let mut tunnelled = self.peers.tunnelled.lock();
+        if let Some(slot) = tunnelled.iter().position(|&it| it == self.to) {
+            tunnelled.swap_remove(slot);
+        }
+    }
+}
+
 impl Peers {
+    /// The nodes that this one reaches only through a third, once for each link.
+    pub fn tunnels(&self) -> Vec<NodeId> {
+        self.tunnelled.lock().clone()
+    }
+
+    pub(super) fn list_tunnel(&self, to: NodeId) -> Listed<'_> {
+        self.tunnelled.lock().push(to);
+        Listed { peers: self, to }
+    }
+
     /// The node to try next, if a try is due. They take turns, since any may lack the onward link.
     pub(super) fn next_relay(
         &self,

@@ -237,6 +237,10 @@ pub struct Heartbeat {
     pub transactions: DoubtReport,
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
+    /// The nodes that this one reaches only through a third. The I/O layer fills this in, and the next.
+    pub tunnels: Vec<NodeId>,
+    /// It takes tokens, and has yet to get any of their issuer's keys.
+    pub lacks_token_keys: bool,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
     pub metadata_copy: Option<Witness>,
     /// The path of the disk on which this node's controller keeps its store, if it has one.
@@ -520,6 +524,7 @@ hawser_format::schema! {
         44 set_aside: Vec<(PartitionId, SetAside)> [optional],
         50 transactions: DoubtReport [optional],
         55 upload_lag: Option<UploadLag> [optional],
+        57 tunnels: Vec<NodeId> [since 5, ignorable], 58 lacks_token_keys: bool [since 5, ignorable],
     }
     struct OpenedDisk {
         0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,

@@ -26,6 +26,7 @@ pub struct Broker {
     pub log_end: u64,
     /// While this is set, this broker's replicas never catch up.
     pub lagging: bool,
+    pub lacks_token_keys: bool,
     pub run: Option<Run>,
 }
 
@@ -164,6 +165,8 @@ impl Broker {
             upload_lag: None,
             set_aside: Vec::new(),
             unreachable: Vec::new(),
+            tunnels: Vec::new(),
+            lacks_token_keys: self.lacks_token_keys,
             proposals: Vec::new(),
             candidates: Vec::new(),
             replicas: Vec::new(),

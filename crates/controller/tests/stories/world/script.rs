@@ -87,6 +87,7 @@ impl World {
             witness: None,
             log_end: 0,
             lagging: false,
+            lacks_token_keys: false,
             run: None,
         };
         self.brokers.insert(id, broker);

@@ -17,6 +17,12 @@ pub struct Status {
     /// The controllers whose disks are too full for the metadata to grow.
     #[serde(default)]
     pub full_controllers: Vec<NodeId>,
+    /// Each first node's connections to the second are blocked, and go through a third.
+    #[serde(default)]
+    pub blocked_links: Vec<(NodeId, NodeId)>,
+    /// The running brokers that can admit no token, since they have none of the issuer's keys.
+    #[serde(default)]
+    pub brokers_without_keys: Vec<NodeId>,
     /// Each mirror that has [complaints](hawser_model::mirroring::complaints).
     #[serde(default)]
     pub troubled_mirrors: Vec<(String, Vec<String>)>,
@@ -252,6 +258,8 @@ hawser_format::schema! {
         30 metadata_wait: Option<MetadataWait>,
         31 undone_by_recovery: Vec<String> [since 5, ignorable],
         50 transactions: TransactionStatus,
+        57 blocked_links: Vec<(NodeId, NodeId)> [since 5, ignorable],
+        58 brokers_without_keys: Vec<NodeId> [since 5, ignorable],
         60 full_controllers: Vec<NodeId> [optional],
         65 troubled_mirrors: Vec<(String, Vec<String>)> [since 5, ignorable],
         70 removals: Vec<Removal> [optional],
