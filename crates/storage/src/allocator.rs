@@ -7,6 +7,7 @@
 //! free space   with less than a quarter of a journal file, the disk is full
 //!              ---- background
 //! reserve      the live writes that are on their way when the disk becomes full
+//!              on a large disk, what any other segment would need if its topic became compacted
 //!              ---- metadata
 //!              the largest segment of a compacted topic
 //!              ---- live
@@ -39,6 +40,8 @@ const BYTES_PER_BYTE_OF_CREDIT: u64 = 3;
 /// are freed. Its leaders move each time that it fills, and it takes no more by resuming more often.
 const HOVERING_TICKS: u32 = 20;
 const AMPLE_FILES: u64 = 4;
+/// Topics that are not compacted cost the reserve at most one byte for so many in segments.
+const STORED_PER_STANDBY_BYTE: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -62,6 +65,9 @@ pub struct Allocator {
     freeing_bytes: u64,
     compaction_bytes: u64,
     live_bytes: u64,
+    /// What `compaction_bytes` would be if every topic became compacted, as far as that is kept. No
+    /// grant's floor but the background's includes it, so a disk that has filled without it loses nothing.
+    standby_bytes: u64,
     available_bytes: u64,
     is_full: bool,
     /// The ticks for which it would still count as hovering, and until it may resume with little space.
@@ -90,17 +96,23 @@ impl Allocator {
             catalog.contents.sealed.values().copied().fold(open_file_bytes, Ord::max);
         let largest_file = largest_file.min(self.file_bytes + OVERRUN_BYTES);
         let (mut rewrites, mut checkpoint, mut new_files) = (0, 0, 0);
+        let (mut largest_segment, mut stored) = (0, 0);
         self.compaction_bytes = 0;
         for (&replica_id, log) in catalog.logs() {
             let segments = log.history.segments().values();
             rewrites += rewrite_bytes(log);
             checkpoint += checkpoint_bytes(log);
             new_files += u64::from(segments.len() > 0);
-            if catalog.policy(replica_id).compaction.is_some() {
-                self.compaction_bytes =
-                    segments.map(|it| it.size()).fold(self.compaction_bytes, Ord::max);
+            let is_compacted = catalog.policy(replica_id).compaction.is_some();
+            for size in segments.map(|it| it.size()) {
+                (largest_segment, stored) = (size.max(largest_segment), stored + size);
+                if is_compacted {
+                    self.compaction_bytes = self.compaction_bytes.max(size);
+                }
             }
         }
+        self.standby_bytes =
+            largest_segment.min((stored / STORED_PER_STANDBY_BYTE).saturating_sub(self.file_bytes));
         let sorted_bytes = largest_file + (new_files * BLOCK).min(largest_file);
         let growth_bytes = 2 * checkpoint.saturating_sub(self.checkpoint_bytes);
         self.freeing_bytes = sorted_bytes + rewrites + growth_bytes + self.least_file_bytes;
@@ -191,7 +203,8 @@ impl Allocator {
     }
 
     fn reserve_bytes(&self) -> u64 {
-        (self.freeing_bytes + self.compaction_bytes + self.live_bytes).next_multiple_of(BLOCK)
+        let copy_bytes = self.compaction_bytes.max(self.standby_bytes);
+        (self.freeing_bytes + copy_bytes + self.live_bytes).next_multiple_of(BLOCK)
     }
 }
 

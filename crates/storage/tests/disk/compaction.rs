@@ -416,6 +416,11 @@ fn on_a_full_disk_with(
     for batches in batches.chunks(100).map(<[_]>::to_vec) {
         let committed = batches.last().unwrap().header.end();
         rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+        // The rig allows a disk only so many jobs at a time.
+        if committed.get() % 10_000 == 0 {
+            rig.save(committed.get(), b"state");
+            rig.checkpoint();
+        }
     }
     rig.save(keys.len() as u64, b"state");
     rig.checkpoint();

@@ -15,11 +15,22 @@ fn compaction_frees_a_full_disk_although_no_segments_live_records_fit() {
 }
 
 #[test]
+fn so_it_does_on_a_large_disk_if_the_topic_becomes_compacted_only_once_that_is_full() {
+    compact_only_once_full(40);
+}
+
+#[test]
 #[should_panic(expected = "the disk is still full")]
 fn so_it_does_if_the_topic_becomes_compacted_only_once_the_disk_is_full() {
-    let live = keys("a", 4500, 4500).into_iter();
+    compact_only_once_full(2);
+}
+
+fn compact_only_once_full(segments: u64) {
+    const PER_SEGMENT: u64 = 4500;
+    let records = segments * PER_SEGMENT;
+    let live = keys("a", records / 2, records / 2).into_iter();
     let keys = Vec::from_iter(live.flat_map(|key| [key.clone(), key]));
-    let (mut rig, _) = on_a_full_disk(&keys, 4500, 0);
+    let (mut rig, _) = on_a_full_disk(&keys, PER_SEGMENT, 0);
     let segment_bytes = rig.options.segment_bytes;
     let retention = Retention { age: None, bytes: None, segment_age: Duration::MAX, segment_bytes };
     let (min_age, max_age, tombstone_age) = (Duration::ZERO, Duration::MAX, Duration::MAX);
@@ -31,7 +42,7 @@ fn so_it_does_if_the_topic_becomes_compacted_only_once_the_disk_is_full() {
         rig.pass(Duration::from_secs(2));
     }
 
-    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..9000, 0) });
+    rig.submit(Command::Compact { replica_id: REPLICA, order: order(0..2 * PER_SEGMENT, 0) });
     rig.pass(Duration::from_secs(30));
 
     assert!(!rig.is_full(), "the disk is still full");
