@@ -18,7 +18,10 @@ held back only the large batches, which cost the least for each byte.
 Real brokers with fsyncs of 400 ms gained nothing: 1.4 of 3 MB/s, against 1.3. Their samples at one window ranged from 0.9 to 3.4 s, which drowns a step of a fifth, and a trial took 4 to 12 s. It was taken out.
 A target that follows the time of a lone write would be quick. But leaders that share a bottleneck would each take the others' queue for that time, and all open wide.
 
+**A second attempt that failed.** [This patch](../results/floor-bound-follows-commits.patch) lets the bound rise to twice that time, and the model's test passes. But each of several leaders on one saturated bottleneck takes the others' queue for its commit time.
+In the model their longest queue grew from 0.6 s to between 1.4 and 2.1 s, and from 1.1 to 2.5. That is past `broker.stall_timeout`, so plain overload would drop followers from the ISR. It was taken out.
+
 **Slow disks.** These need no trial, since a broker can time its own fsyncs. While its last eight all took over 50 ms, the window's target is eight times the quickest one's excess, if that is longer.
 The same brokers then took 2.8 of 3 MB/s, and were 4 s behind where they had been 31, in three runs of three. A saturated link slows no fsync, and so opens no window. A device that overload slows so much gets a longer queue.
 
-**Tests.** `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
+**Tests.** `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. [A script with distant replicas](../../testing/known-bugs/scripts/distant_replicas_starve_busy_producers.py) shows it on real brokers, which take 3.4 of 6 MB/s. It is run by hand, since it times them. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.

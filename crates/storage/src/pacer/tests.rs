@@ -370,6 +370,24 @@ fn stalls_that_end_by_themselves_do_not_pass_for_a_limit() {
     check(cloud, |p99, rates| p99 <= 35 && rates[0] > 0.8 * 71.0);
 }
 
+/// See `journal/bugs/copies-are-slow-on-a-shared-fast-device.md`.
+fn slow_for_ten_seconds(measured_s: std::ops::Range<u32>) -> Scene {
+    let is_hiccup = |ms| (8000..18000).contains(&ms) && ms % 60 < 20 + draw(ms / 60) % 30;
+    Scene { is_hiccup, measured_s, ..copy_to_fast(MOVE) }
+}
+
+#[test]
+fn a_move_goes_on_while_its_device_is_slow_and_is_fast_again_within_a_minute() {
+    check(slow_for_ten_seconds(16..18), |_, rates| rates[0] > 1.0);
+    check(slow_for_ten_seconds(70..72), |_, rates| rates[0] > 500.0);
+}
+
+#[test]
+#[should_panic = "mb_per_s"]
+fn it_is_fast_again_within_ten_seconds() {
+    check(slow_for_ten_seconds(28..30), |_, rates| rates[0] > 500.0);
+}
+
 #[test]
 fn a_stall_while_a_repair_has_only_its_least_rate_sets_no_limit() {
     let is_hiccup = |ms| (5000..5300).contains(&ms) && ms % 100 < 25;
