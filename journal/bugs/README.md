@@ -661,6 +661,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [A broker that restarted while the token issuer was down took its leaders back, and admitted no token](keyless-broker-leads.md)
 - [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
+- [Light writes kept every large one out, on slow disks](light-writes-keep-a-large-one-out.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)

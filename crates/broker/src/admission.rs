@@ -22,8 +22,9 @@
 //! # Invariant
 //!
 //! Every request that waits is admitted in the end. The broker answers every request, one that waits
-//! for other clients keeps no ticket, and a claim lapses by itself. No lane waits for another lane's
-//! answers, so consumers and groups never queue behind producers.
+//! for other clients keeps no ticket, and a claim lapses by itself. Light writes that pass the queue
+//! leave it half of the window. No lane waits for another lane's answers, so consumers and groups
+//! never queue behind producers.
 
 mod floor;
 mod turns;
@@ -95,6 +96,8 @@ pub struct Ticket {
     demand: Demand,
     since: Mark,
     stage: Stage,
+    /// Whether it is a light connection's write that did not wait for its turn.
+    has_passed: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -114,6 +117,8 @@ pub struct Admission<W> {
     waiting: [Turns<(Demand, W)>; LANES],
     /// The sum of [`Demand::cost`] over each lane's tickets, claims aside.
     taken: [u64; LANES],
+    /// The part of the writes' sum that has passed the queue.
+    passed: u64,
     memory_bytes: u64,
     window: Window,
     /// When each claim lapses, and its size, by its number.
@@ -233,6 +238,7 @@ impl<W> Admission<W> {
         Self {
             waiting: Default::default(),
             taken: [0; LANES],
+            passed: 0,
             memory_bytes,
             window: Window::new(memory_bytes, write_queue_time),
             claims: BTreeMap::new(),
@@ -261,11 +267,17 @@ impl<W> Admission<W> {
         let overfull_bytes = self.memory_bytes.min(2 * self.window.bytes());
         // Claims cost a liar nothing, so they take turns only once real writes have been late.
         let may_go = (demand.arrive_within.is_some() && !self.window.is_narrow())
-            || (self.waiting[lane].is_empty() && self.fits(demand, now))
-            || (demand.lane == Lane::Write
-                && self.taken[lane] + demand.cost() <= overfull_bytes
-                && self.waiting[lane].let_pass(demand.bytes, account));
-        may_go.then(|| self.admit(demand, now))
+            || (self.waiting[lane].is_empty() && self.fits(demand, now));
+        let may_pass = !may_go
+            && demand.lane == Lane::Write
+            && self.taken[lane] + demand.cost() <= overfull_bytes
+            && self.waiting[lane].let_pass(demand.bytes, account);
+        let mut ticket = (may_go || may_pass).then(|| self.admit(demand, now))?;
+        if may_pass && !ticket.is_claim() {
+            ticket.has_passed = true;
+            self.passed += demand.cost();
+        }
+        Some(ticket)
     }
 
     /// Queues a request that [`Self::try_admit`] has refused.
@@ -373,6 +385,7 @@ impl<W> Admission<W> {
             Stage::Delivered => {}
         }
         self.taken[demand.lane as usize] -= demand.cost();
+        self.passed -= if ticket.has_passed { demand.cost() } else { 0 };
         let rest = &mut self.rests[demand.lane as usize];
         let work = std::mem::take(&mut rest.longest_step);
         if work > LONG_STEP {
@@ -417,9 +430,11 @@ impl<W> Admission<W> {
                 } else {
                     0
                 };
-                // A large write need not wait until the window is empty, which would idle the disks.
                 let window = self.window.bytes();
-                return taken + claimed + cost.min(window / 2) <= window;
+                let excused =
+                    self.passed.saturating_sub(window / 2).min(self.memory_bytes - window);
+                // A large write need not wait until the window is empty, which would idle the disks.
+                return taken - excused + claimed + cost.min(window / 2) <= window;
             }
             Lane::AdminRead | Lane::AdminChange => ADMIN_AT_ONCE,
             Lane::Bulk => self.memory_bytes,
@@ -448,7 +463,7 @@ impl<W> Admission<W> {
             }
             Stage::Admitted
         };
-        Ticket { demand, since: self.window.mark(now), stage }
+        Ticket { demand, since: self.window.mark(now), stage, has_passed: false }
     }
 
     fn end_claim(&mut self, number: u64) {

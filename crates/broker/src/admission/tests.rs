@@ -95,6 +95,28 @@ fn under_overload_the_cluster_stays_busy_and_a_light_connection_does_not_wait() 
     }
 }
 
+/// Producers that time out connect again, and every new connection is light.
+#[test]
+fn light_writes_that_overfill_the_window_do_not_keep_a_large_one_out() {
+    for large in [write(MIB), Demand::arriving_write(MIB, 30 * TIMEOUT)] {
+        let (mut queue, mut now) = (Admission::new(MEMORY_BYTES, QUEUE_TIME), Instant::default());
+        let mut unanswered = VecDeque::new();
+        let admitted_at = (0..40_000).find(|&ms| {
+            now = now + MS;
+            while let Some((_, ticket)) = unanswered.pop_front_if(|(due, _)| *due <= now) {
+                queue.finish(ticket, now);
+            }
+            if ms == 20_000 {
+                queue.wait(large, &mut Account::default(), ());
+            }
+            let light = queue.try_admit(write(4000), &mut Account::default(), now);
+            unanswered.extend(light.map(|ticket| (now + 2 * TIMEOUT, ticket)));
+            queue.admit_next(now).is_some()
+        });
+        assert!(admitted_at.is_some_and(|ms| ms <= 22_100), "{admitted_at:?}");
+    }
+}
+
 #[test]
 fn distant_replicas_are_not_taken_for_overload() {
     assert!(Rig::flooded(50e6, 220 * MS).run_for(Duration::from_secs(5)) > 0.95);

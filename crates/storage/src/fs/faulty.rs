@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use super::fsync_time::timed;
 use super::{Access, BLOCK_BYTES, Claim, File, FileSystem, Space, sync_failure};
 
 /// Each lasts until the next is injected, except for `FlipBits`, which happens once.
@@ -301,8 +302,10 @@ impl File for FaultyFile {
         // The size is removed first, so that a fault which loses data from here on also fails this
         // fsync.
         self.fs.0.synced_sizes.lock().remove(&self.name);
-        self.fs.admit_sync()?;
-        self.inner.sync()
+        timed(|| {
+            self.fs.admit_sync()?;
+            self.inner.sync()
+        })
     }
 
     fn release(&self, range: Range<u64>) {
