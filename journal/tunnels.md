@@ -12,6 +12,7 @@ Two partly broken networks stopped writes for good: [each controller lacked a li
 A link tries a tunnel once its attempts to connect have had no answer for 10 s (`node/peers/tunnel.rs`). A refused connection gets none, since that means a dead process everywhere else.
 
 - A control link goes through a controller. So a broker that reaches no controller stays fenced.
+- A link between two controllers gets none. It made a voter count that was heard only through another.
 - Links that carry records get none. That cured the ring, but hid a single blocked link from `hawser status`, and was taken out.
 - A relay first greets the far node itself. Otherwise, in a cluster without a node secret, a stranger could claim any address and use the relay as a proxy.
 - Every 2 s the caller probes the relay, and tries the direct way.

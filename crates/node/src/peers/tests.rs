@@ -380,6 +380,20 @@ async fn a_blocked_link_goes_through_a_controller_with_tls_and_the_secret() {
 }
 
 #[tokio::test]
+async fn a_blocked_link_between_two_controllers_gets_no_tunnel() {
+    let (a, (_listener, address)) = (Node::start("depot", A).await, listen().await);
+    [B, RELAY].into_iter().for_each(|it| a.peers.locate(it, &address));
+    let long_ago = tokio::time::Instant::now() - Duration::from_secs(11);
+    a.peers.known.lock().get_mut(&B).unwrap().blocked_since = Some(long_ago);
+
+    for (controllers, has_relay) in [(vec![A, RELAY], true), (vec![A, B, RELAY], false)] {
+        *a.peers.controllers.lock() = controllers;
+        let relay = a.peers.next_relay(B, Channel::Control, &mut Default::default());
+        assert_eq!(relay.is_some(), has_relay);
+    }
+}
+
+#[tokio::test]
 async fn a_relay_passes_nothing_on_to_a_server_that_is_not_a_node() {
     let (a, relay) = (Node::start("depot", A).await, Node::start("depot", RELAY).await);
     let (listener, address) = listen().await;

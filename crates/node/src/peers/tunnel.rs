@@ -7,7 +7,8 @@
 //!
 //! The third node, the *relay*, only copies bytes, and only between nodes that have greeted it. The two ends give
 //! each other every proof that they would on a direct connection. Nothing that happens to a tunnel
-//! counts as evidence that its peer's process has ended.
+//! counts as evidence that its peer's process has ended. No tunnel joins two controllers, since a voter
+//! that is heard only through another would count twice toward a working majority.
 
 use std::io;
 use std::time::Duration;
@@ -70,6 +71,9 @@ impl Peers {
             return None;
         }
         let (controllers, known) = (self.controllers(), self.known.lock());
+        if self.roles.controller.is_some() && controllers.contains(&to) {
+            return None;
+        }
         *tries = Tries { last: Some(Instant::now()), count: tries.count + 1 };
         known.get(&to)?.blocked_since.filter(|it| it.elapsed() >= USED_AFTER)?;
         let may_relay = |id: &NodeId| controllers.contains(id) && ![to, self.id].contains(id);
