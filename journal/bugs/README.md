@@ -708,6 +708,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
+- [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)

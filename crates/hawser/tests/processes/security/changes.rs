@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, run, wait_until};
+use hawser_harness::{Cluster, feed, run, wait_until};
 use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::{
@@ -61,6 +61,20 @@ fn a_changed_password_ends_the_connections_that_used_the_old_one() -> Result<()>
 
     assert!(write(&mut thief).is_err());
     locked.finish()
+}
+
+#[test]
+#[should_panic(expected = "the login has ended")]
+fn setting_the_same_password_again_ends_no_login() {
+    let locked = Locked::with_truck(one_broker()).unwrap();
+    let set = || feed(&mut locked.hawser("admin", "user set truck"), password("truck")).unwrap();
+    set();
+    let mut truck = locked.log_in("truck").unwrap();
+    assert_eq!(write(&mut truck).unwrap(), DENIED);
+
+    set();
+
+    write(&mut truck).expect("the login has ended");
 }
 
 #[test]
