@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Status: current.
 
-A fault test that fails may be replaced only by one as strict. This entry judges the checks that were eased before `f8a60b92`, and the existing tests that were changed from there to `843033d3`, and [since](#changed-since-843033d3).
+A fault test that fails may be replaced only by one as strict. This entry judges the checks that were eased before `f8a60b92`, and the existing tests that were changed from there to `843033d3`, and since ([to `f992b136`](#changed-since-843033d3), [and after](#changed-since-f992b136)).
 The verdicts are model-labelled, by a model that wrote none of the changes. They come from reading the diffs and the bugs' files. Nothing was built or run, and no guard was taken out to try a test.
 
 ## Eased before `f8a60b92`
@@ -134,15 +134,37 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 
 ## Changed since `f992b136`
 
-No second reader has judged these yet.
+These verdicts are as of `afc8c709`. They are model-labelled, by a model that wrote none of the changes, and come from reading alone. No seed or deadline of torture was changed.
 
-- `has_lost_its_copies` also counts brokers that are listed without disks, so the simulated operator consents in more cases.
-- `may_lack` excuses records before a log start that lies inside their batch. The check of expiry keeps its allowance for a setback once the last record has gone.
-- The simulated transactor excuses `INVALID_TXN_STATE` only after an abort or a move. The story of a late end at version 1 expects an error.
-- The story of controllers that each lack a link became a script. A tester found that looser, and it got the story's bounds again.
-- The seeded test of tiering waits for purges only at its end, and excuses folders that a backup made the cluster forget.
-- The seeded test of mirrors has rights, quotas and more crashes. Two of the mirror's expected failures were rewritten, and now pass.
-- `a_save_that_does_not_fit` saves 32 MiB where it saved 100 kB.
+### Not as strict
+
+| change | what is lost | what to do |
+|---|---|---|
+| `has_lost_its_copies` also counts brokers that are listed without disks | **The simulated operator consents in more cases, after [a seed failed](bugs/reckless-seeds-fail.md).** That seed was traced to a right wait. But a broker that registered with no open disk now counts as emptied whatever its bays hold, so a needless wait for it passes | Open: for such a broker, go by which bays were wiped |
+| The seeded test of tiering awaits purges only at its end | It excuses every folder that existed at the last return to a backup, and every seed has such a return. A purge that never comes before it now passes. Later purges are newly checked, and [an unfinished one meets a return](bugs/forgotten-purge-leaves-a-namesake.md) again | Open: in some seeds, wait before the return too |
+| A late EndTxn of version 1, on a connection that stays open, gets an error where the story demanded a closure | The story now also checks that nothing was committed. But [the ninth copy is taken](bugs/kafka-python-2-hangs-at-a-new-coordinator.md), which is a new limit of P21 and P119, and no story sends over three late ones | Open: add an expected failure with nine |
+| `a_record_that_the_other_site_lacks_counts_only_if_a_later_one_is_the_same` became `..._only_up_to_the_last_batch_that_it_copied` | Five of its six cases are kept, and each is now read in pieces of several sizes. The sixth demanded [the bug](bugs/reversal-trusts-a-repeated-last-record.md), and is turned round. So it is stricter about losses, and allows more needless listings, which is a stated cost | Keep it |
+| The seeded test of mirrors has rights, quotas, sites of one broker and more crashes | Stricter in faults and checks. A move has up to a fifth fewer actions on records and offsets, and every seed draws another run | Keep it |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `writes_go_on_although_each_broker_has_lost_its_link_to_another_controller` became the script `no_controller_reaches_every_broker` | It has the same cuts and the same 30 s and 60 s, must now pass, and also demands writes and restarts. It polls the ISR, where the story saw every step. It needs root, and no seed tries [the cure](tunnels.md) |
+| `an_outcome_is_known_however_many_transactions_have_followed` became two tests | Stricter. `..._elsewhere` is the old case, and must now pass. `..._in_its_partition` is a harder one that is expected to fail |
+| `a_repeated_last_record_vouches_for_no_new_one` must now pass | It keeps its records, but gives them timestamps that go back, which the fix needs. The case without that is [still expected to fail](bugs/reversal-misses-a-fork-at-a-start.md) |
+| `a_revoked_right_stays_away_from_a_copy_whose_source_is_restored` must now pass | It looks once, where it watched until a timeout, but only after a later revocation has arrived. It adds a denial and a quota |
+| The test of a fenced epoch under an old login passes with a closed connection | Its old rows are still expected to fail, under another name |
+| `may_lack` excuses records before a log start that lies inside their batch. The check of expiry keeps its allowance for a setback once the last record has gone | Justified by [traced seeds](bugs/reckless-seeds-fail.md). The first excuses only deleted records, and the second allows what it allowed a moment earlier |
+| The simulated transactor excuses `INVALID_TXN_STATE` only after an abort or a move, and for keyless writes | Stricter. Any earlier move still counts, however long ago |
+| `a_save_that_does_not_fit` saves 32 MiB where it saved 100 kB | The same check. A new test demands that 100 kB are saved from the reserve |
+| Expected failures that must now pass: a founder's unmounted disks, a broker left behind with most others, an old retry's append time, and a client id that is not UTF-8 | Stricter. Each keeps its fault |
+| `LateMounts` is never withheld, sarama and KafkaJS keep their default retries in the long-lived test, and librdkafka its default recovery under single faults | Stricter |
+| The story of a hung disk compares the log's contents, where it compared one offset | Stricter |
+| The test of a write's screen has a lease, tests of slices and of the quorum share helpers, one of compaction has moved, and the golden files of level 5 | They check the same. Level 4's files are unchanged |
+
+### Awaiting a verdict
+
 - The check of truncations goes by the published local start of a tiered log, as that of trims does. Seed 1000010000003821 had failed for a tail that was in the object store.
 - On a branch that restored controllers follow unaware, a tiered log's published start counts, and must be justified like any other. Seed 1000010000001391 had failed for a right answer beyond it.
 - `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value, where it demanded the torn one.
