@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, feed, run, wait_until};
+use hawser_harness::{Cluster, run, wait_until};
 use hawser_model::metadata::Operation::*;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::{
@@ -13,6 +13,7 @@ use hawser_protocol::kafka::messages::{
 use super::{Locked, http, name, on_topic, one_broker, password, scan, with};
 use crate::client::Connection;
 use crate::complaint_of;
+use crate::shell::feed;
 
 /// TOPIC_AUTHORIZATION_FAILED.
 const DENIED: i16 = 29;
