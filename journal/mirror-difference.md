@@ -20,6 +20,7 @@ The rejected options below were rejected by argument.
 
 Its first runs from Kafka failed on seeds 2007 and 2029: after a crash of all brokers, Kafka served records again that it had deleted, since it stores log start offsets once a minute. The mirror rightly refused.
 The test now lets Kafka store them before such a crash. Seeds 1000 to 1049 have held from Hawser, and 2000 to 2049 from Kafka. On `f8a60b92` it failed. Those runs came before it had rights, quotas and more crashes, which [found one more bug](bugs/lifted-denial-outlasts-the-way-back.md).
+With those, seeds 4000 to 4049 have held from Kafka: 30 on `7af39a7b` and 20 on `afc8c709`.
 
 ## Not built
 

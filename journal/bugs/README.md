@@ -705,6 +705,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A mirror that is created anew can keep a denial that its source lifts](new-mirror-keeps-a-lifted-denial.md)
 - [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)

@@ -22,7 +22,7 @@ pub const DENIED_GROUPS: &str = "a group that the source denies to the mirror's 
                                  copied nor noticed, since that user lacks Describe on the cluster";
 pub const DENIED_TOPICS: &str = "the source may hide topics that match, since the mirror's user lacks the \
                                  right to some such names";
-pub const TOPICS_DENIED_BY_NAME: &str = "a topic that the source denies to the mirror's user by name is neither \
+pub const TOPICS_DENIED_BY_NAME: &str = "a single topic that the source hides from the mirror's user is neither \
                                          copied nor noticed, unless that user may describe the cluster's disks";
 const RECENTLY: Duration = Duration::from_secs(5);
 

@@ -121,17 +121,20 @@ pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits
 }
 
 /// What a mirror's deletion changes. Nothing would follow the source's revocations any more, so the rights that it has added
-/// go, unless the applications of a promoted topic may need them.
+/// go, unless the applications of a promoted topic may need them. So do its denials that then limit no right, or the next
+/// mirror would take them for this cluster's own.
 pub fn withdraw(mirror: &Mirror, cluster: &Cluster) -> Vec<Record> {
     let promoted = Vec::from_iter(
         cluster.topics().filter(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted)),
     );
-    let revoked = mirror.permits.acls.iter().filter(|acl| {
-        is_right(acl)
-            && has_added(&mirror.permits, acl)
+    let withdrawn = mirror.permits.acls.iter().filter(|acl| {
+        has_added(&mirror.permits, acl)
             && !neighbours(mirror, cluster).any(|it| it.acls.contains(acl))
             && !promoted.iter().any(|it| may_serve(acl, &it.name))
     });
+    let withdrawn = BTreeSet::from_iter(withdrawn);
+    let staying = Vec::from_iter(cluster.access().acls().filter(|it| !withdrawn.contains(it)));
+    let revoked = withdrawn.into_iter().filter(|it| !limits_any(it, &staying));
     let revoked = revoked.map(|it| Record::Access(AccessChange::RemoveAcl(it.clone()).into()));
     revoked.chain(follow_quotas(mirror, cluster, &mut Permits::default(), true)).collect()
 }

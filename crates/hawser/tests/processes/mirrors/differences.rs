@@ -151,7 +151,7 @@ fn so_does_one_whose_user_may_not_describe_the_cluster() {
     let (_source, _copy, outcome) = promote_without_bills("describe --group billing").unwrap();
 
     if let Ok(said) = outcome {
-        assert!(said.contains("a topic that the source denies"), "{said}");
+        assert!(said.contains("a single topic that the source hides"), "{said}");
         panic!("a hidden topic is only said to be possible");
     }
 }

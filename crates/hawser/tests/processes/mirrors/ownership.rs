@@ -35,6 +35,38 @@ fn deleting_a_mirror_leaves_the_clusters_own_rights_and_quotas_as_they_were() ->
     copy.finish().and(source.finish())
 }
 
+/// The source lifts a denial after the mirror has been created anew. The copy has these rights of its own.
+fn lift_after_a_new_creation(own: &[&str]) -> Result<[bool; 3]> {
+    let (source, copy) = pair_with_writers()?;
+    let denial = "thief write --topic scans --deny";
+    own.iter().try_for_each(|it| administer(&copy, &format!("acl add {it}")).map(drop))?;
+    administer(&source, &format!("acl add {denial}"))?;
+    administer(&copy, "mirror status scans --wait 60s")?;
+    administer(&copy, "mirror delete scans")?;
+    assert_eq!(administer(&copy, "acl list")?.contains("Deny"), !own.is_empty());
+    administer(&copy, &format!("mirror create scans {}", from(&source)))?;
+    administer(&copy, "mirror status scans --wait 60s")?;
+
+    administer(&source, &format!("acl remove {denial}"))?;
+    administer(&copy, "mirror promote scans")?;
+
+    let writes = who_writes(&copy);
+    copy.finish().and(source.finish()).map(|()| writes)
+}
+
+#[test]
+fn a_mirror_that_is_created_anew_still_follows_the_denials_that_it_had_copied() -> Result<()> {
+    assert_eq!(lift_after_a_new_creation(&[])?, [true; 3]);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the lifted denial stays")]
+fn so_it_does_one_that_limits_a_right_of_the_clusters_own() {
+    let writes = lift_after_a_new_creation(&["thief write --topic *"]).unwrap();
+    assert_eq!(writes, [true; 3], "the lifted denial stays");
+}
+
 #[test]
 fn a_later_mirror_leaves_a_promoted_topics_rights_and_the_denials_that_limit_them() -> Result<()> {
     let (source, copy) = pair_with_writers()?;
