@@ -12,7 +12,7 @@ After the fix, a tester of the promises ran version 2.3.0 under its default clie
 A coordinator that has returned probes a call on an old connection. It used to close that connection at an EndTxn that may be a late copy: if this transaction and an earlier one had both spanned a change of coordinator.
 
 **Fix.** From a client that gives no name, version 1 of that request gets `COORDINATOR_LOAD_IN_PROGRESS` eight times, and is then probed and taken. That takes about a second.
-A late one passes only if its client has sent nine copies on one connection, and a proxy hides the closure. We first guessed version 2 from its source, but it takes every broker for Kafka 2.6.
+A late one passes only if its client has left nine copies unanswered on one connection, and a proxy hides the closure, since [each coordinator counts for itself](repeats-before-a-move-vouch-for-a-late-end.md). We first guessed version 2 from its source, but it takes every broker for Kafka 2.6.
 
 Six busy producers of version 2.3.3 went through six rounds of each:
 

@@ -21,7 +21,7 @@ mod state;
 mod transaction;
 
 pub use admin::Filter;
-pub use late_calls::{MAY_BE_LATE, NEEDS_PROBE, NEEDS_REPEATS, Source};
+pub use late_calls::{MAY_BE_LATE, NEEDS_PROBE, Source};
 pub use state::Call;
 
 use std::collections::{BTreeMap, BTreeSet};

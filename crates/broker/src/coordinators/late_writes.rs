@@ -37,10 +37,6 @@ use crate::replicas::Leading;
 /// With this many barriers, all are replaced by one for everybody.
 const MOST_BARRIERS: usize = 200_000;
 
-/// An EndTxn in doubt is believed after this many refusals. It is late only if its client has timed out as
-/// often on one connection.
-const MOST_REFUSED_ENDS: u32 = 8;
-
 #[derive(Default)]
 pub struct LateWrites {
     barriers: BTreeMap<(ReplicaId, ProducerId), Barrier>,
@@ -49,8 +45,6 @@ pub struct LateWrites {
     producers: BTreeMap<ProducerId, Producer>,
     /// The open connections that have carried a request of transactions v1.
     connections: Map<ConnectionId, Activity>,
-    /// How often each of them has been told to repeat its present EndTxn.
-    refused_ends: Map<ConnectionId, u32>,
 }
 
 /// What is known of a producer, whichever partitions this broker has led.
@@ -153,16 +147,6 @@ impl LateWrites {
         self.connections.get(&ConnectionId(source.connection))?.transaction()
     }
 
-    /// Counts the tries of an EndTxn that may be late, and says whether there have been enough.
-    pub fn insists_on_end(&mut self, source: Source) -> bool {
-        let connection = ConnectionId(source.connection);
-        let refusals = self.refused_ends.remove(&connection).unwrap_or_default();
-        if refusals < MOST_REFUSED_ENDS && self.connections.contains_key(&connection) {
-            self.refused_ends.insert(connection, refusals + 1);
-        }
-        refusals == MOST_REFUSED_ENDS
-    }
-
     pub fn note_last_abort(&mut self, open: Granted, abort: Ended) {
         self.producer(open.producer.id).told = Some((open, abort));
     }
@@ -188,7 +172,6 @@ impl LateWrites {
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
-        self.refused_ends.remove(&connection);
     }
 
     /// `offset_adds` counts the transaction's AddOffsetsToTxn for this partition. If as many commits

@@ -108,7 +108,7 @@ impl Connections {
             opened_after: view.clock.cluster_now().earliest,
             abort_awaits_add: false,
             is_probed: false,
-            insists: false,
+            repeats_end: false,
             follows: None,
         };
         let (silent_at, held_up_until, profile, software, rights) = Default::default();

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, NEEDS_PROBE, NEEDS_REPEATS, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, NEEDS_PROBE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -57,8 +57,6 @@ enum Asked {
     End {
         /// Whether the producer must take a new epoch before it goes on.
         renews: bool,
-        /// See [`Profile::repeats_doubtful_end`].
-        repeats: bool,
     },
 }
 
@@ -170,14 +168,19 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    let source = Source { follows: cx.late_writes().last_transaction(source), ..source };
+    let follows = cx.late_writes().last_transaction(source);
+    let source = Source { follows, repeats_end: profile.repeats_doubtful_end, ..source };
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
     if is_v1_abort {
         cx.late_writes().note_abort(source);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
-    Transaction::new(source, version, Asked::End { renews, repeats: profile.repeats_doubtful_end })
-        .call(cx, None, &request.transactional_id, end)
+    Transaction::new(source, version, Asked::End { renews }).call(
+        cx,
+        None,
+        &request.transactional_id,
+        end,
+    )
 }
 
 fn producer(id: i64, epoch: i16) -> Result<ProducerIdentity, ErrorCode> {
@@ -226,17 +229,7 @@ impl Transaction {
         }
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
             let granted = outcome.granted();
-            if granted == Err(NEEDS_REPEATS) {
-                if !matches!(self.asked, Asked::End { repeats: true, .. }) || self.source.is_probed
-                {
-                    return self.answer(Err(MAY_BE_LATE));
-                }
-                self.source.insists = cx.late_writes().insists_on_end(self.source);
-                if !self.source.insists {
-                    return self.answer(Err(ErrorCode::CoordinatorLoadInProgress));
-                }
-            }
-            if matches!(granted, Err(NEEDS_PROBE | NEEDS_REPEATS)) {
+            if granted == Err(NEEDS_PROBE) {
                 // Every client repeats this request, which is the better proof.
                 if matches!(self.asked, Asked::Init)
                     && !cx.late_writes().is_repeated_start(self.source)
@@ -291,7 +284,7 @@ impl Transaction {
             }
             // The client then takes a new epoch, which shuts out the aborted transaction's late
             // writes, and tells its application that the abort has succeeded.
-            Asked::End { renews: true, .. } if result.is_ok() => {
+            Asked::End { renews: true } if result.is_ok() => {
                 let code = ErrorCode::InvalidProducerIdMapping.code();
                 respond(EndTxnResponse::default().with_error_code(code))
             }

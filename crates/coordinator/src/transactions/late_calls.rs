@@ -29,8 +29,9 @@ pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 /// The call is taken if a probe shows that its client still waits. This is never sent either.
 pub const NEEDS_PROBE: ErrorCode = ErrorCode::StaleControllerEpoch;
 
-/// A new coordinator cannot tell an EndTxn from a late one. This is never sent either.
-pub const NEEDS_REPEATS: ErrorCode = ErrorCode::StaleBrokerEpoch;
+/// A new coordinator believes an EndTxn in doubt once it has itself refused it this often. Its client
+/// has then heard a refusal, unless it has left all of them unanswered on one connection.
+const MOST_REFUSED_ENDS: u32 = 8;
 
 /// The client's connection on which a request has come.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,8 +44,8 @@ pub struct Source {
     pub abort_awaits_add: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
-    /// Whether its client has repeated an EndTxn after each of many refusals.
-    pub insists: bool,
+    /// Whether its client repeats a refused EndTxn on the same connection, and would hang at a closure.
+    pub repeats_end: bool,
     /// The last transaction of which the connection is known to have carried a request.
     pub follows: Option<Granted>,
 }
@@ -76,6 +77,8 @@ pub struct LateCalls {
     opener: Option<u64>,
     /// The connection that has last added partitions.
     adder: Option<u64>,
+    /// The connection that was last told to repeat its EndTxn, and how often.
+    refused_ends: Option<(u64, u32)>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
@@ -134,6 +137,8 @@ impl LateCalls {
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let own = Some(source.connection);
         let is_unknown = last_end.is_none() && !follows_load && self.earlier_ender != own;
+        let refusals =
+            self.refused_ends.filter(|it| it.0 == source.connection).map_or(0, |it| it.1);
         let is_past =
             |it: Ended| source.is_past(current, Ended { at: time.corrected(it.at), ..it }, time);
         match *call {
@@ -156,9 +161,13 @@ impl LateCalls {
                     && source.follows != Some(state.granted())
                     && !state.has_repeated_no_end
                     && !state.last_repeatable_end.is_some_and(is_past)
-                    && !source.insists =>
+                    && refusals < MOST_REFUSED_ENDS =>
             {
-                return Err(NEEDS_REPEATS);
+                if !source.repeats_end {
+                    return Err(MAY_BE_LATE);
+                }
+                self.refused_ends = Some((source.connection, refusals + 1));
+                return Err(ErrorCode::CoordinatorLoadInProgress);
             }
             Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
                 if is_unknown && !source.is_probed =>
@@ -171,7 +180,7 @@ impl LateCalls {
                 (self.has_begun, self.opener) = (true, own.filter(|_| opens || self.opener == own));
             }
             Call::End { producer, outcome, protocol } => {
-                self.opener = own.filter(|_| self.opener == own);
+                (self.opener, self.refused_ends) = (own.filter(|_| self.opener == own), None);
                 state.has_repeated_no_end &= self.opener.is_some();
                 if (self.opener, protocol) == (None, Protocol::V1) {
                     state.last_repeatable_end =

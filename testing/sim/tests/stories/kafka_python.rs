@@ -173,6 +173,31 @@ fn kafka_python_2_commits_by_repeating_although_two_transactions_have_spanned_a_
     assert_eq!(truck.bounds(&mut sim), [4, 4]);
 }
 
+#[test]
+fn kafka_python_2s_repeats_before_a_move_vouch_for_no_end_after_it() {
+    let (mut sim, mut truck) = under_way();
+    let proxied = sim.open_with_id(sim.leader(truck.log).unwrap(), DEFAULT_ID, 2);
+    let end = truck.end_request(Commit);
+    let go_on = |sim: &mut Sim, truck: &mut Truck| {
+        lead_elsewhere(sim, truck.log, |sim| {
+            truck.end(sim, Commit).unwrap();
+            truck.begin(sim);
+            truck.write(sim, "half of the next").unwrap();
+        })
+    };
+    go_on(&mut sim, &mut truck);
+    for _ in 0..8 {
+        let refused = sim.request_on(&proxied, &end, 1).unwrap();
+        assert_eq!(result(refused.error_code), Err(ErrorCode::CoordinatorLoadInProgress));
+    }
+    // Its ninth try is held up, and it commits at the next coordinator.
+    go_on(&mut sim, &mut truck);
+
+    sim.begin_on(&proxied, &end, 1);
+
+    assert_eq!(truck.bounds(&mut sim), [4, 5], "a late copy has ended the next transaction");
+}
+
 /// Its admin client looks the coordinator's id up among the brokers.
 fn admin_client_finds_a_group(client_id: &'static str) {
     let (mut sim, mut admin) = Producer::new(client_id);
