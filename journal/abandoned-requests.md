@@ -30,7 +30,7 @@ Each kind of state is judged where it is kept, since only there can judging and 
 | a JoinGroup, or a broker-assigned member's heartbeat | `late_commits.rs` | | its last came on a newer connection |
 | a call of transactions v1 | `late_calls.rs` | its connection is older than the coordinator | another connection has ended a transaction, or started the producer |
 | a producer's first batch | `namesake.rs` | its topic has been re-created since | |
-| an idempotent batch | `ownership.rs` | another login has since written in a later epoch | |
+| an idempotent batch | `ownership.rs` | another login has since gone past its epoch or sequence | |
 | a write of transactions v1 | `late_writes.rs` | | it may be from before an abort, or before other offsets |
 
 A *successor* is a newer connection that is still open, or any newer one if the request's own has moved offsets forward, as a reader's does.

@@ -395,7 +395,7 @@ impl Producers {
                 self.counters.batches_duplicate += 1;
                 (base, log_append_time)
             }
-            Break(Found::MaybeFenced) => {
+            Break(Found::MaybeOvertaken) => {
                 // The batches behind it inherit this.
                 self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
                 cx.probe(place);

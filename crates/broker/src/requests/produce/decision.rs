@@ -45,12 +45,12 @@ pub fn decide(
     let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
     if finding == Finding::Judged(Verdict::Next)
         && batch.contents.kind == Kind::Plain
-        && let Some(later) = aliases.later_epoch((&cx.view.cluster, log), stamp)
+        && let Some(later) = aliases.overtaking_epoch((&cx.view.cluster, log), stamp)
         && let writer = (named.id, stamp.id, stamp.epoch)
         && refusals.strangers_epochs.get(writer).is_none_or(|it| *it < later)
     {
         if origin.can_be_probed {
-            return Ok((replica_id, Break(Found::MaybeFenced)));
+            return Ok((replica_id, Break(Found::MaybeOvertaken)));
         }
         refusals.strangers_epochs.insert(writer, later);
     }

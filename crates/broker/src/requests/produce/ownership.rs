@@ -102,9 +102,9 @@ impl Aliases {
             .unwrap_or((finding, own))
     }
 
-    /// A later epoch in which another login has written since this one last did. That is either a
-    /// stranger's, or the producer's own, which has then closed this batch's connection.
-    pub fn later_epoch(
+    /// The latest epoch in which another login has gone past this stamp, since this one last wrote. That is
+    /// either a stranger, or the producer itself, which has then closed this batch's connection.
+    pub fn overtaking_epoch(
         self,
         (cluster, log): (&Cluster, &Log),
         stamp: Stamp,
@@ -113,7 +113,7 @@ impl Aliases {
         let family = if own.has_family() { own.family() } else { self.sent.of_any_user(secret) };
         let others = log.members_of(family).chain([self.sent]).filter(|&it| it != own);
         let later = others.filter_map(|it| log.producer(it)).filter(|it| {
-            it.epoch > stamp.epoch
+            (it.epoch > stamp.epoch || it.has_passed(stamp))
                 && it.latest_batch() > log.producer(own).and_then(|it| it.latest_batch())
         });
         later.map(|it| it.epoch).max()
@@ -178,6 +178,7 @@ mod tests {
                 fsync(&mut shared, &mut manager, &effects);
                 shared.view.config.settings.tail_bytes = 0;
                 manager.shorten_tails(&shared.view);
+                manager.settle_replicas(&mut shared.env());
                 continue;
             }
             let (waits, name) = (!name.ends_with('?'), name.trim_end_matches('?'));
@@ -261,6 +262,29 @@ mod tests {
     }
 
     #[test]
+    fn a_delayed_copy_is_dropped_although_its_original_came_long_ago_under_a_new_login() {
+        for delayed in [0, 1] {
+            let login = |sequence| if sequence < delayed { "blue" } else { "green" };
+            let mut rows = Vec::from_iter((0..7).map(|it| (login(it), 0, it, Some(it.into()))));
+            rows.extend([EVICTION, ("blue?", 0, delayed, None), ("green", 0, 7, Some(7))]);
+            check(0, &rows);
+        }
+    }
+
+    #[test]
+    fn anothers_lead_in_sequences_costs_a_producer_only_one_probe() {
+        let writes = [("thief", 0), ("thief", 1), ("truck", 0), ("thief", 2), ("truck?", 1)];
+        check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, 0, it.1, Some(at)))));
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_no_search_through_a_strangers_batches() {
+        let mut rows = Vec::from_iter((0..6).map(|it| ("thief", 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("truck", 0, 0, Some(6))]);
+        check(0, &rows);
+    }
+
+    #[test]
     fn anothers_later_epoch_costs_a_producer_only_one_probe() {
         let writes = [("thief", 1, 0), ("truck", 0, 0), ("thief", 1, 1), ("truck?", 0, 1)];
         check(
@@ -278,7 +302,7 @@ mod tests {
 
     // The same bug. It should wait for a search of the log.
     #[test]
-    #[should_panic = "in row 7\n  left: Some("]
+    #[should_panic = "in row 7\n  left: Some(Offset(6))"]
     fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
         let mut rows = Vec::from_iter((0..6).map(|it| ("blue", 0, it, Some(it.into()))));
         rows.extend([EVICTION, ("green", 0, 0, None)]);
