@@ -165,6 +165,7 @@ These verdicts are as of `afc8c709`. They are model-labelled, by a model that wr
 
 ### Awaiting a verdict
 
+- [The crash model](bugs/crash-model-fails-on-a-full-corrupt-disk.md) knows a log's states amid a write, and takes a damaged end for the report of a lost tail in the writes that it took.
 - The check of truncations goes by the published local start of a tiered log, as that of trims does. Seed 1000010000003821 had failed for a tail that was in the object store.
 - On a branch that restored controllers follow unaware, a tiered log's published start counts, and must be justified like any other. Seed 1000010000001391 had failed for a right answer beyond it.
 - `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value, where it demanded the torn one.

@@ -1,14 +1,16 @@
-# Two seeds of the crash model fail on a disk that is both full and corrupt
+# Two seeds of the crash model failed on a disk that is both full and corrupt
 
-Open, and not traced. Either may be a fault of storage or of the model. Neither was shown on real processes.
+Both were faults of the model. Storage is unchanged. CI found seed 22, and a minute of further seeds 3438.
 
-| seed | found by | what fails |
+| seed | what the trace shows | the model now |
 |---|---|---|
-| 22, on `ad2a886f` | CI | "A loss is hidden": a recovery no longer reports a lost tail, though nothing was written since the one that did |
-| 3438 | A minute of further seeds | A recovered commit point lies outside the expected range |
+| 3438: a recovered commit point was out of range | One write committed replica 4 up to offset 75, and then deleted it. Damage took the deletion. The disk called itself lossy, and had the replica at 75. The model knew each log only between writes, so never beyond 63 | keeps a log after each change. A lossy disk must still show a state that the log has had |
+| 22, with [the longer life of cached indexes](slow-disks-still-stall-a-partition.md): "a loss is hidden" | A recovery at write 71 reported a lost tail. Damage to the journal's end then took writes 69 to 71, and the corrupt batch with them. The next recovery reported a damaged end | excuses a lost tail that is no longer reported if a damaged end has taken writes from before its report |
 
-Replay them with `SEED=N cargo test -p hawser-storage --test disk hidden_by_a_disk_that_fills_up`.
+A damaged end is the wider admission: no replica of that disk counts as whole in an election. The cache had only changed the count of operations, and so where the faults struck.
 
-Seed 22 fails only with [the longer life of cached indexes](slow-disks-still-stall-a-partition.md), which was taken back. That shows no cure: the cache changes the count of operations, and so where faults strike.
+**Wrong guess.** That a first recovery had no space to read beyond the damage, and a second had.
 
-**Test.** `seed_3438_of_a_corrupt_disk_that_fills_up` is expected to fail.
+**The test cannot fail by chance.** It runs seeds 0 to 299 on one thread, with a clock and a file system of its own. Only a change of storage or of the model changes a seed's outcome.
+
+**Tests.** `a_log_may_outlive_damage_as_it_was_amid_a_write` is seed 3438. Seed 22 passes with the longer cache put back.

@@ -23,6 +23,7 @@ pub fn draw(random: &mut SmallRng, reference: &mut Reference, filler: &[u8]) -> 
         Some(log) => draw_for(random, replica_id, log, filler),
     };
     reference.apply(change.clone(), random.random());
+    reference.steps.extend(reference.logs.get(&replica_id).map(|it| (replica_id, it.clone())));
     change
 }
 

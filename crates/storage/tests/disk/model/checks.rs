@@ -28,7 +28,11 @@ fn covers(ranges: &[(u64, Range<Offset>)], instance: u64, offset: Offset) -> boo
 /// A log may go on beyond the damage that made its disk lossy. Its history must then be the committed
 /// one, and its tail and adoption ones that it has had since. All else is as it was at the damage.
 fn add_sequel(reference: &mut Reference, later: &[Reference], found: &RecoveredReplica) {
-    let lives = || later.iter().filter_map(|it| it.logs.get(&found.replica_id));
+    let lives = || {
+        let steps = later[1..].iter().flat_map(|it| &it.steps);
+        let own = steps.filter(|it| it.0 == found.replica_id).map(|it| &it.1);
+        later[0].logs.get(&found.replica_id).into_iter().chain(own)
+    };
     let instance = lives().next().expect("there never was such a replica").instance;
     let states = || lives().filter(|it| it.instance == instance);
     let log = reference.logs.entry(found.replica_id).or_insert(Log { instance, ..Log::default() });
@@ -77,16 +81,15 @@ impl World {
         self.compactions = 0;
     }
 
-    /// A loss is reported until the next write.
+    /// A loss is reported until the next write, unless the disk admits a wider one: that it is lossy, or that
+    /// a damaged end has taken writes, which may have held the corrupt batch.
     fn check_lost_tails(&mut self, recovered: &Recovered, writes: usize) {
         let lost = recovered.replicas.iter().filter(|it| it.lost_tail);
         let before =
             std::mem::replace(&mut self.lost_tails, lost.map(|it| it.replica_id).collect());
         let is_still_told = before.iter().all(|it| self.lost_tails.contains(it));
-        assert!(
-            is_still_told || writes > self.writes_at_opening || recovered.lossy,
-            "a loss is hidden"
-        );
+        let is_wider = recovered.lossy || recovered.damaged_end && writes < self.writes_at_opening;
+        assert!(is_still_told || writes > self.writes_at_opening || is_wider, "a loss is hidden");
     }
 
     fn check_recovered_replica(&mut self, log: &mut Log, replica_id: RecoveredReplica) {

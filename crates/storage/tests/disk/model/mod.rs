@@ -76,11 +76,9 @@ fn corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up() {
     run_seeds_widely(Trouble::FullAndCorrupt);
 }
 
-/// See journal/bugs/crash-model-fails-on-a-full-corrupt-disk.md.
+/// In this seed, one write commits batches and deletes their replica, and damage takes the deletion.
 #[test]
-#[should_panic = "contains(&found.committed)"]
-fn seed_3438_of_a_corrupt_disk_that_fills_up() {
-    World::new(3438, Trouble::FullAndCorrupt, Options::tiny()).run();
+fn a_log_may_outlive_damage_as_it_was_amid_a_write() {
     let options = Options { sort_delay: Duration::from_secs(3), ..Options::tiny() };
     World { is_wide: true, ..World::new(3438, Trouble::FullAndCorrupt, options) }.run();
 }
@@ -336,7 +334,7 @@ impl World {
     }
 
     fn write_at_random(&mut self, work_queues: &WorkQueues) {
-        let mut next = Reference { closed_by: None, ..self.latest().clone() };
+        let mut next = self.latest().next();
         let count = self.random.random_range(0..4);
         let filler = if self.random.random_bool(0.2) { self.own_frames() } else { Vec::new() };
         let mut changes = Vec::new();

@@ -14,6 +14,8 @@ pub struct Reference {
     pub closed_by: Option<BrokerEpoch>,
     /// The ids that are not used again.
     pub retired: BTreeSet<ReplicaId>,
+    /// The log after each change of the last write. Damage can take the rest of a write.
+    pub steps: Vec<(ReplicaId, Log)>,
 }
 
 #[derive(Clone, Default)]
@@ -47,6 +49,11 @@ impl Log {
 }
 
 impl Reference {
+    /// What the next write begins with.
+    pub fn next(&self) -> Self {
+        Self { logs: self.logs.clone(), retired: self.retired.clone(), ..Self::default() }
+    }
+
     pub fn apply(&mut self, change: Change, instance: u64) {
         match change {
             Change::Create { replica_id, .. } => {

@@ -10,7 +10,6 @@ use rand::seq::IndexedRandom;
 
 use super::World;
 use super::changes::between;
-use super::reference::Reference;
 use super::work_queues::WorkQueues;
 
 impl World {
@@ -62,7 +61,7 @@ impl World {
         let at = between(&mut self.random, Offset::ZERO, log.saved_at);
         let Some(last) = log.within(Offset::ZERO..at).pop() else { return };
         let change = Change::Forget { replica_id, before: last.header.end() };
-        let mut next = Reference { closed_by: None, ..self.latest().clone() };
+        let mut next = self.latest().next();
         next.apply(change.clone(), 0);
         self.admitted.push((log.instance, Offset::ZERO..last.header.end()));
         // A fill that is under way is cancelled, so what it answers counts for no replica.
