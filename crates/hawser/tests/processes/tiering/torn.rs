@@ -5,7 +5,9 @@ use hawser_model::{
     LeaderEpoch, LogPosition, MetadataLogId, Offset, ProducerEpoch, ProducerId, ProducerRange,
     Sequence, Timestamp,
 };
-use hawser_protocol::batch::{Builder, Outcome, Stamp, Submitted};
+use hawser_protocol::batch::{Batch, Builder, Outcome, Stamp, Submitted};
+use hawser_protocol::kafka::messages::FetchRequest;
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_tiering::{MemoryStore, NewObject, Reply, Tiering, TopicDescription, Withheld, Write};
 
@@ -110,9 +112,20 @@ fn a_transaction_that_may_go_on_beyond_a_gap_and_the_last_upload_is_not_restored
     Ok(())
 }
 
+fn producer_at(cluster: &Cluster, offset: i64) -> Result<ProducerId> {
+    let row = FetchPartition::default().with_fetch_offset(offset).with_partition_max_bytes(1 << 20);
+    let topic = FetchTopic::default().with_topic(TopicName("scans".into()));
+    let request = FetchRequest::default().with_topics(vec![topic.with_partitions(vec![row])]);
+    at_leader(cluster, |broker| {
+        let row = broker.call(&request, 4)?.responses.remove(0).partitions.remove(0);
+        let batches = Batch::parse_all(row.records.unwrap_or_default()).expect("they are intact");
+        let stamp = batches.first().and_then(|it| it.header.contents.producer);
+        Ok(stamp.context("no batch of a producer")?.id)
+    })
+}
+
 #[test]
-fn a_transaction_that_an_earlier_restore_aborted_hides_no_later_one_of_its_producer() -> Result<()>
-{
+fn a_second_restore_gives_a_producer_another_id_than_the_first_did() -> Result<()> {
     let store = tempfile::tempdir()?;
     let live = ProducerId::issued_by(ProducerRange::new(1), 0, 7);
     // As f8a60b92 leaves a topic that it has restored amid a transaction, to which the producer has written on.
@@ -125,6 +138,7 @@ fn a_transaction_that_an_earlier_restore_aborted_hides_no_later_one_of_its_produ
     let cluster = start(store.path())?;
     say(&cluster, "restore scans")?;
     assert_eq!(say(&cluster, "consume scans --until end --format %o")?, "2\n");
+    assert_ne!(producer_at(&cluster, 0)?, producer_at(&cluster, 2)?);
     cluster.finish()
 }
 
