@@ -197,7 +197,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [`hawser verify` passed although the committed manifest was missing](verify-passes-a-missing-manifest.md)
 - [`hawser verify` checked only the first object if the newest was lost](verify-stops-at-the-first-object.md)
 - [A restore went on with another topic that had been given its name](restore-resumes-another-topic.md)
-- [A second restore hid the committed records of a producer](second-restore-hides-committed-records.md)
+- [A second restore gave two producers one id](second-restore-hides-committed-records.md)
+- [Repeats before a move vouched for a late EndTxn after it](repeats-before-a-move-vouch-for-a-late-end.md)
+- [A delayed copy under the old login was stored again, long after its retry under the new one](delayed-copy-under-the-old-login.md)
 - [A paused broker denied a write by its old ACLs](paused-broker-denies-a-granted-write.md)
 - [A partition had two owners for a moment](early-acknowledgement-frees-a-partition.md)
 - [A restore lacked the partitions that an idle topic had gained](restore-lacks-added-partitions.md)
@@ -685,6 +687,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster](group-denied-by-name-goes-unnoticed.md)
 - [A saturated broker on contended cores starts no network threads](contended-broker-starts-no-network-threads.md)
 - [Torture's careless writer once committed nothing for 30 s](careless-writer-aborts-for-30-seconds.md)
+- [Two seeds of the crash model failed on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md), by faults of the model
+- [A KafkaJS consumer stops reading while all controllers and a broker are down](kafkajs-reads-nothing-without-controllers.md), as with Kafka
 - [A test's paused broker answered](paused-broker-answers.md)
 - [A bad sector costs the rest of a journal file of feature level 2 that has no outline](journal-of-level-2-is-not-read-past-damage.md)
 - [librdkafka hangs in a transaction after a short blackout](librdkafka-hangs-after-a-short-blackout.md), by a fault of its own
@@ -710,7 +714,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
-- [Two seeds of the crash model fail on a disk that is both full and corrupt](crash-model-fails-on-a-full-corrupt-disk.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
