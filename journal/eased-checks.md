@@ -142,7 +142,7 @@ These verdicts are as of `afc8c709`. They are model-labelled, by a model that wr
 |---|---|---|
 | `has_lost_its_copies` also counts brokers that are listed without disks | **The simulated operator consents in more cases, after [a seed failed](bugs/reckless-seeds-fail.md).** That seed was traced to a right wait. But a broker that registered with no open disk now counts as emptied whatever its bays hold, so a needless wait for it passes | Open: for such a broker, go by which bays were wiped |
 | The seeded test of tiering awaits purges only at its end | It excuses every folder that existed at the last return to a backup, and every seed has such a return. A purge that never comes before it now passes. Later purges are newly checked, and [an unfinished one meets a return](bugs/forgotten-purge-leaves-a-namesake.md) again | Open: in some seeds, wait before the return too |
-| A late EndTxn of version 1, on a connection that stays open, gets an error where the story demanded a closure | The story now also checks that nothing was committed. But [the ninth copy is taken](bugs/kafka-python-2-hangs-at-a-new-coordinator.md), which is a new limit of P21 and P119, and no story sends over three late ones | Open: add an expected failure with nine |
+| A late EndTxn of version 1, on a connection that stays open, gets an error where the story demanded a closure | The story now also checks that nothing was committed. But [the ninth copy is taken](bugs/kafka-python-2-hangs-at-a-new-coordinator.md), which is a new limit of P21 and P119, and no story sends over three late ones | Done: `nine_late_copies_of_an_end_on_one_open_connection_are_kept_out` is expected to fail |
 | `a_record_that_the_other_site_lacks_counts_only_if_a_later_one_is_the_same` became `..._only_up_to_the_last_batch_that_it_copied` | Five of its six cases are kept, and each is now read in pieces of several sizes. The sixth demanded [the bug](bugs/reversal-trusts-a-repeated-last-record.md), and is turned round. So it is stricter about losses, and allows more needless listings, which is a stated cost | Keep it |
 | The seeded test of mirrors has rights, quotas, sites of one broker and more crashes | Stricter in faults and checks. A move has up to a fifth fewer actions on records and offsets, and every seed draws another run | Keep it |
 
@@ -165,7 +165,7 @@ These verdicts are as of `afc8c709`. They are model-labelled, by a model that wr
 
 ### Awaiting a verdict
 
-- [The crash model](bugs/crash-model-fails-on-a-full-corrupt-disk.md) knows a log's states amid a write, and takes a damaged end for the report of a lost tail in the writes that it took.
+- [The crash model](bugs/crash-model-fails-on-a-full-corrupt-disk.md) knows a log's states amid a write, and takes a damaged end for the report of a lost tail in the writes that it took. It allows a damaged end after damage to one of a journal's two files and a torn write to the other.
 - The check of truncations goes by the published local start of a tiered log, as that of trims does. Seed 1000010000003821 had failed for a tail that was in the object store.
 - On a branch that restored controllers follow unaware, a tiered log's published start counts, and must be justified like any other. Seed 1000010000001391 had failed for a right answer beyond it.
 - `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value, where it demanded the torn one.

@@ -55,7 +55,13 @@ impl World {
         let may_have_lost = self.has_journal_corrupted && self.has_outline_corrupted;
         assert!(may_have_lost || !recovered.lossy);
         let writes = (recovered.position % LEAP) as usize;
-        assert!(may_have_lost || !recovered.damaged_end, "a whole journal passes for damaged");
+        // A power loss can take one of the two end marks, and damage the other.
+        let may_lack_marks = may_have_lost
+            || self.has_journal_corrupted && self.has_torn_outline
+            || self.has_outline_corrupted && self.has_torn_journal;
+        assert!(may_lack_marks || !recovered.damaged_end, "a whole journal passes for damaged");
+        self.has_torn_journal &= recovered.damaged_end;
+        self.has_torn_outline &= recovered.damaged_end;
         self.rows.extend(&recovered.rows);
         let is_admitted = recovered.lossy || recovered.damaged_end;
         assert!(writes >= self.durable || is_admitted, "a durable write is lost");

@@ -76,11 +76,13 @@ fn corruption_is_neither_served_nor_hidden_by_a_disk_that_fills_up() {
     run_seeds_widely(Trouble::FullAndCorrupt);
 }
 
-/// In this seed, one write commits batches and deletes their replica, and damage takes the deletion.
+/// See journal/bugs/crash-model-fails-on-a-full-corrupt-disk.md.
 #[test]
-fn a_log_may_outlive_damage_as_it_was_amid_a_write() {
-    let options = Options { sort_delay: Duration::from_secs(3), ..Options::tiny() };
-    World { is_wide: true, ..World::new(3438, Trouble::FullAndCorrupt, options) }.run();
+fn that_holds_in_the_seeds_that_once_misled_the_model() {
+    for seed in [3438, 5112, 7677] {
+        World::new(seed, Trouble::FullAndCorrupt, Options::tiny()).run();
+        run_widely(seed, Trouble::FullAndCorrupt);
+    }
 }
 
 #[test]
@@ -126,12 +128,16 @@ fn lost_blocks_and_files_are_never_served_and_never_hidden() {
     run_seeds_widely(Trouble::Corrupt);
 }
 
+fn run_widely(seed: u64, trouble: Trouble) -> Rows {
+    let sort_delay = Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]);
+    let options = Options { sort_delay, ..Options::tiny() };
+    World { is_wide: true, ..World::new(seed, trouble, options) }.run()
+}
+
 fn run_seeds_widely(trouble: Trouble) {
     let met = Mutex::new(Rows::new());
     for_each_seed(|seed| {
-        let sort_delay = Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]);
-        let options = Options { sort_delay, ..Options::tiny() };
-        let rows = World { is_wide: true, ..World::new(seed, trouble, options) }.run();
+        let rows = run_widely(seed, trouble);
         met.lock().unwrap().extend(rows);
     });
     let met = met.into_inner().unwrap();
@@ -192,6 +198,9 @@ struct World {
     admitted: Vec<(u64, Range<Offset>)>,
     has_journal_corrupted: bool,
     has_outline_corrupted: bool,
+    /// A power loss has undone some of a write to such a file, since the journal's end was last whole.
+    has_torn_journal: bool,
+    has_torn_outline: bool,
     /// The disk died while it was being damaged. A later power loss must not undo what recovery has seen.
     has_unsynced_damage: bool,
     /// The rows of the recovery table that have been applied.
@@ -221,6 +230,8 @@ impl World {
             admitted: Vec::new(),
             has_journal_corrupted: false,
             has_outline_corrupted: false,
+            has_torn_journal: false,
+            has_torn_outline: false,
             has_unsynced_damage: false,
             rows: Rows::new(),
             lost_tails: Vec::new(),
@@ -248,7 +259,7 @@ impl World {
 
     fn crash(&mut self) {
         if std::mem::take(&mut self.has_unsynced_damage) {
-            return self.fs.power_loss(self.random.random());
+            return self.lose_power();
         }
         if self.is_wide && self.random.random_bool(0.3) {
             // The last fsync has failed, and the process restarts with the page cache as it was.
@@ -256,8 +267,20 @@ impl World {
             return self.fs.crash();
         }
         match self.random.random_bool(0.7) {
-            true => self.fs.power_loss(self.random.random()),
+            true => self.lose_power(),
             false => self.fs.crash(),
+        }
+    }
+
+    fn lose_power(&mut self) {
+        let read = |name: &str| self.fs.peek(name, 0..usize::MAX);
+        let before =
+            BTreeMap::from_iter(self.fs.files().into_iter().map(|it| (it.0.clone(), read(&it.0))));
+        self.fs.power_loss(self.random.random());
+        for (name, _) in self.fs.files() {
+            let is_torn = before.get(&name).is_some_and(|it| *it != read(&name));
+            self.has_torn_journal |= is_torn && name.ends_with(".journal");
+            self.has_torn_outline |= is_torn && name.ends_with(".outline");
         }
     }
 
