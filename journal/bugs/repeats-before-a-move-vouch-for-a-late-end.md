@@ -8,4 +8,6 @@ So the ninth try could be held up while the coordinator moved away, the producer
 **Fix.** The coordinator counts, for each transactional id, and begins anew at each load and each EndTxn that it takes. A client that repeats after a refusal was still waiting after the load, so this coordinator sees any later end.
 A late EndTxn now passes only if its client has left nine copies unanswered on one connection. kafka-python closes its connection at the first timeout.
 
-**Test.** `kafka_python_2s_repeats_before_a_move_vouch_for_no_end_after_it`.
+**Why that stays.** Nine copies that a proxy lets through one by one look just like a client that repeats after each refusal. Any number of refusals has such a twin, and kafka-python 2 hangs if it is refused for good or its connection is closed.
+
+**Tests.** `kafka_python_2s_repeats_before_a_move_vouch_for_no_end_after_it`. `nine_late_copies_of_an_end_on_one_open_connection_are_kept_out` is expected to fail.

@@ -198,6 +198,24 @@ fn kafka_python_2s_repeats_before_a_move_vouch_for_no_end_after_it() {
     assert_eq!(truck.bounds(&mut sim), [4, 5], "a late copy has ended the next transaction");
 }
 
+// A known bug: journal/bugs/repeats-before-a-move-vouch-for-a-late-end.md
+#[test]
+#[should_panic(expected = "a late copy has ended the next transaction")]
+fn nine_late_copies_of_an_end_on_one_open_connection_are_kept_out() {
+    let (mut sim, mut truck) = under_way();
+    let proxied = sim.open_with_id(sim.leader(truck.log).unwrap(), DEFAULT_ID, 2);
+    let end = truck.end_request(Commit);
+    lead_elsewhere(&mut sim, truck.log, |sim| {
+        truck.end(sim, Commit).unwrap();
+        truck.begin(sim);
+        truck.write(sim, "half of the second").unwrap();
+    });
+
+    (0..9).for_each(|_| _ = sim.request_on(&proxied, &end, 1));
+
+    assert_eq!(truck.bounds(&mut sim), [2, 3], "a late copy has ended the next transaction");
+}
+
 /// Its admin client looks the coordinator's id up among the brokers.
 fn admin_client_finds_a_group(client_id: &'static str) {
     let (mut sim, mut admin) = Producer::new(client_id);
