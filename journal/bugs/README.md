@@ -5,6 +5,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: lost data
 
+- [An idempotent KafkaJS producer lost and doubled records after its topic was re-created](kafkajs-loses-records-in-a-re-created-topic.md)
 - [A deletion amid a change of stores made later records expire early](store-change-expires-records-early.md)
 - [A backfill that Kafka still kept was deleted at the promotion](backfill-from-kafka-expires-at-the-promotion.md)
 - [A copy of a cluster whose brokers were replaced deleted the original's objects](copy-with-new-brokers-owns-the-store.md)
@@ -725,6 +726,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [A node without logins, whose disks are empty or cannot be read, serves strangers](open-node-without-metadata-serves-strangers.md)
+- [The ninth unanswered copy of a late EndTxn of version 1 is taken](repeats-before-a-move-vouch-for-a-late-end.md)
 - [A late admin request passes if its connection stays open, and no cut is noticed](late-change-looks-like-a-timely-one.md)
 - [A sound copy halts at a hole with fewer offsets than it has vanished transactions](small-hole-halts-a-sound-copy.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)

@@ -142,7 +142,7 @@ impl Producers {
     ) -> Progress<Produce> {
         let produce::Request { acks, timeout, partitions, transactional_id } = request;
         let (connection, timeout) = (ConnectionId(source.connection), timeout.max(MIN_TIMEOUT));
-        let waits_for_archive = profile.waits_for_archive;
+        let writes_one_at_a_time = profile.writes_one_at_a_time;
         let begin = |(place, PartitionData { topic, index, mut batch })| {
             let sealed = batch.as_mut().map(|it| ownership::seal(&cx.view.cluster, it, user));
             let aliases = sealed.ok().flatten();
@@ -158,7 +158,7 @@ impl Producers {
                 aliases,
                 attempt,
                 version,
-                waits_for_archive,
+                writes_one_at_a_time,
                 keyless,
                 can_be_probed: acks != 0,
             };
@@ -411,7 +411,8 @@ impl Producers {
                     page.into_iter().for_each(|page| cx.want_archived(replica_id, page, alias));
                 }
                 let is_first = self.refusals.inherited(origin, now).is_none();
-                if !(origin.waits_for_archive && is_first && batch.contents.kind == Kind::Plain) {
+                if !(origin.writes_one_at_a_time && is_first && batch.contents.kind == Kind::Plain)
+                {
                     return Err(ErrorCode::NotLeaderOrFollower);
                 }
                 self.refusals.record(origin, None, ErrorCode::NotLeaderOrFollower, now);

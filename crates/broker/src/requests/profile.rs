@@ -5,7 +5,8 @@
 //! A profile follows from the greeting and the request's version, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`] and [`Profile::repeats_doubtful_end`] trust it.
+//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::repeats_doubtful_end`] and
+//! [`Profile::writes_one_at_a_time`] trust it.
 
 use hawser_protocol::kafka::messages::ApiKey;
 
@@ -56,8 +57,9 @@ pub struct Profile {
     pub counts_offset_commits: bool,
     /// An EndTxn that a new coordinator doubts gets retriable errors, and no closure. Also for kafka-python 2.
     pub repeats_doubtful_end: bool,
-    /// A write waits while its producer is read from the archive, which spares KafkaJS a retry.
-    pub waits_for_archive: bool,
+    /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
+    /// while its producer is read from the archive, and one without keys is not refused for a re-created topic.
+    pub writes_one_at_a_time: bool,
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
     /// that one has died.
     pub ignores_rack: bool,
@@ -86,7 +88,7 @@ impl Software {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
                 Profile {
                     closes_at_abort: is_like_kafkajs,
-                    waits_for_archive: is_like_kafkajs,
+                    writes_one_at_a_time: is_like_kafkajs,
                     ignores_rack: is_like_kafkajs,
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
@@ -147,7 +149,7 @@ mod tests {
     fn a_client_that_names_itself_is_not_guessed_at() {
         assert_eq!(profile(&[("kafka-go", "0.4.47", 3)], 7), Profile::default());
         assert_eq!(profile(&[("kgo", "1.22.3", 3), ("", "", 0)], 7), Profile::default());
-        assert!(profile(&[], 7).waits_for_archive && !profile(&[], 8).waits_for_archive);
+        assert!(profile(&[], 7).writes_one_at_a_time && !profile(&[], 8).writes_one_at_a_time);
     }
 
     #[test]

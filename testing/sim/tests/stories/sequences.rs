@@ -1,7 +1,11 @@
 //! Sequence numbers that are used again, forgotten, or carried over into a re-created topic.
 
+use hawser_sim::clients::requests;
+
 use crate::stage::*;
 
+/// Its version of Produce.
+const KAFKAJS: i16 = 7;
 const OUT_OF_ORDER: Result<u64, ErrorCode> = Err(ErrorCode::OutOfOrderSequenceNumber);
 
 fn is_retriable(answer: Result<u64, ErrorCode>) -> bool {
@@ -121,6 +125,48 @@ fn a_producer_writes_on_in_order_when_its_topic_is_re_created_on_other_brokers()
     assert!(is_retriable(sim.write_at(D, &third)));
 
     assert_eq!([first, second, third].map(|scan| sim.write_at(D, &scan)), [Ok(0), Ok(1), Ok(2)]);
+}
+
+/// Kafka takes it too, and KafkaJS would spread the records of its retry anew.
+#[test]
+fn kafkajs_needs_only_one_try_in_a_re_created_topic_unless_its_records_have_keys() {
+    for has_key in [false, true] {
+        let (mut sim, scans, mut truck) = three_replicas();
+        write_history(&mut sim, &mut truck, 3);
+        let write = sim.connect_to(A);
+        let mut truck = truck.carried_over_to(sim.recreate_partition(scans, [A, B, C]));
+        let first = if has_key { truck.pack_keyed("key", None) } else { truck.pack("first") };
+        let first = first.in_version(KAFKAJS);
+
+        assert_eq!(is_retriable(write(&mut sim, &first)), has_key);
+        assert_eq!([first, truck.pack("second")].map(|it| write(&mut sim, &it)), [Ok(0), Ok(1)]);
+    }
+}
+
+#[test]
+fn a_client_like_kafkajs_that_pipelines_is_kept_in_order_in_a_re_created_topic() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    write_history(&mut sim, &mut truck, 3);
+    let mut truck = truck.carried_over_to(sim.recreate_partition(scans, [A, B, C]));
+    let both = [truck.pack_keyed("key", None), truck.pack("second")];
+    let (both, write) = (both.map(|it| it.in_version(KAFKAJS)), sim.connect_to(A));
+
+    assert!(both.iter().all(|it| is_retriable(write(&mut sim, it))));
+    assert_eq!(both.map(|it| write(&mut sim, &it)), [Ok(0), Ok(1)]);
+}
+
+#[test]
+fn a_batch_that_kafkajs_has_abandoned_does_not_enter_a_re_created_topic() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    write_history(&mut sim, &mut truck, 3);
+    let late = requests::produce(&[(&sim.target(scans), &truck.pack("late").batch)], seconds(10));
+    let abandoned = sim.open(A);
+    sim.abandon(&abandoned, &late, KAFKAJS, seconds(10));
+
+    let scans = sim.recreate_partition(scans, [A, B, C]);
+    sim.run_for(seconds(10));
+
+    assert!(sim.consume(scans).is_empty());
 }
 
 #[test]

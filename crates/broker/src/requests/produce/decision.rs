@@ -12,6 +12,7 @@ use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
+use super::namesake::resumes_at_once;
 use super::ownership::rename;
 use super::refusals::{Origin, Refusals};
 use super::retries::{Found, look_up};
@@ -77,6 +78,7 @@ pub fn decide(
         verdict,
         due: attempt.sequence,
         is_behind: false,
+        is_alone: verdict == Verdict::Unverifiable && resumes_at_once(cx, origin),
         missing: Missing::Unexplained,
         inherited: None,
         obstacle: check_writable(cx, leading, batch).err().map(Decision::Refuse),

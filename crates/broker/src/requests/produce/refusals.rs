@@ -27,7 +27,7 @@ pub struct Origin {
     /// Present if `stamp` is.
     pub attempt: Option<Attempt>,
     pub version: i16,
-    pub waits_for_archive: bool,
+    pub writes_one_at_a_time: bool,
     pub keyless: Keyless,
     /// False once a probe has shown that its client waits, and if that expects no answer.
     pub can_be_probed: bool,

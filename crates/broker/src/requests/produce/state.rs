@@ -11,6 +11,8 @@
 //!   counts as given up once its client has started again without it for [`GIVEN_UP_AFTER`].
 //! - After a final error, other records under the same sequence cannot be a retry.
 //!
+//! A batch that [is alone](Facts::is_alone) needs neither.
+//!
 //! The state may be forgotten at any time. That costs the producer one more refusal.
 
 #[cfg(test)]
@@ -104,6 +106,8 @@ pub struct Facts {
     pub due: Sequence,
     /// Whether the batch's sequence is before that, or may be.
     pub is_behind: bool,
+    /// Whether its client is taken to have no other batch in flight.
+    pub is_alone: bool,
     /// What may have become of the batches between that sequence and this batch.
     pub missing: Missing,
     /// The retriable error of a batch that this one was pipelined behind.
@@ -216,6 +220,11 @@ impl State {
                 reject(ErrorCode::InvalidTxnState)
             }
             (Next, _) => Decision::Append,
+            (Unverifiable, _)
+                if facts.is_alone && facts.inherited.is_none() && self.phase == Phase::InOrder =>
+            {
+                Decision::Append
+            }
             (Unverifiable, _) => self.append_if_oldest(attempt, false, facts.now),
             _ if skips => self.append_if_oldest(attempt, false, facts.now),
             (OutOfOrder | Forgotten, Missing::InFlight) => AGAIN,

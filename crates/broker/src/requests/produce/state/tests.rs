@@ -30,6 +30,7 @@ fn is(verdict: Verdict) -> Facts {
         verdict,
         due: Sequence::new(5),
         is_behind: matches!(verdict, SequenceUsed | Forgotten),
+        is_alone: false,
         missing: Missing::Unexplained,
         inherited: None,
         obstacle: None,
