@@ -717,6 +717,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [aiokafka is refused for good after a write that its user was denied](aiokafka-refused-after-a-denial.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
 - [A full disk can need an operator, if its need for a reserve arises only once it is full](reserve-does-not-cover-later-needs.md)

@@ -7,7 +7,7 @@ Fixed. Found by a tester of the clients, in plain use. `f8a60b92` has it too, an
 **Cause.** A re-created topic refused a producer's first batch once, to learn which is its oldest. Partitions in which the sequence was 0 took theirs. KafkaJS then spreads the `send` anew, and skips the brokers that have answered.
 
 **Fix.** KafkaJS has one idempotent write in flight to each broker, so its first batch is its oldest. A batch without keys from [a client like it](../client-profiles.md) is taken at once, unless that leader has refused an earlier one.
-On a connection that is older than the topic it is [probed](../abandoned-requests.md#the-rule) first, as sequence 0 is.
+On a connection that is older than the topic it is [probed](../abandoned-requests.md#the-rule) first, as sequence 0 is. None of the twelve then lost or doubled a record, with transactions or without.
 
 **Cost.** A client that gives no name, uses Produce version 7 and pipelines can have records without keys reordered, if its oldest batch went to a former leader of the deleted topic. Kafka allows that too.
 And such a batch that is late passes if its connection stays open, [as a first batch does](late-change-looks-like-a-timely-one.md).

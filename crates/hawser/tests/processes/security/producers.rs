@@ -51,6 +51,38 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
     locked.finish()
 }
 
+// A known bug: journal/bugs/aiokafka-refused-after-a-denial.md
+#[test]
+#[should_panic(expected = "left: Some(OutOfOrderSequenceNumber)")]
+fn a_producer_that_skips_the_sequences_of_denied_batches_goes_on() {
+    skip_denied_batches().unwrap();
+}
+
+/// As aiokafka does, in version 7.
+fn skip_denied_batches() -> Result<()> {
+    let locked = Locked::with_truck(one_broker())?;
+    let (mut admin, mut truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
+    let init = InitProducerIdRequest::default().with_transactional_id(None);
+    let id = *admin.call(&init, 4)?.producer_id;
+    hawser_harness::retry_for(Duration::from_secs(60), || {
+        ensure!(send(&mut admin, &request(batch::Builder::new(), "it is led"))?.0 == 0);
+        Ok(())
+    })?;
+    let mut write = |sequence| {
+        let scan = request(batch::Builder::new().producer(stamp(id, 0, sequence)), "scan");
+        let code = truck.call(&scan, 7)?.responses[0].partition_responses[0].error_code;
+        anyhow::Ok(ErrorCode::try_from_code(code))
+    };
+
+    admin.set_acls(&[on_topic(Operation::Describe, "scans")], &[])?;
+    assert_eq!([write(0)?, write(1)?], [Some(ErrorCode::TopicAuthorizationFailed); 2]);
+    admin.set_acls(&[on_topic(Operation::Write, "scans")], &[])?;
+
+    assert_eq!(write(2)?, Some(ErrorCode::NotLeaderOrFollower));
+    assert_eq!([write(2)?, write(3)?], [None; 2]);
+    locked.finish()
+}
+
 #[test]
 fn a_user_cannot_write_into_anothers_open_transaction() -> Result<()> {
     let locked = Locked::with_truck(one_broker())?;
