@@ -666,7 +666,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
 - [Light writes kept every large one out, on slow disks](light-writes-keep-a-large-one-out.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
-- [With slow disks and one more fault, a partition got no new write acknowledged for 30 s](slow-disks-still-stall-a-partition.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
 - [A move did not end while producers were archived more often than their state could be sent](archiving-restarts-a-jump-for-ever.md)
@@ -715,6 +714,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
+- [With slow disks and one more fault, a producer that repeats an old batch can wait for 30 s](slow-disks-still-stall-a-partition.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [aiokafka is refused for good after a write that its user was denied](aiokafka-refused-after-a-denial.md)

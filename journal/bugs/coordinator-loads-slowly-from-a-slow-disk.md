@@ -11,4 +11,7 @@ A piece of reading ends after 200 ms, which is two such reads, and the next wait
 **Fix.** A [sweep](../sweeps.md) reads neighbouring runs together, up to 256 KiB at once, and a turn's end no longer throws away what has been read. A load also takes turns with whole Fetch requests, not with each of their partitions.
 Commits that lie over 8 KiB apart still take a read each, though the kernel is asked for them together.
 
+**Seen again.** In torture's seed 1799520752008 (`careless`) on `024bbefc`, at a load average of 60 to 80, a group's commits were refused at once for 16 s or more after its coordinator had moved. Its next two commits timed out after 2 s each, for a cause
+that was not traced, and so it committed nothing for 30 s. Nothing further was tried.
+
 **Tests.** `a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s`, which failed before. The torture seed was not run again.

@@ -1,6 +1,6 @@
 # With slow disks and one more fault, a partition got no new write acknowledged for 30 s
 
-Fixed. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-mirrored`, with four rounds, on an overloaded machine. Both pass on a quieter one, also without this fix, so they do not show it.
+Open, and fixed in part. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-mirrored`, with four rounds, on an overloaded machine. Both pass on a quieter one, also without this fix, so they do not show it.
 
 **How it shows.** Every disk takes 100 ms for each operation, a broker is paused or a disk hangs, and 16 or more replicas are moving. The partition has a leader and meets min ISR, and others take writes.
 
@@ -25,7 +25,9 @@ Fixed. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-m
 
 **Cost.** A read of headers may read up to 4 MiB more to find its first batch. Each batch that is read takes two more comparisons. None was measured.
 
-**Limit.** A search still takes time in proportion to how far back its batch is.
+**What is left.** An hour of torture on `024bbefc`, at a load average of 60 to 80, failed so twice more: in seeds 1799520752011 (`unsorted`) and 1799520752012 (`crowded`). Each time a paused broker's partition had a new leader,
+and its only producer made no new batch for 30 s, while the others' median write took under 2 s. In the second it was repeating an old batch, which took 17 s or more. For the first that is inferred, since the history does not record repeats.
+Both topics began a segment every second or sooner. A search takes time in proportion to how far back its batch is, and a read or more for each segment.
 And a writer that waits for less than a commit takes gets no acknowledgement.
 
-**Tests.** The three in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`.
+**Tests.** Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.

@@ -79,3 +79,20 @@ fn a_very_slow_disk_reads_scattered_batches_together() {
         [1, 60].map(|it| operations_to_read_headers(&mut with_scattered_batches(), 0..10, it));
     assert!(slow + 4 <= quick, "{slow} slow operations, and {quick} quick ones");
 }
+
+/// What the search for an old retry does. See `journal/bugs/slow-disks-still-stall-a-partition.md`.
+#[test]
+#[should_panic = "operations of 100 ms"]
+fn a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s() {
+    let (journal_file_bytes, segment_bytes) = (Options::default().journal_file_bytes, 40_000);
+    let large_run_bytes = u32::MAX.into();
+    let mut rig =
+        Rig::with(Options { journal_file_bytes, segment_bytes, large_run_bytes, ..quiet() });
+    let batches = (0..400).map(|it| batch(Offset::new(it), &[0], &[7; 39_000])).collect();
+    rig.write(Change::Append { replica_id: REPLICA, batches, committed: Offset::new(400) });
+    rig.checkpoint();
+
+    let operations = operations_to_read_headers(&mut rig, 0..400, 100);
+
+    assert!(operations < 300, "it takes {operations} operations of 100 ms");
+}
