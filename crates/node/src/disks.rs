@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hawser_broker::{DiskEvent, DiskSlot, Event, RecoveredDisk, Settings};
@@ -33,6 +34,10 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::pace::Rest;
 use crate::{clock, process, shortage, threads};
+
+/// A look at a path that has taken this long, and is overtaken by a later one, hangs in another folder.
+const LOOK_HANGS_AFTER: Duration = Duration::from_secs(2);
+const REPLACED: &str = "another disk has taken its path";
 
 pub struct Disks {
     owner: Owner,
@@ -62,6 +67,17 @@ struct DiskSession {
     disk: Weak<Disk>,
     /// Of the folder that its path led to when it was opened.
     identity: Option<(u64, u64)>,
+    /// `None` once the first attempt to open it has returned.
+    opening: Option<Opening>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    LookingSince(Instant),
+    /// With the identity of the folder, if there was one.
+    Looked(Option<(u64, u64)>),
+    /// Its path has come to lead elsewhere. It begins no recovery, and its outcome is dropped.
+    Abandoned,
 }
 
 impl DiskSession {
@@ -121,6 +137,7 @@ impl Disks {
             id: None,
             disk: Weak::new(),
             identity: None,
+            opening: Some(Opening::LookingSince(Instant::now())),
         });
         drop(sessions);
 
@@ -128,8 +145,17 @@ impl Disks {
         let (disks, path, (sender, outcome)) =
             (Arc::clone(self), path.to_owned(), oneshot::channel());
         let started = threads::spawn_small(format!("open-{}", slot.0), move || {
+            let looked = Opening::Looked(identity_at(&path));
+            if let Some(opening @ Opening::LookingSince(_)) =
+                &mut disks.sessions.lock()[slot.0 as usize].opening
+            {
+                *opening = looked;
+            }
             let released = if is_reopening { disks.folders.await_release(&path) } else { Ok(()) };
             let opened = released.and_then(|()| disks.try_to_open(slot, &path));
+            if disks.sessions.lock()[slot.0 as usize].opening.take() == Some(Opening::Abandoned) {
+                return drop(sender.send(Err(OpenError::Failed(REPLACED.into()))));
+            }
             let opened = opened.map(|opened| disks.start(slot, &path, opened));
             let is_full = matches!(opened, Err(OpenError::Full(_)));
             disks.sessions.lock()[slot.0 as usize].awaits_space = is_full;
@@ -150,7 +176,9 @@ impl Disks {
     pub async fn drop_if_replaced(self: &Arc<Self>, path: &Path) -> Result<()> {
         let ((sender, found), own_path) = (oneshot::channel(), path.to_owned());
         threads::spawn_small("look".into(), move || _ = sender.send(identity_at(&own_path)))?;
-        let (identity, mut sessions) = (found.await?, self.sessions.lock());
+        let identity = found.await?;
+        identity.into_iter().for_each(|it| self.abandon_opening_elsewhere(path, it));
+        let mut sessions = self.sessions.lock();
         let was_open = |it: &DiskSession| it.path == path && it.identity.is_some();
         let Some(index) = sessions.iter().rposition(was_open) else { return Ok(()) };
         let is_replaced =
@@ -161,12 +189,28 @@ impl Disks {
         sessions[index].identity = None;
         drop(sessions);
         if disk.fail() {
-            let (slot, reason) = (DiskSlot(index.try_into()?), "another disk has taken its path");
+            let (slot, reason) = (DiskSlot(index.try_into()?), REPLACED);
             self.report(slot, DiskEvent::Completed(Completion::Failed { reason: reason.into() }));
             self.note_failure(slot, reason);
         }
         self.folders.renew(path);
         Ok(())
+    }
+
+    /// Gives up the opening that is under way at this path, if it is of another folder than this one.
+    fn abandon_opening_elsewhere(&self, path: &Path, identity: (u64, u64)) {
+        let is_elsewhere = |it: &DiskSession| match it.opening {
+            Some(Opening::LookingSince(since)) => since.elapsed() >= LOOK_HANGS_AFTER,
+            Some(Opening::Looked(old)) => old.is_some_and(|old| old != identity),
+            Some(Opening::Abandoned) | None => false,
+        };
+        let mut sessions = self.sessions.lock();
+        let found = (0..).zip(&mut *sessions).find(|(_, it)| it.path == path && is_elsewhere(it));
+        let Some((slot, session)) = found else { return };
+        session.opening = Some(Opening::Abandoned);
+        drop(sessions);
+        self.folders.renew(path);
+        self.give_up(DiskSlot(slot), REPLACED.into());
     }
 
     /// Queues a command for a disk. A command for a failed disk is dropped.
@@ -285,13 +329,17 @@ impl Disks {
 
     fn reserve_id(&self, slot: DiskSlot, id: DiskId) -> Result<(), OpenError> {
         let mut sessions = self.sessions.lock();
+        if sessions[slot.0 as usize].opening == Some(Opening::Abandoned) {
+            return Err(OpenError::Failed(REPLACED.into()));
+        }
         sessions[slot.0 as usize].id = None;
         let mut live = sessions.iter().filter(|it| !it.is_over());
         if let Some(twin) = live.find(|it| it.id == Some(id)) {
             return Err(OpenError::Refused(folders::is_a_copy_of(&twin.path)));
         }
         // Reached by another mount, it could still take a write that has hung.
-        if sessions.iter().any(|it| it.id == Some(id) && it.disk.strong_count() > 0) {
+        let is_held = |it: &DiskSession| it.disk.strong_count() > 0 || it.opening.is_some();
+        if sessions.iter().any(|it| it.id == Some(id) && is_held(it)) {
             return Err(OpenError::Refused(folders::STILL_HELD.into()));
         }
         sessions[slot.0 as usize].id = Some(id);

@@ -18,6 +18,7 @@ scripts! { expect_success:
     hung_controller_disk_cannot_be_replaced
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
+    hung_opening_cannot_be_replaced
     idle_transactional_ids_fill_a_coordinator
     listed_mount_point_passes_for_a_new_disk
     no_controller_reaches_every_broker

@@ -125,8 +125,8 @@ impl Folders {
     /// Leaves a path's file system to the threads that hang in it, and makes one for its new folder.
     pub fn renew(&self, path: &Path) {
         for folder in self.folders.lock().iter_mut().filter(|it| it.path == path) {
-            let Folder { files, faults, .. } = Folder::new(path, &self.testing, self.is_private);
-            (folder.files, folder.faults) = (files, faults);
+            let new = Folder::new(path, &self.testing, self.is_private);
+            *folder = Folder { is_made_if_missing: folder.is_made_if_missing, ..new };
         }
     }
 

@@ -1,0 +1,26 @@
+"""A disk that hangs while it is opened can be replaced without another restart (docs/runbooks/disk.md).
+
+A lease on one of its files makes the kernel hold up its opening for 45 s. Its path then comes to lead to an empty folder. CONTROL=1 takes no lease.
+"""
+from lib_known import *
+import fcntl
+
+c = Cluster(disks=2)
+path: str = disk(c, 1)
+c.create("scans", [[1, 2, 3]] * 4)
+acked: dict[int, bytes] = write(c, "scans", [b"before"])
+c.kill(1, signal.SIGTERM)
+if not CONTROL:
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    fcntl.fcntl(os.open(path + "/a.checkpoint", os.O_RDWR), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+c.start(1)
+assert until(lambda: "open already" in c.cli("disk", "open", "--broker", 1, path)[1], 100)
+
+os.rename(path, path + ".old")
+os.mkdir(path)
+code, said = c.cli("disk", "open", "--broker", 1, path)
+if code != 0:
+    verdict(False, f"the new disk was refused: {said}")
+is_healthy: bool = c.cli("status", "--wait", "100s")[0] == 0
+missing: list[int] = lost(acked, served(c, "scans"))
+verdict(is_healthy and not missing, f"healthy: {is_healthy}; missing offsets: {missing}")
