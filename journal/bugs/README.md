@@ -665,6 +665,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A broker that restarted while the token issuer was down took its leaders back, and admitted no token](keyless-broker-leads.md)
 - [The status was healthy while a controller carried a blocked link](tunnel-hides-a-blocked-link.md)
 - [Light writes kept every large one out, on slow disks](light-writes-keep-a-large-one-out.md)
+- [A disk that hung while it was opened could not be replaced without another restart](hung-opening-cannot-be-replaced.md)
 - [A partition took no write for 30 s, with slow disks and a paused broker](partition-stalled-under-slow-disks.md)
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [A full disk compacts nothing while a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md)
@@ -676,7 +677,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0](old-franz-go-fails-at-a-new-coordinator.md)
 - [On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s](retry-waits-behind-slow-reads.md)
 - [On slow disks, a write waits for three group commits while the metadata changes](writes-wait-for-saves-behind-group-commits.md)
-- [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 
 ## Not fixed: no bug, or beyond any cure
 
@@ -715,6 +715,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [With slow disks and one more fault, a producer that repeats an old batch can wait for 30 s](slow-disks-still-stall-a-partition.md)
+- [On very slow disks, a group's commits can be refused for 30 s](coordinator-loads-slowly-from-a-slow-disk.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
 - [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [aiokafka is refused for good after a write that its user was denied](aiokafka-refused-after-a-denial.md)

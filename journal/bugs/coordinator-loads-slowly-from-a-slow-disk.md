@@ -1,6 +1,6 @@
 # On a slow disk, a new coordinator can take over 30 s to load a small log
 
-Fixed. A stall. Found by torture, in seed 7310020 (`careless`).
+Open, and fixed in part. A stall. Found by torture, in seed 7310020 (`careless`).
 
 **How it shows.** Every read, write and fsync takes 100 ms, while replicas move and a broker dies. Most groups commit within 2 s, but the commits of some are refused at once for over 30 s.
 `5c5b1b09` shows such runs of refusals too. Torture does not record their error code, so the cause is inferred from the code and from the story below.
@@ -12,6 +12,6 @@ A piece of reading ends after 200 ms, which is two such reads, and the next wait
 Commits that lie over 8 KiB apart still take a read each, though the kernel is asked for them together.
 
 **Seen again.** In torture's seed 1799520752008 (`careless`) on `024bbefc`, at a load average of 60 to 80, a group's commits were refused at once for 16 s or more after its coordinator had moved. Its next two commits timed out after 2 s each, for a cause
-that was not traced, and so it committed nothing for 30 s. Nothing further was tried.
+that was not traced, and so it committed nothing for 30 s. In seed 1799520752017 they were refused from a hand-over until the run ended, 30 s later. Both times it was the same coordinator shard, and the other groups went on. Nothing further was tried.
 
-**Tests.** `a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s`, which failed before. The torture seed was not run again.
+**Tests.** `a_coordinator_loads_a_small_log_from_a_slow_disk_within_30_s`, which failed before. The torture seed was not run again. No test shows what is left.

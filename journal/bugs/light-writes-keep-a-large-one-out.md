@@ -12,6 +12,8 @@ It kept logging that a Produce request had timed out before it could be read.
 
 **Fix.** Writes that have passed the queue count for at most half of the window, as far as `clients.request_memory_bytes` allows. An fsync is timed as its caller sees it.
 
+**Run again,** once, the seed logged that line nowhere, but failed earlier for [an old retry](slow-disks-still-stall-a-partition.md). So no run has shown the fix on real brokers.
+
 **Cost.** While light writes take over half of the window, up to half a window more is unanswered. Each write takes an addition and two comparisons more, which was not timed by itself.
 
 **Tests.** `light_writes_that_overfill_the_window_do_not_keep_a_large_one_out` and `an_fsync_takes_as_long_as_its_caller_has_waited`.

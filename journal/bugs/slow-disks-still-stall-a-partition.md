@@ -27,7 +27,8 @@ Open, and fixed in part. A stall. Seen in torture's seeds 42458 and 30767 of the
 
 **What is left.** An hour of torture on `024bbefc`, at a load average of 60 to 80, failed so twice more: in seeds 1799520752011 (`unsorted`) and 1799520752012 (`crowded`). Each time a paused broker's partition had a new leader,
 and its only producer made no new batch for 30 s, while the others' median write took under 2 s. In the second it was repeating an old batch, which took 17 s or more. For the first that is inferred, since the history does not record repeats.
-Both topics began a segment every second or sooner. A search takes time in proportion to how far back its batch is, and a read or more for each segment.
+On `306e19a9`, at a load average of about 50, seed 30767 passed. But 42458 failed, and so did 1799520752003, each after a repeat that took 15 s.
+The first two topics began a segment every second or sooner. A search takes time in proportion to how far back its batch is, and a read or more for each segment.
 And a writer that waits for less than a commit takes gets no acknowledgement.
 
 **Tests.** Those in `storage/tests/disk/slow_reads.rs`, and `a_search_past_a_few_large_batches_takes_few_reads`. `a_search_through_many_small_segments_of_a_slow_disk_ends_within_30_s` is expected to fail.
