@@ -53,3 +53,9 @@ These were compared by reasoning.
 | `cff2664e` | The seeded test on seeds 7000 to 7049, in a folder and in MinIO. Seed 7002 had failed before: the cluster went back to its backup while a purge waited out the first 15 s. That [is fixed](bugs/forgotten-purge-leaves-a-namesake.md) |
 
 The script of a lost log start deletes objects while most brokers are down, which no longer happens. [Patched](results/lost-log-start-needs-the-old-release.patch) so that `f8a60b92` sets the scene, it holds, and still fails on that release.
+
+## Leads that were followed
+
+- A starting broker cannot upload or delete by its old metadata: each change to the store needs a roll call, and that needs metadata which lists its own process.
+  A leader was killed, uploads and retention were turned off, and it was started with the controller paused. No object came or went.
+- The message for a store that lacks the cluster's uploads advised DeleteRecords, which is wrong while a store is being copied. It now says so.

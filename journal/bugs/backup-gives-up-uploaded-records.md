@@ -11,6 +11,6 @@ It needs feature level 5; below that it refuses likewise.
 **Rejected.** Having the new leader adopt the manifest after the election. Readers would first pass over the records, and the election would hide the wrong transactions.
 
 **Limits.** If a running replica has some of the forgotten offsets but not all, nothing shows that it and the store have one history. The plan then names the
-store's end, and says to stop that broker in order to keep the uploads. Kafka's unclean election and `hawser resume --restored` do not look in the store, and warn as before.
+store's end, and says to stop that broker in order to keep the uploads. Kafka's unclean election and `hawser resume` [do not look in the store](resume-gives-up-later-uploads.md).
 
 **Tests.** `an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup`, `an_unclean_election_does_without_the_store_only_if_it_is_told_to`.

@@ -6,4 +6,14 @@ Open. Lost data. It is what is left of [images of devices](image-of-a-device-own
 
 **Why no cure is known.** The clones have the same disks, settings and store as the original would at its own start. Whatever stops them also stops deletions after every ordinary restart of a whole cluster, until an operator acts.
 
+**Tried.** [Binding each disk's last sign to the kernel's boot id](../results/boot-id-in-the-receipts.patch), which no clone shares. Three brokers were stopped, started again and told to delete a topic; a reboot was imitated by mounting another id.
+
+| they start | deletes today | with the patch |
+|---|---|---|
+| in the same boot | yes | yes |
+| as clones | yes | no |
+| on the original disks, after a reboot | yes | **no** |
+
+So every power cut, and every reboot of a standalone node, would stop the deletion of objects until an operator acted. It was not kept.
+
 **Test.** `a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped` is expected to fail.

@@ -11,12 +11,21 @@ Open. A wrong answer.
 **Why today's objects allow no cure.** Take two clusters that die after partition 0 has uploaded a commit. In one, the transaction also wrote to partition 1, which has uploaded none of it. In the other, it did not.
 Their stores are equal. P21 forbids showing the transaction from the first, and P109 demands it from the second.
 
-**What was done.** The restore says that this can happen, and names each committed transaction whose end a partition had not uploaded. No cure was built.
+**What was done.** The restore says that this can happen, and names each committed transaction whose end a partition had not uploaded.
+
+**Tried.** [Dropping every marker that is later than the slowest partition's last upload](../results/restore-up-to-the-slowest-partition.patch). A producer wrote transactions to two partitions for 5 s, all nodes were killed, and the topic was restored.
+
+| | today | with the patch |
+|---|---|---|
+| two busy partitions | 4 to 18 transactions torn, in each of 6 runs | none torn in 5 runs |
+| and a third that is idle | 427 whole, 23 torn | **none restored**, of 478 committed |
+
+An idle partition looks like one that lags, so the patch loses uploaded transactions without bound. It was not kept.
 
 | design | verdict, by reasoning |
 |---|---|
 | Hide everywhere the transactions that some partition has uploaded in part | It would pass the test below and leave the bug. Uploads end at the last stable offset, so a partition mostly has all of a transaction or none |
-| Abort all that was committed after the slowest partition's last upload | Idle partitions would have to upload too, and up to an hour of whole transactions would go |
+| The patch, with idle partitions uploading too | Each would cost an object an hour, and up to an hour of whole transactions would go |
 | Markers list their partitions, and the restore hides each commit that one of those lacks | The only exact one. It changes the batch header in every log, costs every commit, and needs a pass over the tail before the plan. It still covers one topic |
 
 **A related lead, not reproduced.** A stale leader that has all uploaded records, but not the marker of an aborted transaction that begins in the store, lists it as in doubt. If it is committed, its uploaded part stays hidden.

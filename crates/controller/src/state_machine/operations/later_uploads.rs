@@ -44,7 +44,7 @@ pub fn elect(
     }
     if running.iter().any(|(it, _)| it.position.end > known_end.max(later.start)) {
         return Ok(format!(
-            "{}. The store has such uploads, up to offset {}. To keep them in place of a replica's records, stop \
+            "{}. The controllers have forgotten uploads up to offset {}. To keep those instead, stop \
              the brokers whose replicas go beyond offset {known_end}",
             elect_unclean(pending, progress, id)?,
             later.end

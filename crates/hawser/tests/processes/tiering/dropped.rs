@@ -127,6 +127,35 @@ fn an_unclean_election_does_without_the_store_only_if_it_is_told_to() -> Result<
 }
 
 #[test]
+#[should_panic(expected = "an uploaded record was given up")]
+fn a_resume_on_a_restored_disk_keeps_what_was_uploaded_after_the_backup() {
+    let read = || -> Result<String> {
+        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let url = format!("file://{}", store.path().display());
+        let mut cluster = Cluster::builder().controllers(1).set("tiering.url", url).start()?;
+        upload_numbers(&cluster, "scans", 2)?;
+        back_up(&cluster, backup.path())?;
+        cluster.up()?;
+        feed(&mut command(&cluster, "produce scans"), "3\n")?;
+        wait_for_objects(&cluster, "scans", 3)?;
+        cluster.down()?;
+        let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
+        ids.iter().try_for_each(|&id| cluster.wipe(id))?;
+        copy(backup.path(), cluster.dir())?;
+        [2, 3].into_iter().try_for_each(|id| cluster.wipe(id))?;
+        ids.iter().try_for_each(|&id| cluster.spawn(id))?;
+        retry_for(PATIENCE, || {
+            _ = say(&cluster, "controller recover");
+            _ = say(&cluster, "resume --empty-disks --restored");
+            say(&cluster, "status")
+        })?;
+        let found = retry_for(PATIENCE, || say(&cluster, "consume scans --until end"))?;
+        cluster.finish().map(|()| found)
+    };
+    assert!(read().unwrap() == "1\n2\n3\n", "an uploaded record was given up");
+}
+
+#[test]
 fn a_restore_does_not_go_on_with_another_topic_that_was_given_its_name() -> Result<()> {
     let store = tempfile::tempdir()?;
     let old = with_two_objects(store.path())?;

@@ -43,6 +43,8 @@ struct World {
     /// The folders that the store had then.
     forgotten: BTreeSet<OsString>,
     names: u32,
+    /// Whether every purge must have ended before the cluster goes back, so that no folder is excused.
+    awaits_purges: bool,
 }
 
 type Act = (&'static str, fn(&mut World) -> Result<()>);
@@ -81,7 +83,18 @@ impl World {
         cluster.up()?;
         let (random, (topic, orphans, forgotten, names)) =
             (StdRng::seed_from_u64(seed), Default::default());
-        let mut world = Self { cluster, store, backup, random, topic, orphans, forgotten, names };
+        let awaits_purges = seed.is_multiple_of(2);
+        let mut world = Self {
+            cluster,
+            store,
+            backup,
+            random,
+            topic,
+            orphans,
+            forgotten,
+            names,
+            awaits_purges,
+        };
         world.create().map(|()| world)
     }
 
@@ -234,6 +247,9 @@ impl World {
 
     fn go_back(&mut self) -> Result<()> {
         self.tell_store()?;
+        if self.awaits_purges {
+            self.wait_for_purges()?;
+        }
         self.cluster.down()?;
         self.forgotten = self.folders();
         self.cluster.nodes().iter().try_for_each(|it| self.cluster.wipe(it.id))?;
