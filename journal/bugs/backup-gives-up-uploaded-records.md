@@ -10,6 +10,8 @@ It needs feature level 5; below that it refuses likewise.
 
 **Rejected.** Having the new leader adopt the manifest after the election. Readers would first pass over the records, and the election would hide the wrong transactions.
 
+**A hole in the fix,** found by a tester. For a user without DescribeConfigs, the command took the topic for an untiered one, and passed over the store. So did `hawser verify`. Both now ask a broker unless the config is known to be off.
+
 **Limits.** If a running replica has some of the forgotten offsets but not all, nothing shows that it and the store have one history. The plan then names the
 store's end, and says to stop that broker in order to keep the uploads. Kafka's unclean election and `hawser resume` [do not look in the store](resume-gives-up-later-uploads.md).
 

@@ -201,8 +201,8 @@ pub fn skip_beyond(partition: &mut Partition, leader: Option<&Candidate>, furthe
     rules::note_forced(partition, leader.and_then(|it| it.last_batch).unwrap_or(from), committed);
     let kept = keep_uploaded(partition, leader, to).map(|end| {
         format!(
-"; but the object store keeps the records before offset {end}. Later uploads that restored controllers \
-             have forgotten are given up too, so first copy any with `hawser restore TOPIC --as NAME`"
+"; but the object store keeps the records before offset {end}. If it has later ones, which restored \
+             controllers have forgotten, those are given up; first copy any with `hawser restore TOPIC --as NAME`"
 )
     });
     let torn = Tearing::by_losing_tail(leader, partition).map(|tearing| {

@@ -154,7 +154,8 @@ pub fn run(command: Command) -> Result<()> {
 fn later_uploads(target: &Target, topic: &str, id: PartitionId) -> Result<Option<Box<Uploaded>>> {
     let tiered =
         target.with_any_broker(|it| it.setting(Resource::Topic, topic, "remote.storage.enable"))?;
-    if tiered.as_deref() != Some("true") {
+    // The user may have no right to read the config.
+    if tiered.as_deref() == Some("false") {
         return Ok(None);
     }
     let path = api::filled(api::LATER_UPLOADS, &[&id.topic.get(), &id.index]);

@@ -123,11 +123,11 @@ async fn later_uploads(
 ) -> Result<Json<Option<Uploaded>>, Refusal> {
     node.ensure_is(Some(Path(boot)))?;
     let (cluster, topic) = (metadata(&node).await?, TopicId::new(topic));
-    let found = cluster.folder_of(topic).zip(cluster.partition(PartitionId { topic, index }));
-    let (folder, partition) = found.ok_or_else(|| refuse("the partition is not tiered"))?;
-    if partition.leader.is_some() {
+    let partition = cluster.partition(PartitionId { topic, index });
+    let partition = partition.ok_or_else(|| refuse("this broker knows of no such partition"))?;
+    let Some(folder) = cluster.folder_of(topic).filter(|_| partition.leader.is_none()) else {
         return Ok(Json(None));
-    }
+    };
     node.tiering.ensure_shared().await.map_err(refuse)?;
     let found = node.tiering.ask(Command::Histories { folder, partition: index }).await;
     let Reply::Histories { histories, .. } = found.map_err(refuse)? else {

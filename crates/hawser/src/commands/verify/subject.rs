@@ -39,14 +39,11 @@ impl<'a> Subject<'a> {
 
     pub fn latest_settings(&self, target: &Target) -> Result<Settings> {
         target.with_any_broker(|broker| {
-            let mut is_on = |key| {
-                anyhow::Ok(
-                    broker.setting(Resource::Topic, self.name, key)?.as_deref() == Some("true"),
-                )
-            };
+            let mut value = |key| broker.setting(Resource::Topic, self.name, key);
             Ok(Settings {
-                is_tiered: is_on("remote.storage.enable")?,
-                was_ever_compacted: is_on(Topic::EVER_COMPACTED)?,
+                // The user may have no right to read the config. Its objects are then looked for.
+                is_tiered: value("remote.storage.enable")?.as_deref() != Some("false"),
+                was_ever_compacted: value(Topic::EVER_COMPACTED)?.as_deref() == Some("true"),
             })
         })
     }
