@@ -14,6 +14,10 @@ Open in part. Found by testers of the clients. Nothing is lost, and Kafka takes 
 
 In two runs of 60 transactions of KafkaJS, with a leader moved before 40 % of them and the coordinator within 25 %, 3 sends and 6 ends failed before, and 2 and 4 after. All records were exact.
 
+**Fixed: the retry of offsets that had timed out.** Three reckless seeds in 9,000 showed it. The first try arrived after the retry's connection had been opened, and set a barrier against that.
+Now the same offsets are taken again within their transaction, on a connection that is newer than the first try's and than the barrier before it. That connection would have been trusted had it come first.
+The test is `the_retry_of_its_offsets_is_taken_behind_the_first_try_but_other_offsets_are_not`.
+
 **Open: a connection that has carried nothing of a later transaction.** Each of these expected failures has a twin. There the same request is late, the broker has seen the same until then, and taking it tears a transaction.
 
 | timely, and refused | its late twin |

@@ -13,6 +13,8 @@
 //! once or at the next abort. A repeat on it proves nothing, since both copies may be late. Nor does a
 //! probe, since a client may keep its connection after a timeout.
 //!
+//! Offsets set no barrier against their own retry on a newer connection, which might as well have come first.
+//!
 //! Nothing here is written to the log. A new leader takes its election for everybody's barrier,
 //! except for the new records of a producer epoch that has never aborted in the partition, or on a
 //! connection that is past the last abort of which the transaction's coordinator tells. A leader that
@@ -65,6 +67,8 @@ pub struct Arrival {
     source: Source,
     activity: Activity,
     closes_at_abort: bool,
+    /// A digest of the offsets that it commits, if their client does not repeat what is refused.
+    pub offsets: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,6 +103,9 @@ struct Barrier {
     trusted: Option<Trusted>,
     /// The connection of the last write that was refused since, if it is to be closed at the abort.
     refused: Option<ConnectionId>,
+    /// The digest of the open transaction's last offsets. Their retry is admitted on a connection that was
+    /// opened after this time, which is no earlier than their own connection, or the barrier before them.
+    retry: Option<(u64, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -119,7 +126,7 @@ struct Tally {
 impl LateWrites {
     pub fn arrive(&mut self, source: Source, closes_at_abort: bool) -> Arrival {
         let activity = *self.connections.entry(ConnectionId(source.connection)).or_default();
-        Arrival { source, activity, closes_at_abort }
+        Arrival { source, activity, closes_at_abort, offsets: None }
     }
 
     /// Like [`Self::arrive`], for a request to the transaction coordinator.
@@ -212,7 +219,8 @@ impl LateWrites {
                 .retain(|it| self.connections.get(it).is_some_and(|it| *it != Activity::Aborting));
         }
         if self.barriers.contains_key(&(leading.replica_id, producer.id)) {
-            self.barrier(leading, producer, now).last_marker = Some(serial);
+            let barrier = self.barrier(leading, producer, now);
+            (barrier.last_marker, barrier.retry) = (Some(serial), None);
         }
         suspects
     }
@@ -235,7 +243,7 @@ impl LateWrites {
     pub fn admit(
         &mut self,
         (leading, has_lost_records): (Leading, bool),
-        Arrival { source, activity, closes_at_abort }: Arrival,
+        Arrival { source, activity, closes_at_abort, offsets }: Arrival,
         (stamp, serial): (Stamp, Option<TransactionSerial>),
         time: ClusterNow,
     ) -> Result<(), ErrorCode> {
@@ -282,7 +290,9 @@ impl LateWrites {
                         .is_some_and(|(it, at)| it == abort.serial && source.opened_at > at))
         };
         let told = known.told.filter(|_| stamp.sequence.is_some());
+        let retry = barrier.retry.filter(|it| Some(it.0) == offsets);
         let is_timely = earlier.is_some()
+            || retry.is_some_and(|(_, after)| source.opened_at > after)
             || Some(source.opened_at) > barrier.at
             || serial.is_some_and(follows_its_transaction)
             || !has_lost_records
@@ -300,6 +310,8 @@ impl LateWrites {
         let tally = Tally { answered: earlier.map_or(0, |it| it.tally.answered), is_pending: true };
         barrier.trusted = Some(Trusted { connection, closes_at_abort, tally });
         if stamp.sequence.is_none() {
+            let before = retry.map(|it| it.1).or(barrier.at).unwrap_or_default();
+            barrier.retry = offsets.map(|it| (it, before.max(source.opened_at)));
             barrier.at = Some(now);
         }
         if closes_at_abort && known.writer != Some(connection) {
@@ -325,6 +337,7 @@ impl LateWrites {
             at,
             trusted: None,
             refused: None,
+            retry: None,
         };
         let unknown = leading.elected_at().max(self.forgotten_at);
         let barrier =

@@ -1,6 +1,7 @@
 //! OffsetCommit and TxnOffsetCommit. An invalid offset is refused by itself, and the rest of a
 //! request's offsets are stored atomically.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hawser_access::Operation::{Read, Write};
@@ -194,6 +195,7 @@ pub fn in_transaction(
 ) -> Progress<OffsetCommit> {
     let mut offsets =
         Offsets::new(cx.view, rights, &request.group_id, Some(&request.transactional_id));
+    let digest = profile.fails_doubtful_writes.then(|| digest_of(&request));
     let count: usize = request.topics.iter().map(|it| it.partitions.len()).sum();
     let topics = request.topics.drain(..).map(|topic| {
         let named = TopicRef::Name(topic.name.0.clone());
@@ -222,7 +224,8 @@ pub fn in_transaction(
         if profile.counts_offset_commits && offsets.valid.len() == count {
             storing = Some((partition, producer.id, source));
         }
-        let arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
+        let mut arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
+        arrival.offsets = digest;
         let (rights, offsets) = (rights.clone(), offsets.valid);
         let if_late =
             if profile.fails_doubtful_writes { ErrorCode::InvalidTxnState } else { MAY_BE_LATE };
@@ -243,6 +246,18 @@ pub fn in_transaction(
         OffsetCommit { response, stored, joining: joining.ok(), storing, doubted: None },
         OffsetCommit::into_response,
     )
+}
+
+fn digest_of(request: &TxnOffsetCommitRequest) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    request.group_id.as_str().hash(&mut hasher);
+    for topic in &request.topics {
+        for it in &topic.partitions {
+            (topic.name.as_str(), it.partition_index, it.committed_offset).hash(&mut hasher);
+            (it.committed_leader_epoch, it.committed_metadata.as_deref()).hash(&mut hasher);
+        }
+    }
+    hasher.finish()
 }
 
 impl OffsetCommit {

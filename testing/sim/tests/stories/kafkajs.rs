@@ -205,6 +205,30 @@ fn a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers
     assert_eq!(granted.producer_epoch, running.identity.epoch.to_wire() + 1);
 }
 
+/// Its offsets time out, and arrive only once it has opened the connection for their retry.
+#[test]
+fn the_retry_of_its_offsets_is_taken_behind_the_first_try_but_other_offsets_are_not() {
+    for (second, code) in [(73, 0), (72, ErrorCode::InvalidTxnState.code())] {
+        let (mut sim, truck) = truck(Protocol::V1);
+        let offsets = coordinate(&mut sim, Topic::GROUPS);
+        truck.begin(&mut sim);
+        sim.request(sim.leader(truck.log).unwrap(), &truck.add_offsets_request(), 1).unwrap();
+        let connections = [(); 2].map(|()| {
+            let connection = sim.open(sim.leader(offsets).unwrap());
+            sim.run_for(millis(10));
+            sim.request_on(&connection, &MetadataRequest::default(), 6).unwrap();
+            connection
+        });
+
+        let codes = Vec::from_iter(connections.iter().zip([73, second]).map(|(on, offset)| {
+            let request = truck.offset_request(&sim, offset);
+            sim.request_on(on, &request, 1).unwrap().topics[0].partitions[0].error_code
+        }));
+
+        assert_eq!(codes, [0, code]);
+    }
+}
+
 #[test]
 fn a_new_group_coordinator_takes_offsets_that_follow_their_transactions_records() {
     let (mut sim, mut truck) = truck(Protocol::V1);
