@@ -16,6 +16,9 @@ and needs a way to tell that all have. A search on demand stores nothing, and is
 **In a compacted topic** the partition that loses the batch hides the transaction too, if it begins beyond every goal of compaction that a replica reports. The write-off lists it, and compaction takes it for aborted, so the keys keep their earlier values.
 The leader raises no goal past it meanwhile. The election begins a new leader epoch, so no follower gets a goal before it has the list. The same list keeps a transaction hidden if its topic is compacted later.
 
+One that begins before a goal may have replaced earlier values, and to hide it would make those keys vanish. It is put in doubt, and the operator chooses.
+We first left such a one shown. The tester's script then failed in one run of two, probably since a goal had been raised before the loss was accepted.
+
 Keeping the hidden records through compaction was dropped on paper: one would outlast its key's tombstone, and bring the key back for `read_uncommitted` consumers.
 
 **Cost.** An unclean election in a compacted topic waits for a read of the headers, and its hidden records can be read only until compaction. A reader of another partition gets empty answers for a tick or more, once for each replica and restart. The metadata keeps about 30 bytes for each torn transaction, for good.
@@ -28,10 +31,9 @@ The offsets that the transaction committed stay, so a job that reads, processes 
 | Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
 | All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
 | Its marker is lost, or it is only in doubt and an operator aborts it | No serial number is reported. Where the marker survives, the same search would serve |
-| Compaction has reached it | No cure is possible. Its records have replaced earlier values, so to hide them would make those keys vanish, which is no state that the topic ever had |
 | Another of its partitions is compacted | The election does not know how far that one has been compacted, and its replicas hear of the loss at different goals. Each deciding for itself would let one remove the torn value and another the earlier one, and a backfill from both would lose the key. Its leader would have to report the range to the controller first. That is not built |
 | A header is lost in a compacted topic | Compaction leaves holes in the sequence numbers too, so nothing is put in doubt for one |
 | A restore from the object store, and a mirror that had copied it | Neither has the list |
 
-**Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and the control `a_key_does_not_vanish_if_its_transaction_is_torn_after_it_has_replaced_the_earlier_value`.
+**Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and `a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator`.
 `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_hidden_in_another_partition_that_is_compacted` is expected to fail.

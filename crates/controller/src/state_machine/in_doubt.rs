@@ -80,9 +80,17 @@ pub fn decide_transaction(
         return reject(ErrorCode::InvalidTxnState, format!("no transaction of {name} is in doubt"));
     }
     let is_hidden = outcome == batch::Outcome::Abort;
+    let is_storable = pending.cluster().brokers_store_everything();
     pending.revise(id, |partition, _| {
-        let WriteOff { in_doubt, hidden, unmarked, committed, .. } =
+        let WriteOff { in_doubt, hidden, unmarked, committed, uncompacted, .. } =
             &mut **partition.written_off.get_or_insert_default();
+        if is_hidden
+            && is_storable
+            && in_doubt.iter().any(is_meant)
+            && let Err(place) = uncompacted.binary_search(&first_offset)
+        {
+            uncompacted.insert(place, first_offset);
+        }
         hidden.extend(in_doubt.extract_if(.., |it| is_meant(it)).filter(|_| is_hidden));
         let decided = if is_hidden { hidden } else { committed };
         decided.extend(unmarked.extract_if(.., |it| is_meant(it)));
@@ -107,7 +115,7 @@ impl Tearing {
     /// `gaps` are those of the replica's `all_gaps` that are given up. Another may yet be filled, and
     /// have the only batch that a transaction across it lacks.
     ///
-    /// A transaction that begins before `compaction_goal` may have replaced earlier values, and is left alone.
+    /// A transaction that begins before `compaction_goal` may have replaced earlier values, so it is left to the operator.
     pub fn new(
         cluster: &Cluster,
         (reported, compaction_goal): (&Torn, Offset),
@@ -117,10 +125,10 @@ impl Tearing {
         let is_torn = |it: &TornTransaction| {
             let offsets = std::slice::from_ref(&it.offsets);
             intersection(offsets, all_gaps) == intersection(offsets, gaps)
+                && it.offsets.start >= compaction_goal
         };
         let across =
             reported.transactions.iter().filter(|it| gaps.iter().any(|gap| it.overlaps(gap)));
-        let across = across.filter(|it| it.offsets.start >= compaction_goal);
         let (hidden, mut in_doubt): (Vec<_>, Vec<_>) = across.cloned().partition(is_torn);
         in_doubt.extend(reported.suspected.iter().cloned());
         let known = BTreeMap::from_iter(reported.serials.iter().copied());

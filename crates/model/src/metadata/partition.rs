@@ -85,9 +85,9 @@ pub struct WriteOff {
     pub committed: Vec<TornTransaction>,
     /// The serial number of its producer's marker before an unmarked transaction, by that one's first offset.
     pub markers_before: Vec<(Offset, crate::TransactionSerial)>,
-    /// The first offsets, ascending, of the `hidden` ones that no compaction had reached. Compaction takes
-    /// these for aborted. In a compacted topic the others are shown, since they may have replaced their
-    /// keys' earlier values.
+    /// The first offsets, ascending, of the `hidden` ones that no compaction had reached, or that an
+    /// operator has aborted. Compaction takes these for aborted. In a compacted topic the others are shown,
+    /// since they may have replaced their keys' earlier values.
     pub uncompacted: Vec<Offset>,
 }
 

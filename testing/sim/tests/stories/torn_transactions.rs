@@ -167,14 +167,17 @@ fn compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlie
 }
 
 #[test]
-fn a_key_does_not_vanish_if_its_transaction_is_torn_after_it_has_replaced_the_earlier_value() {
-    let (mut sim, truck, [_, debit, credit]) = overwrite_in_a_compacted_topic();
-    compact(&mut sim, truck.scans);
+fn a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator() {
+    for outcome in [Commit, Abort] {
+        let (mut sim, truck, [_, debit, credit]) = overwrite_in_a_compacted_topic();
+        compact(&mut sim, truck.scans);
 
-    give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
+        give_up_at(&mut sim, &truck, credit, CORRUPT_BODY);
+        decide(&mut sim, outcome);
 
-    sim.run_for(seconds(10));
-    assert_shows(&mut sim, &truck, &[debit]);
+        sim.run_for(seconds(10));
+        assert_shows(&mut sim, &truck, (outcome == Commit).then_some(debit).as_slice());
+    }
 }
 
 #[test]
