@@ -7,6 +7,7 @@ Open. It breaks P48. Found by reading the manual against the promises, where it 
 **Cause.** The status knows who reaches the active controller, and not who reaches a standby.
 
 **A cure, untried.** Each node tells the controllers which of them it cannot reach, and at which address. The status is degraded if the active controller hears that one at another address.
+The node's present mark of an unreachable peer would not do: an idle link stops dialling after six failures, so the mark outlasts a standby's plain restart. The node would have to keep dialling.
 To count every broken link to a standby would also hold up rolling restarts that are safe.
 
 **Test.** `status_is_healthy_amid_a_change_of_address` is expected to fail.
