@@ -134,14 +134,14 @@ These verdicts, and the marks "done" and "open" above, are as of `a86dd2ee`. No 
 
 ## Changed since `f992b136`
 
-These verdicts are as of `afc8c709`. They are model-labelled, by a model that wrote none of the changes, and come from reading alone. No seed or deadline of torture was changed.
+These verdicts are as of `f6e93a58`. They are model-labelled, by a model that wrote none of the changes, and come from reading alone. No seed or deadline of torture was changed.
 
 ### Not as strict
 
 | change | what is lost | what to do |
 |---|---|---|
 | `has_lost_its_copies` also counts brokers that are listed without disks | **The simulated operator consents in more cases, after [a seed failed](bugs/reckless-seeds-fail.md).** That seed was traced to a right wait. But a broker that registered with no open disk now counts as emptied whatever its bays hold, so a needless wait for it passes | Open: for such a broker, go by which bays were wiped |
-| The seeded test of tiering awaits purges only at its end | It excuses every folder that existed at the last return to a backup, and every seed has such a return. A purge that never comes before it now passes. Later purges are newly checked, and [an unfinished one meets a return](bugs/forgotten-purge-leaves-a-namesake.md) again | Open: in some seeds, wait before the return too |
+| The seeded test of tiering awaits purges only at its end | It excuses every folder that existed at the last return to a backup, and every seed has such a return. A purge that never comes before it now passes. Later purges are newly checked, and [an unfinished one meets a return](bugs/forgotten-purge-leaves-a-namesake.md) again | Done: even seeds wait before the return too |
 | A late EndTxn of version 1, on a connection that stays open, gets an error where the story demanded a closure | The story now also checks that nothing was committed. But [the ninth copy is taken](bugs/kafka-python-2-hangs-at-a-new-coordinator.md), which is a new limit of P21 and P119, and no story sends over three late ones | Done: `nine_late_copies_of_an_end_on_one_open_connection_are_kept_out` is expected to fail |
 | `a_record_that_the_other_site_lacks_counts_only_if_a_later_one_is_the_same` became `..._only_up_to_the_last_batch_that_it_copied` | Five of its six cases are kept, and each is now read in pieces of several sizes. The sixth demanded [the bug](bugs/reversal-trusts-a-repeated-last-record.md), and is turned round. So it is stricter about losses, and allows more needless listings, which is a stated cost | Keep it |
 | The seeded test of mirrors has rights, quotas, sites of one broker and more crashes | Stricter in faults and checks. A move has up to a fifth fewer actions on records and offsets, and every seed draws another run | Keep it |
@@ -162,10 +162,10 @@ These verdicts are as of `afc8c709`. They are model-labelled, by a model that wr
 | `LateMounts` is never withheld, sarama and KafkaJS keep their default retries in the long-lived test, and librdkafka its default recovery under single faults | Stricter |
 | The story of a hung disk compares the log's contents, where it compared one offset | Stricter |
 | The test of a write's screen has a lease, tests of slices and of the quorum share helpers, one of compaction has moved, and the golden files of level 5 | They check the same. Level 4's files are unchanged |
-
-### Awaiting a verdict
-
-- [The crash model](bugs/crash-model-fails-on-a-full-corrupt-disk.md) knows a log's states amid a write, and takes a damaged end for the report of a lost tail in the writes that it took. It allows a damaged end after damage to one of a journal's two files and a torn write to the other.
-- The check of truncations goes by the published local start of a tiered log, as that of trims does. Seed 1000010000003821 had failed for a tail that was in the object store.
-- On a branch that restored controllers follow unaware, a tiered log's published start counts, and must be justified like any other. Seed 1000010000001391 had failed for a right answer beyond it.
-- `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value, where it demanded the torn one.
+| The check of truncations goes by a tiered log's local start, as that of trims does | Justified by [a traced seed](bugs/reckless-seeds-fail.md). It excuses only records that are in the object store, and nothing changes for other topics |
+| On a branch that restored controllers follow unaware, a tiered log's published start counts | As strict: that start must be justified by retention or a deletion, like any other |
+| `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` demands the key's earlier value | Stricter. It demanded half of a torn transaction. Where compaction came first, a story now demands that the operator decides |
+| A broker without token keys, and an election after forgotten uploads, must now pass | Stricter, with the same faults. The election's test also writes on |
+| The test of a topic that becomes compacted on a full disk has a twin of 40 segments that passes | The old one keeps its two segments, and is still expected to fail |
+| The crash model knows a log's states amid a write, and allows a damaged end in two more cases | **Eased after seeds failed,** and justified by [their traces](bugs/crash-model-fails-on-a-full-corrupt-disk.md). Each new excuse takes corruption, so a plain power cut may still not pass for damage. The excuse for a torn write does not check that the corruption hit the end mark |
+| The test of a second restore also compares producer ids, and an expected failure under a new login names its offset | Stricter |
