@@ -680,6 +680,8 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Not fixed: no bug, or beyond any cure
 
+- [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
+- [Deleted records can return after a disaster, on full disks or at level 4](log-start-is-shown-before-it-is-stored.md)
 - [Without logins and a node secret, a mirror's password and key are readable on disk](mirrors-secrets-are-readable-without-a-node-secret.md)
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [The second site's memory grew during an hour of torture](second-sites-memory-grows.md)
@@ -711,7 +713,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 - [A mirror that is created anew can keep a denial that its source lifts](new-mirror-keeps-a-lifted-denial.md)
 - [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
-- [The copy of a topic that the source has deleted stays, and holds up the promotion](copy-outlives-a-deleted-topic.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)
 - [Setting a user's password can hang its transactional librdkafka producers](setting-a-password-hangs-librdkafka.md)
 - [With slow disks and one more fault, a producer that repeats an old batch can wait for 30 s](slow-disks-still-stall-a-partition.md)
