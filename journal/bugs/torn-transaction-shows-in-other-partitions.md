@@ -17,7 +17,7 @@ and needs a way to tell that all have. A search on demand stores nothing, and is
 The leader raises no goal past it meanwhile. The election begins a new leader epoch, so no follower gets a goal before it has the list. The same list keeps a transaction hidden if its topic is compacted later.
 
 One that begins before a goal may have replaced earlier values, and to hide it would make those keys vanish. It is put in doubt, and the operator chooses.
-We first left such a one shown. The tester's script then failed in one run of two, probably since a goal had been raised before the loss was accepted.
+We first left such a one shown. The tester's script then failed in one run of two. Of six runs now, four hide the transaction and two put it in doubt.
 
 Keeping the hidden records through compaction was dropped on paper: one would outlast its key's tombstone, and bring the key back for `read_uncommitted` consumers.
 

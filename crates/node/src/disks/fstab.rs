@@ -20,7 +20,11 @@ fn bare_in(table: &str, folder: &Path) -> Option<PathBuf> {
     let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
     let points = entries.filter_map(|line| line.split_whitespace().nth(1));
     let mut points = points.map(|it| PathBuf::from(it.replace("\\040", " ")));
-    points.find(|it| it.is_absolute() && folder.starts_with(it) && is_bare(it))
+    // The table's paths are not resolved, since any of them may be a mount that hangs.
+    let resolved = folder.ancestors().find_map(|it| it.canonicalize().ok());
+    let leads_under =
+        |point: &Path| folder.starts_with(point) || resolved.iter().any(|it| it.starts_with(point));
+    points.find(|it| it.is_absolute() && leads_under(it) && is_bare(it))
 }
 
 fn is_bare(point: &Path) -> bool {
@@ -45,7 +49,7 @@ mod tests {
     #[test]
     fn only_a_listed_mount_point_that_is_empty_or_missing_is_bare() {
         let dir = tempfile::tempdir().unwrap();
-        let point = dir.path().join("disk 0");
+        let point = dir.path().canonicalize().unwrap().join("disk 0");
         let listed = point.display().to_string().replace(' ', "\\040");
         let table =
             format!("/dev/sda / ext4 rw\n/dev/sdb\t{listed} ext4 nofail\n/dev/sdc none swap");
@@ -53,6 +57,11 @@ mod tests {
         assert_eq!(bare_in(&table, &point.join("hawser")), Some(point.clone()));
         assert_eq!(bare_in(&table, &dir.path().join("disk 01")), None);
         assert_eq!(bare_in(&format!("#/dev/sdb {listed} ext4"), &point), None);
+
+        std::fs::create_dir(&point).unwrap();
+        std::os::unix::fs::symlink(&point, dir.path().join("link")).unwrap();
+        let direct = bare_in(&table, &point);
+        assert_eq!(bare_in(&table, &dir.path().join("link/hawser")), direct);
 
         std::fs::create_dir_all(point.join("hawser")).unwrap();
         assert_eq!(bare_in(&table, &point), None);
