@@ -58,7 +58,7 @@ pub struct Profile {
     /// An EndTxn that a new coordinator doubts gets retriable errors, and no closure. Also for kafka-python 2.
     pub repeats_doubtful_end: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
-    /// while its producer is read from the archive, and one without keys is not refused for a re-created topic.
+    /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
     /// Once KafkaJS has been sent to a follower, it asks no other broker for five minutes, even if
     /// that one has died.

@@ -129,7 +129,7 @@ fn a_producer_writes_on_in_order_when_its_topic_is_re_created_on_other_brokers()
 
 /// Kafka takes it too, and KafkaJS would spread the records of its retry anew.
 #[test]
-fn kafkajs_needs_only_one_try_in_a_re_created_topic_unless_its_records_have_keys() {
+fn kafkajs_needs_only_one_try_in_a_re_created_topic() {
     for has_key in [false, true] {
         let (mut sim, scans, mut truck) = three_replicas();
         write_history(&mut sim, &mut truck, 3);
@@ -138,7 +138,6 @@ fn kafkajs_needs_only_one_try_in_a_re_created_topic_unless_its_records_have_keys
         let first = if has_key { truck.pack_keyed("key", None) } else { truck.pack("first") };
         let first = first.in_version(KAFKAJS);
 
-        assert_eq!(is_retriable(write(&mut sim, &first)), has_key);
         assert_eq!([first, truck.pack("second")].map(|it| write(&mut sim, &it)), [Ok(0), Ok(1)]);
     }
 }
@@ -148,8 +147,9 @@ fn a_client_like_kafkajs_that_pipelines_is_kept_in_order_in_a_re_created_topic()
     let (mut sim, scans, mut truck) = three_replicas();
     write_history(&mut sim, &mut truck, 3);
     let mut truck = truck.carried_over_to(sim.recreate_partition(scans, [A, B, C]));
-    let both = [truck.pack_keyed("key", None), truck.pack("second")];
-    let (both, write) = (both.map(|it| it.in_version(KAFKAJS)), sim.connect_to(A));
+    // The first is refused for its version, in place of any passing cause.
+    let both = [truck.pack("first"), truck.pack("second").in_version(KAFKAJS)];
+    let write = sim.connect_to(A);
 
     assert!(both.iter().all(|it| is_retriable(write(&mut sim, it))));
     assert_eq!(both.map(|it| write(&mut sim, &it)), [Ok(0), Ok(1)]);

@@ -24,10 +24,9 @@ pub fn may_be_meant(cx: &Context, source: Source, origin: &Origin) -> bool {
 }
 
 /// Whether the batch is its producer's first in a re-created topic, and counts as its oldest without a refusal.
-/// KafkaJS has no other in flight. Its retry would spread records without keys anew, and lose some.
+/// KafkaJS has no other in flight. Its retry would spread the records without keys anew, even those of other requests.
 pub fn resumes_at_once(cx: &Context, origin: &Origin) -> bool {
     origin.writes_one_at_a_time
-        && !origin.keyless.is_empty()
         && origin.stamp.is_some_and(|stamp| {
             carried_over_to(cx, origin).is_some_and(|it| !it.log.may_know(stamp.id))
         })
