@@ -718,7 +718,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [With slow disks and one more fault, a producer that repeats an old batch can wait for 30 s](slow-disks-still-stall-a-partition.md)
 - [On very slow disks, a group's commits can be refused for 30 s](coordinator-loads-slowly-from-a-slow-disk.md)
 - [Brokers whose links each work in only one direction take no writes](ring-of-one-way-links.md)
-- [A restart of its coordinator's broker hangs a transactional producer of kafka-python 2.2 or 2.3, and so does a change of its group's coordinator](kafka-python-2-hangs-at-a-new-coordinator.md)
+- [A restart or a move of any coordinator can hang a transactional producer of kafka-python 2.2 or 2.3](kafka-python-2-hangs-at-a-new-coordinator.md)
 - [aiokafka is refused for good after a write that its user was denied](aiokafka-refused-after-a-denial.md)
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
 - [KafkaJS is refused a timely request that looks just like a late one](kafkajs-is-refused-what-looks-late.md)
