@@ -15,4 +15,4 @@ It needs feature level 5; below that it refuses likewise.
 **Limits.** If a running replica has some of the forgotten offsets but not all, nothing shows that it and the store have one history. The plan then names the
 store's end, and says to stop that broker in order to keep the uploads. Kafka's unclean election and `hawser resume` [do not look in the store](resume-gives-up-later-uploads.md).
 
-**Tests.** `an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup`, `an_unclean_election_does_without_the_store_only_if_it_is_told_to`.
+**Tests.** `an_unclean_election_keeps_what_was_uploaded_after_the_controllers_backup`, `an_unclean_election_does_without_the_store_only_if_it_is_told_to`, `the_store_is_not_passed_over_for_a_user_who_may_not_read_the_configs`.

@@ -1,6 +1,7 @@
 //! A cluster is lost, or goes back to a backup, and forgets a purge that was due, or an upload.
 
 use super::*;
+use crate::security::{Locked, password};
 
 /// A broker deletes nothing for 15 s after a restart.
 fn with_purges_held_up(store: &Path) -> Result<Cluster> {
@@ -191,4 +192,32 @@ fn verify_names_a_lost_newest_object_and_checks_all_before_it() -> Result<()> {
         assert!(said.contains(&*lost.strip_prefix(store.path())?.to_string_lossy()), "{said}");
     }
     cluster.finish()
+}
+
+#[test]
+fn the_store_is_not_passed_over_for_a_user_who_may_not_read_the_configs() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let [store, away] = ["store", "away"].map(|it| scratch.path().join(it));
+    let mut locked =
+        Locked::start(one_broker().set("tiering.url", format!("file://{}", store.display())))?;
+    feed(&mut locked.hawser("admin", "user set operator"), password("operator"))?;
+    run(&mut locked.hawser("admin", "acl add operator all --cluster"))?;
+    run(&mut locked.hawser("admin", "acl add operator read --topic *"))?;
+    run(&mut locked.hawser("admin", &format!("topic create scans --partitions 1 {TIERED}")))?;
+    feed(&mut locked.hawser("admin", "produce scans"), "1\n")?;
+    wait_until("the upload", || {
+        run(&mut locked.hawser("admin", "verify scans")).is_ok_and(|it| it.contains("1 object"))
+    })?;
+
+    fs::remove_file(&main_keys(&store)[0])?;
+    assert_eq!(locked.hawser("operator", "verify scans").output()?.status.code(), Some(2));
+
+    locked.cluster.kill(1)?;
+    locked.cluster.wipe(1)?;
+    locked.cluster.spawn(1)?;
+    let elect = || locked.hawser("operator", "elect-unclean scans 0 --accept-loss --plan");
+    retry_for(PATIENCE, || run(&mut elect()))?;
+    fs::rename(&store, &away).and_then(|()| fs::create_dir_all(&store))?;
+    assert!(crate::complaint_of(&mut elect()).contains("--skip-store"));
+    locked.cluster.finish()
 }
