@@ -728,6 +728,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Slow commits make the admission queue starve the busiest producers](slow-commits-starve-busy-producers.md)
 - [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [A resume on restored disks gives up what was uploaded after their backup](resume-gives-up-later-uploads.md)
+- [A restore from a read-only store waits, although the disks have room](restore-waits-at-a-read-only-store.md)
 - [A delayed batch can be appended after its producer has changed its login](no-login-fences-another.md)
 - [A node without logins, whose disks are empty or cannot be read, serves strangers](open-node-without-metadata-serves-strangers.md)
 - [The ninth unanswered copy of a late EndTxn of version 1 is taken](repeats-before-a-move-vouch-for-a-late-end.md)

@@ -34,6 +34,9 @@ const IDLE_PAUSE: Duration = Duration::from_millis(200);
 const MOST_BACKLOG_BYTES: u64 = 32 << 20;
 /// A wait for uploads is reported once it has lasted this long.
 const USUAL_WAIT: Duration = Duration::from_secs(10);
+const AWAITS_UPLOADS: &str = "it waits for its uploads; see `hawser status`. If the store is read-only, keep all on the \
+                              disks: restore again with `--set remote.log.copy.disable=true --set local.retention.ms=-2 \
+                              --set local.retention.bytes=-2`";
 
 /// A partition that this broker leads.
 struct Part {
@@ -75,7 +78,7 @@ fn restore(worker: &Worker) {
         let (due, now) = (Vec::from_iter(due.take(PARTITIONS_AT_ONCE)), clock::instant());
         waiting_since = (is_running && due.is_empty()).then(|| waiting_since.unwrap_or(now));
         let is_stuck = waiting_since.is_some_and(|since| now - since > USUAL_WAIT);
-        let why = is_stuck.then(|| anyhow!("it waits for its uploads; see `hawser status`"));
+        let why = is_stuck.then(|| anyhow!(AWAITS_UPLOADS));
         worker.note("keeping the restore from filling the disks", why.map_or(Ok(()), Err));
         if !copy_some(worker, due) {
             sleep(IDLE_PAUSE);

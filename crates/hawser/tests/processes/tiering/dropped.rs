@@ -221,3 +221,38 @@ fn the_store_is_not_passed_over_for_a_user_who_may_not_read_the_configs() -> Res
     assert!(crate::complaint_of(&mut elect()).contains("--skip-store"));
     locked.cluster.finish()
 }
+
+#[test]
+#[should_panic(expected = "it waits although the disks have room")]
+fn a_restore_that_fits_the_disks_ends_while_the_store_takes_no_uploads() {
+    let waits = || -> Result<bool> {
+        let (store, said) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
+        let old = start(store.path())?;
+        say(&old, &format!("topic create scans -p 1 {TIERED} --set local.retention.ms=86400000"))?;
+        let records = format!("{}\n", "x".repeat(1023)).repeat(50_000);
+        feed(&mut command(&old, "produce scans"), records)?;
+        wait_until("the uploads", || {
+            list_offset(&old, "scans", LATEST_UPLOADED).is_ok_and(|it| it == 49_999)
+        })?;
+        old.finish()?;
+        let (new, signs) = (start(store.path())?, store.path().join("brokers"));
+        wait_until("its first sign", || main_keys(&signs).len() == 2)?;
+        // Modes would not stop root. A file takes the place of the new cluster's folder.
+        for cluster in fs::read_dir(&signs)? {
+            let folder = store.path().join(cluster?.file_name());
+            if !folder.exists() {
+                fs::write(folder, "")?;
+            }
+        }
+
+        let mut restore = command(&new, "restore scans").stderr(said.reopen()?).spawn()?;
+        let waits = || fs::read_to_string(&said).is_ok_and(|it| it.contains("for its uploads"));
+        let outcome = wait_until("an end or a wait", || {
+            waits() || restore.try_wait().is_ok_and(|it| it.is_some())
+        });
+        let status = restore.kill().and_then(|()| restore.wait())?;
+        ensure!(status.success() || waits(), "{}", fs::read_to_string(&said)?);
+        outcome.and(new.finish()).map(|()| waits())
+    };
+    assert!(!waits().unwrap(), "it waits although the disks have room");
+}
