@@ -148,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [A stranger read records and deleted a topic at a starting broker without logins](starting-broker-serves-strangers.md)
 - [A deleted user read records and deleted a topic at a broker that was starting](starting-broker-goes-by-old-users.md)
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
 - [Files from before a cluster was secured stayed readable by all, and got the passwords' hashes](reused-files-stay-public.md)

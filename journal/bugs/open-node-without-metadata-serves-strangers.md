@@ -6,7 +6,7 @@ Fixed. Broken promise P44. Found by a tester of [the fix for strangers](open-lis
 
 **Cause.** `User::is_unlimited` takes empty metadata for an open cluster. It cannot just refuse, since the operator of an open cluster must be able to recover it.
 
-**Fix.** Until a broker has the metadata, the copy on its disks decides. If that has ACLs, or a disk that is still being opened may have the only copy, strangers get 503 and the Kafka port stays shut.
+**Fix.** Until a broker's metadata [has caught up](starting-broker-serves-strangers.md), the copy on its disks decides. If that has ACLs, or a disk that is still being opened may have the only copy, strangers get 503 and the Kafka port stays shut.
 A controller serves none until it has read its store.
 
 A node with no copy at all, and no logins in its settings, still serves strangers until it hears the controllers. Nothing that it has tells it from a node of an open cluster, whose operator must be able to give it a disk.

@@ -146,7 +146,7 @@ impl Authenticator {
 
     /// Takes over the users and ACLs, even if a recovery has left them with a lower version. The broker
     /// calls this after each step or, on a node without one, the controller does. `disks_bind_strangers` is
-    /// for a broker that has no metadata yet.
+    /// for a broker whose metadata has not caught up yet.
     pub fn learn(&self, cluster: &Cluster, disks_bind_strangers: bool) {
         let (access, secret) = (cluster.access(), cluster.secret());
         let is_same = |it: &Known| it.access.is_clone_of(access) && it.secret.as_ref() == secret;

@@ -57,7 +57,7 @@ impl BrokerLoop {
         let (mut listings, mut metadata) = (Listings::default(), MetadataQueue::default());
         let mut configs = crate::dynamic::Watch::default();
         let (mut stored_acls, mut awaits_operator) = (StoredAcls::default(), false);
-        let mut last_step = clock::now().instant;
+        let (mut last_step, mut has_caught_up) = (clock::now().instant, false);
         self.events.receive_now(&mut events);
         loop {
             let now = clock::now();
@@ -68,7 +68,7 @@ impl BrokerLoop {
                 self.answers.put(abandoned, Response::Silence);
             }
             metadata.ration(&mut events, now.instant - replace(&mut last_step, now.instant));
-            if !self.authenticator.has_logins() && broker.cluster().metadata_log_id().is_none() {
+            if !self.authenticator.has_logins() && !has_caught_up {
                 events.iter().for_each(|it| stored_acls.note(it));
             }
             let due = events.drain(..).chain(listings.for_step(|| clock::now().instant));
@@ -79,12 +79,13 @@ impl BrokerLoop {
             self.metrics.broker_step_microseconds.inc_by(took.as_micros() as u64);
 
             let has_exited = effects.iter().any(|effect| matches!(effect, Effect::Exit(_)));
-            let has_metadata = broker.cluster().metadata_log_id().is_some();
-            let disks_bind_strangers = !has_metadata && !stored_acls.leave_it_open();
+            // Until its first lease, the metadata may be a snapshot that is older than its disks' copy.
+            has_caught_up |= broker.has_lease();
+            let disks_bind_strangers = !has_caught_up && !stored_acls.leave_it_open();
             self.authenticator.learn(broker.cluster(), disks_bind_strangers);
             self.authenticator
                 .awaits_disks
-                .store(!has_metadata && stored_acls.are_awaited(), Relaxed);
+                .store(!has_caught_up && stored_acls.are_awaited(), Relaxed);
             self.authenticator.vouch(now, broker.has_lease());
             self.answers.learn_key(broker.cluster());
             self.tiering.learn(broker.cluster());

@@ -1,4 +1,4 @@
-//! Whether a broker that asks for no login may take its cluster for an open one, before it has the metadata.
+//! Whether a broker that asks for no login may take its cluster for an open one, before its metadata has caught up.
 //!
 //! # Invariant
 //!

@@ -81,6 +81,47 @@ fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() -> Result<()> 
     Ok(())
 }
 
+/// The controller sends a starting broker its last snapshot first, and then the changes since.
+#[test]
+fn acls_bind_strangers_at_a_starting_broker_that_is_sent_a_snapshot_from_before_them() -> Result<()>
+{
+    let secret = tempfile::NamedTempFile::new()?;
+    std::fs::write(&secret, "sixteen or more bytes")?;
+    let path = secret.path().display();
+    let shape = crate::one_broker().brokers(2).set("security.node_secret_file", &path);
+    let mut cluster = shape.start()?;
+    let logins =
+        ["security.sasl=SCRAM-SHA-512".into(), format!("security.admin_password_file={path}")];
+    restart_with(&mut cluster, 2, &logins)?;
+    let as_admin = |words: &str| {
+        let locked = cluster.node(2).kafka.as_ref().unwrap();
+        let mut command = command(&cluster, &format!("{words} --user admin --bootstrap {locked}"));
+        run(command.env("HAWSER_PASSWORD_FILE", secret.path()))
+    };
+    for topic in 0..40 {
+        as_admin(&format!("topic create t{topic} --partitions 30 --replication-factor 2"))?;
+    }
+    as_admin("acl add truck read --topic t0")?;
+    let ask = |cluster: &Cluster| status(cluster.node(1), "GET /api/cluster", &["host: localhost"]);
+    assert_eq!(ask(&cluster), 403);
+
+    for _ in 0..4 {
+        cluster.kill(1)?;
+        cluster.spawn(1)?;
+        let began = Instant::now();
+        while cluster.node(1).get("/health").is_err() {
+            assert!(began.elapsed() < Duration::from_secs(60), "its HTTP port stays shut");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        wait_until("a verdict", || {
+            let status = ask(&cluster);
+            assert!([403, 503].contains(&status), "a stranger gets {status}");
+            status == 403
+        })?;
+    }
+    cluster.finish()
+}
+
 #[test]
 #[should_panic(expected = "a stranger is served")]
 fn acls_bind_strangers_at_an_open_node_that_has_only_empty_disks() {
