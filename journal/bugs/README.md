@@ -148,6 +148,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Fixed: security
 
+- [A refused client certificate left no audit line](refused-certificate-is-not-audited.md)
 - [A stranger read records and deleted a topic at a starting broker without logins](starting-broker-serves-strangers.md)
 - [A deleted user read records and deleted a topic at a broker that was starting](starting-broker-goes-by-old-users.md)
 - [A mirror's password lay readable on every node's disk, also after the mirror's deletion](mirrors-password-lies-on-every-disk.md)
@@ -712,6 +713,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [A broker without logins that has missed the first ACL serves strangers over HTTP](leaseless-open-broker-serves-strangers.md)
 - [A mirror that is created anew can keep a denial that its source lifts](new-mirror-keeps-a-lifted-denial.md)
 - [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
 - [A topic that a pattern matches and the source hides goes unnoticed, unless the mirror's user may describe the cluster](hidden-topic-goes-unnoticed.md)

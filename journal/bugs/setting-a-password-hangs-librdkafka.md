@@ -5,6 +5,8 @@ Open. A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing 
 **How it showed.** `hawser user set` was repeated with an unchanged password. Of 12 idle producers on their defaults, 11 then hung in `send_offsets_to_transaction`, with 2.16.1 and with 2.17.0.
 None did with `metadata.recovery.strategy=none`. Kafka was not tried.
 
+Over HTTP, about 6 of 1,000 requests that met 30 such changes got 401, and a `hawser status` failed as out of touch.
+
 **Cause.** The password gets a new salt, so [every login ends](changed-password-leaves-the-thief.md), as P132 demands. By its debug log the client loses all its connections within 50 ms, and meets [its own hang after a blackout](librdkafka-hangs-after-a-short-blackout.md).
 
 **No fix was run.** A node is sent only the salted password, so it cannot tell that it is the same. Two ways were weighed:

@@ -16,6 +16,7 @@ mod proof;
 mod renewal;
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,6 +169,14 @@ async fn shake_hands<T: Send + 'static>(
     let mut task = JoinSet::new();
     task.spawn_on(async { timeout(HANDSHAKE_TIMEOUT, handshake).await }, thread);
     task.join_next().await.expect("it has one task")??
+}
+
+/// Logs a failed handshake as a refused login, if this node has refused the client's certificate.
+pub fn audit_refusal(client: IpAddr, error: &io::Error) {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    if let Some(why @ tokio_rustls::rustls::Error::InvalidCertificate(_)) = cause {
+        hawser_access::audit::log_refused_login("", client, why);
+    }
 }
 
 /// The certificate that the other end has presented and the handshake has verified.

@@ -102,6 +102,22 @@ fn the_command_line_shows_a_certificate_or_a_password_to_both_ports() -> Result<
 }
 
 #[test]
+fn a_refused_certificate_is_audited_at_both_ports() -> Result<()> {
+    let (ours, foreign) = (Authority::new()?, Authority::new()?);
+    let shape = with_identity(one_broker(), &ours.issue("node")?).set("tls.client_ca", ours.root());
+    let locked = Locked::start(shape)?;
+    let node = locked.cluster.node(1);
+    let refusals = || node.log_text().matches("refusing a login: invalid peer certificate").count();
+    for door in [["--http", &node.http], ["--bootstrap", locked.cluster.bootstrap()]] {
+        let (before, mut status) = (refusals(), hawser());
+        status.arg("status").args(door).args(["--tls-ca", &ours.root()]);
+        complaint_of(status.args(["--tls-certificate", &foreign.issue("boss")?]));
+        wait_until("an audit line", || refusals() > before)?;
+    }
+    locked.finish()
+}
+
+#[test]
 fn a_node_needs_our_certificate_for_its_own_host_to_register() -> Result<()> {
     let (ours, foreign) = (Authority::new()?, Authority::new()?);
     let shape = with_identity(one_broker(), &ours.issue("node")?);

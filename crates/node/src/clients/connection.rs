@@ -110,6 +110,7 @@ impl Connection<'_> {
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 self.clients.metrics.client_handshakes_failed.inc();
+                tls::audit_refusal(self.client, &error);
                 self.complain(format_args!("its TLS handshake failed: {error}"));
             }
             Err(_) => {}

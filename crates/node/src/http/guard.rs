@@ -115,14 +115,16 @@ impl Guard {
             }
             None => Login { authenticator, offer, visitor, reply }.identify(request).await?,
         };
-        let rights = authorize(authenticator, &user, visitor, request).await?;
+        let rights = authorize(authenticator, &user, visitor, request, &[]).await?;
         visitor.note_login();
         if body.is_end_stream() {
             return Ok((user, rights));
         }
         let whole = axum::body::to_bytes(std::mem::take(body), MAX_BODY_BYTES).await;
-        *body = whole.map_err(refuse)?.into();
-        authorize(authenticator, &user, visitor, request).await.map(|rights| (user, rights))
+        let whole = whole.map_err(refuse)?;
+        let rights = authorize(authenticator, &user, visitor, request, &whole).await?;
+        *body = whole.into();
+        Ok((user, rights))
     }
 }
 
@@ -131,7 +133,14 @@ async fn authorize(
     user: &User,
     visitor: &Visitor,
     request: &Parts,
+    body: &[u8],
 ) -> Result<Rights, Refusal> {
+    if user.proof == hawser_access::Proof::Nothing
+        && needs::lease(request.extensions.get().map(MatchedPath::as_str), body)
+        && !authenticator.is_up_to_date().await
+    {
+        return Err(out_of_touch());
+    }
     let deny = |why| Author::new(user, visitor.address).is_denied(why);
     let rights = authenticator.current_rights(user, visitor.address).await;
     let rights = rights.map_err(|why| match why {

@@ -99,7 +99,8 @@ async fn visit(stream: Socket, visitor: Visitor, routes: Router, tls: Option<Arc
     let Some(tls) = tls.filter(|_| first.starts_with(&[tls::HANDSHAKE_BYTE])) else {
         return converse((stream, presence), visitor, routes, |_| true).await;
     };
-    if let Ok(stream) = tls.accept_visitor(stream).await {
+    let accepted = tls.accept_visitor(stream).await;
+    if let Ok(stream) = accepted.inspect_err(|it| tls::audit_refusal(visitor.address, it)) {
         let certificate = tls::certificate_of(&stream).map(Arc::from);
         converse(
             (stream, presence),

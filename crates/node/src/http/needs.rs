@@ -5,6 +5,7 @@
 //! A route that is not listed here is only for super users, and fails a test.
 
 use hawser_access::Operation::{self, Alter, Describe};
+use hawser_protocol::peer::admin::Request;
 
 use crate::api::*;
 
@@ -24,6 +25,18 @@ pub fn of(route: Option<&str>) -> Need {
     let Some(route) = route else { return Need::OnCluster(Describe) };
     let route = route.strip_suffix(&meant_for("", "{boot}")).unwrap_or(route);
     stated(route).unwrap_or(Need::SuperUser("only a super user may ask for that"))
+}
+
+/// Whether a stranger may ask this only of a node that knows its cluster to be open still. The rest is what
+/// an operator needs to watch and recover an open cluster.
+pub fn lease(route: Option<&str>, body: &[u8]) -> bool {
+    match of(route) {
+        Need::AsInKafka => serde_json::from_slice(body).is_ok_and(|it: Request| {
+            !it.is_harmless_to_repeat() && !matches!(it, Request::Operate { .. })
+        }),
+        Need::SuperUser(_) => true,
+        Need::OnCluster(_) | Need::Nothing => route == Some(RECORDS),
+    }
 }
 
 fn stated(route: &str) -> Option<Need> {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use hawser_harness::{Cluster, Ports, run, wait_until};
 
-use super::http::status;
+use super::http::{answer, status};
 use super::{Locked, one_broker};
 use crate::complaint_of;
 use crate::listeners::restart_with;
@@ -81,23 +81,60 @@ fn acls_bind_strangers_at_an_open_node_that_has_no_metadata_yet() -> Result<()> 
     Ok(())
 }
 
-/// The controller sends a starting broker its last snapshot first, and then the changes since.
-#[test]
-fn acls_bind_strangers_at_a_starting_broker_that_is_sent_a_snapshot_from_before_them() -> Result<()>
-{
-    let secret = tempfile::NamedTempFile::new()?;
-    std::fs::write(&secret, "sixteen or more bytes")?;
+/// Only broker 2 asks for a login, and there is no ACL yet.
+fn half_secured(secret: &tempfile::NamedTempFile) -> Result<Cluster> {
+    std::fs::write(secret, "sixteen or more bytes")?;
     let path = secret.path().display();
     let shape = crate::one_broker().brokers(2).set("security.node_secret_file", &path);
     let mut cluster = shape.start()?;
     let logins =
         ["security.sasl=SCRAM-SHA-512".into(), format!("security.admin_password_file={path}")];
     restart_with(&mut cluster, 2, &logins)?;
-    let as_admin = |words: &str| {
-        let locked = cluster.node(2).kafka.as_ref().unwrap();
-        let mut command = command(&cluster, &format!("{words} --user admin --bootstrap {locked}"));
-        run(command.env("HAWSER_PASSWORD_FILE", secret.path()))
-    };
+    Ok(cluster)
+}
+
+fn as_admin(cluster: &Cluster, secret: &tempfile::NamedTempFile, words: &str) -> Result<String> {
+    let locked = cluster.node(2).kafka.as_ref().unwrap();
+    let mut command = command(cluster, &format!("{words} --user admin --bootstrap {locked}"));
+    run(command.env("HAWSER_PASSWORD_FILE", secret.path()))
+}
+
+/// Asks broker 1, which hears no other node.
+fn is_refused_after_a_missed_first_acl(request: &str) -> Result<bool> {
+    let secret = tempfile::NamedTempFile::new()?;
+    let mut cluster = half_secured(&secret)?;
+    as_admin(&cluster, &secret, "topic create pay --partitions 1 --replication-factor 2")?;
+    cluster.terminate(1)?;
+    as_admin(&cluster, &secret, "acl add truck read --topic pay")?;
+    cluster.kill_together(&[2, 1001])?;
+    cluster.spawn(1)?;
+    let health = || cluster.node(1).get("/health");
+    wait_until("its disks", || health().is_ok_and(|it| !it.contains("recovering")))?;
+    let answer = answer(cluster.node(1), request, &["host: localhost"]);
+    Ok(answer.contains("out of touch with the cluster"))
+}
+
+#[test]
+fn a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics() -> Result<()> {
+    for request in ["GET /api/records/1/pay/0/0", r#"POST /admin {"DeleteTopics":[1]}"#] {
+        assert!(is_refused_after_a_missed_first_acl(request)?, "{request}");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a stranger is served")]
+fn nor_does_it_show_a_stranger_its_metrics() {
+    assert!(is_refused_after_a_missed_first_acl("GET /metrics").unwrap(), "a stranger is served");
+}
+
+/// The controller sends a starting broker its last snapshot first, and then the changes since.
+#[test]
+fn acls_bind_strangers_at_a_starting_broker_that_is_sent_a_snapshot_from_before_them() -> Result<()>
+{
+    let secret = tempfile::NamedTempFile::new()?;
+    let mut cluster = half_secured(&secret)?;
+    let as_admin = |words: &str| as_admin(&cluster, &secret, words);
     for topic in 0..40 {
         as_admin(&format!("topic create t{topic} --partitions 30 --replication-factor 2"))?;
     }
