@@ -153,6 +153,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The redesign of recovery, checked from outside](redesign-check.md)
 - [The runbooks, run as they are printed](runbooks-as-printed.md)
 - [A second reading of the checks that were eased or changed](eased-checks.md)
+- [Feature level 5, checked from outside](check-of-level-5.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)

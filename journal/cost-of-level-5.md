@@ -33,6 +33,17 @@ And from `f8a60b92` to the end of those:
 | readers' p99, ms | 40.2, 37.4, 34.6 | 33.5, 32.5, 35.1 |
 | cores | 7.9, 6.9, 6.9 | 6.9, 6.9, 6.9 |
 
+And for the whole round, but for its last few fixes, of which one touches the first write to a re-created topic:
+
+| | `f8a60b92` | `5ecc74e0` |
+|---|---|---|
+| p50, ms | 16.6, 15.3, 16.2 | 14.3, 15.2, 15.4 |
+| p99, ms | 36.1, 72.2, 34.0 | 42.2, 28.0, 32.3 |
+| readers' p99, ms | 42.2, 75.8, 40.4 | 47.4, 34.6, 38.4 |
+| cores | 8.1, 7.4, 7.7 | 6.9, 7.5, 7.8 |
+
+Three runs show no cost. In one run each on disks delayed by 200 ms, the fairer admission halved the longest wait of a large write, from 24 to 12 s, and raised that of a small one from 2.5 to 5.8 s.
+
 This load has no logins, transactions or tiering, so these costs were **not measured**:
 
 - With logins, two more keyed hashes for each batch, and an `fstat` for each opened file.

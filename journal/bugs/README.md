@@ -713,6 +713,9 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 
 ## Open
 
+- [In an open cluster, `disk open` is refused at a broker whose only disk hangs at its start](only-disk-hangs-in-an-open-cluster.md)
+- [`hawser verify` fails after a torn transaction in a compacted topic is aborted and a replica is added](verify-counts-hidden-records.md)
+- [A torn transaction is shown in part if compaction has left a hole among its batches](compacted-hole-hides-a-torn-transaction.md)
 - [A broker without logins that has missed the first ACL serves strangers over HTTP](leaseless-open-broker-serves-strangers.md)
 - [A mirror that is created anew can keep a denial that its source lifts](new-mirror-keeps-a-lifted-denial.md)
 - [A reversal can miss a fork if both histories were written within 2 s of starting from one backup](reversal-misses-a-fork-at-a-start.md)
