@@ -1,5 +1,7 @@
 # An abandoned `hawser controller recover` could still start a recovery
 
+Status: fixed, other
+
 Fixed. Found by reading the guards against late admin requests.
 
 **How it showed.** A consent lay in a paused broker's socket after its command had ended. The broker passed it on when it woke, although the operator might have chosen to wait for the missing nodes.

@@ -1,5 +1,7 @@
 # An abandoned grant undid a later revocation
 
+Status: fixed, security
+
 Found by a tester of the core.
 
 **How it showed.** A CreateAcls waited at a broker that was cut off, and its client gave up. A DeleteAcls for that right succeeded elsewhere. When the link healed, the user could write.

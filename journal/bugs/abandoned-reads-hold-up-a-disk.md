@@ -1,5 +1,7 @@
 # The reads of clients that had gone held up all others
 
+Status: fixed, other
+
 Fixed. A stall. The rest of the review's storage 5, after [each read was made quick](record-passes-for-frames.md).
 
 **How it showed.** In the simulator, a thousand clients asked for old records and hung up. The disk did all their reads before that of the next client.

@@ -1,5 +1,7 @@
 # An abandoned request could open a disk or create a mirror
 
+Status: fixed, other
+
 Found by reading.
 
 **How it showed.** A paused broker woke, and acted on a `POST /disks` whose client had gone.

@@ -1,5 +1,7 @@
 # A compacted topic's list of aborted transactions only grew
 
+Status: fixed, other
+
 Fixed, from feature level 3 on. Memory that no budget counted. The review's R22.
 
 **How it showed.** In a story, 300 transactions are aborted, and compaction removes their records and markers. The saved producer state still had 13 kB. Each took about 100 bytes of memory on every replica.

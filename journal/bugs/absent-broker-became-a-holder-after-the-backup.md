@@ -1,5 +1,7 @@
 # Restored controllers used offsets again that were committed with a broker which they knew nothing of
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Two of a partition's three brokers were stopped, and the controllers were backed up. A new broker joined the cluster, was given a replica, and acknowledged a record with the third.

@@ -1,5 +1,7 @@
 # Restored controllers used offsets again that one absent broker had committed after min ISR was lowered
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md), once [added brokers were allowed for](absent-broker-became-a-holder-after-the-backup.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Two of a partition's three brokers were stopped, and the controllers were backed up. An operator lowered `min.insync.replicas` to 1, and the third broker acknowledged a record.

@@ -1,5 +1,7 @@
 # A restore took a share that was away, or a folder that it could not read, for lost objects
 
+Status: fixed, wrong answer
+
 **Found by.** Testers of tiering.
 
 **How it showed.** A share was unmounted for three seconds. The restore hung, or with `--accept-loss` gave up every remaining object. A folder of mode 0444 was restored as an empty partition.

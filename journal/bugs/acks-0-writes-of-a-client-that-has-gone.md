@@ -1,5 +1,7 @@
 # Writes with `acks=0` were dropped if their client exited
 
+Status: fixed, lost data
+
 Found by a tester of the clients.
 
 **How it showed.** A program flushed and exited while a follower paused, and 32 of 200 records were stored. Under a quota it was 8 of 12. Kafka stores all.

@@ -1,5 +1,7 @@
 # Listing all ACLs held up writes for one long step
 
+Status: fixed, other
+
 Fixed. A stall. A part of the review's R21.
 
 **How it showed.** In a test, the longest step of a DescribeAcls grew in proportion to the ACLs that exist, whatever its filter.

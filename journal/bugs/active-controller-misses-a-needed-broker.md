@@ -1,5 +1,7 @@
 # Writes stopped for want of a broker that reached every controller but the active one
 
+Status: fixed, other
+
 Fixed. A stall. The simulator's sieges found it.
 
 **How it showed.** The active controller lost its links to two brokers of four, or to one while another was down. It fenced them, and their partitions stayed under min ISR, although they reached each other and a majority of the controllers.

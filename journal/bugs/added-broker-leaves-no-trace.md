@@ -1,5 +1,7 @@
 # Restored controllers used offsets again if the disks that should show an added broker were full or had been emptied
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [a broker that they know nothing of](absent-broker-became-a-holder-after-the-backup.md). Found in the review of that fix.
 
 **How it showed.** Two of a partition's three replicas were out of the ISR when the controllers were backed up. A broker was added, and acknowledged a record with the third. The controllers were restored without those two brokers,

@@ -1,5 +1,7 @@
 # Disks that were added to filling brokers stayed empty
 
+Status: fixed, other
+
 Fixed. A stop, which broke promise P68. It came with [the fix for one added broker](one-added-broker-frees-no-full-disk.md). Found by a tester of that fix.
 
 **How it showed.** One of three brokers had a full disk, and its replicas were behind. The other two were filling, and each was given a second disk, as `hawser status` advised. Nothing moved, the old disks filled, and all writes were refused.

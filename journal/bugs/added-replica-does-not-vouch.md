@@ -1,5 +1,7 @@
 # After two salvages, a partition waited needlessly for a dead disk
 
+Status: fixed, other
+
 Fixed. A stall, in which nothing was lost. Found by reckless seed 1000009000000378 of the simulator, on `60aac036`.
 
 **How it showed.** The controllers lost decisions twice, and in between a move added a replica to an offline partition. It then waited for a dead disk, although the other replicas had every record.

@@ -1,5 +1,7 @@
 # A long-lived admin client can have to repeat a change
 
+Status: open
+
 Open in part. Found by two testers of the clients. Nothing is lost, and the repeat is taken. Kafka takes the first try.
 
 **How it shows.** The admin clients of librdkafka, kafka-python, aiokafka and kafka-go show an error that Java's retries:

@@ -1,5 +1,7 @@
 # Large admin requests could pile up at the controller
 
+Status: fixed, other
+
 Fixed. Exhausted memory. Found while the bound in `docs/limits.md` was derived.
 
 **How it showed.** By reading. A thousand requests of 16 MiB could wait for their turn to create or alter topics. And the controller's mailbox took all that came during a step.

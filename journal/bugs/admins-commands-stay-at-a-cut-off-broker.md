@@ -1,5 +1,7 @@
 # The admin's commands stayed at a cut-off broker, and answered wrongly
 
+Status: fixed, wrong answer
+
 Fixed. Broken promises P60 and P14. Found by a tester.
 
 **How it showed.** The first bootstrap broker was cut off. `topic list` showed a deleted topic and exited with 0, `status` advised starting controllers that ran, and `user delete` failed.

@@ -1,5 +1,7 @@
 # A rolling restart killed aiokafka's transactional producers far more often than under Kafka
 
+Status: fixed, other
+
 Fixed. A stop of a stock client. Nothing was lost, and nothing aborted was read. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Sixteen producers of aiokafka 0.15 died 12 times in 14 controlled restarts, in each of two runs. Under Kafka 4.4 one died in eight restarts.

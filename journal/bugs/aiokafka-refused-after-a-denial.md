@@ -1,5 +1,7 @@
 # aiokafka is refused for good after a write that its user was denied
 
+Status: open
+
 Open. Writes stop, and nothing acknowledged is lost. Found by a tester of the clients. `f8a60b92` has it too. Kafka has it unless the batch is the producer's first in the partition.
 
 **How it shows.** An idempotent producer sends before it has `Write` on its topic. After the grant, all its sends to that partition fail with `OUT_OF_ORDER_SEQUENCE_NUMBER`, until it is created anew.

@@ -1,5 +1,7 @@
 # aiokafka was refused for good if the leader changed right after a batch that was too large
 
+Status: fixed, other
+
 Fixed. Writes stopped. What was left of the review's clients 6.
 
 **How it showed.** The producer skips the refused batch's sequence, and the new leader called all its batches out of order.

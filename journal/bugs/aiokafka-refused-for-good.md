@@ -1,5 +1,7 @@
 # aiokafka was refused for good after a batch that was too large
 
+Status: fixed, other
+
 Fixed. Writes stop. The review's clients 6.
 
 **How it showed.** A producer's first record was refused for its size, and none of its next 15 was stored.

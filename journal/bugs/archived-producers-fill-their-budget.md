@@ -1,5 +1,7 @@
 # After a billion archived producers, a broker's fullest partitions took no new ones
 
+Status: fixed, other
+
 Fixed. A stop. What was left of [producers that filled memory](producers-fill-memory.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story with a tiny `broker.producer_memory_bytes`, a partition refused new producers for good once it had archived a few hundred. With the default it took a billion pairs of producer and partition on one broker.

@@ -1,5 +1,7 @@
 # A move did not end while producers were archived more often than their state could be sent
 
+Status: fixed, other
+
 Fixed. A stall. Found by seed 5400001106 on `ec1b8f63`.
 
 **Cause.** A jump [walks the live table of producers](../jump-in-pieces.md), at 40 pieces a second, and starts over whenever archiving rebuilds that table.

@@ -1,5 +1,7 @@
 # The audit log missed some denials and changes, and did not count all that it dropped
 
+Status: fixed, security
+
 Fixed. Broken promise P114. Found by a tester of logins (access 8), by reading on from there, and in K17.
 
 | what was missing | cause | now |

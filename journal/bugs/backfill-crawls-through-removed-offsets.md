@@ -1,5 +1,7 @@
 # A backfill crawled through offsets that compaction had emptied
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 9, and a part of R2.
 
 **How it showed.** With `segment.bytes=1`, a compacted partition of 150 bytes and four million offsets had not moved after 90 s.

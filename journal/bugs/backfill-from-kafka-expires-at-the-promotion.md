@@ -1,5 +1,7 @@
 # A backfill that Kafka still kept was deleted at the promotion
 
+Status: fixed, lost data
+
 Fixed. A tester wrote 300 MB with timestamps past the retention, and then live records. Kafka kept all, and the promoted copy deleted 2,582 of a group's 3,900 unread records at once.
 
 **Cause.** A copied batch counted as appended at its timestamp. Kafka expires only whole segments, and Hawser's end elsewhere.

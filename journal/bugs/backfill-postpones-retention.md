@@ -1,5 +1,7 @@
 # After a move or a repair, records outlived their retention by up to as long again
 
+Status: fixed, other
+
 Fixed. Late expiry; nothing was lost. Found by a tester of the core.
 
 **How it showed.** A topic had `retention.ms` of 40 s, `segment.ms` of 1 s, and four small records a second. After its partition had moved to a new leader, the oldest readable record reached 76 s. Without the move it reached 42 s.

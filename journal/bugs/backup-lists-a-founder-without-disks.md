@@ -1,5 +1,7 @@
 # Controllers that were restored to a cluster's first moments took unmounted disks for new ones
 
+Status: fixed, lost data
+
 Fixed. The metadata forked, and the real disks were refused but left as they were. Found by the simulator's fault `LateMounts`, in 3 of 5,495 seeds.
 
 **How it showed.** The controllers were backed up in the milliseconds between a founding broker's registration and the attachment of its disks. They were restored to that, and half of the brokers started on empty folders.

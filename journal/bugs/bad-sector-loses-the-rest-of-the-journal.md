@@ -1,5 +1,7 @@
 # One bad sector in the journal lost all that followed it
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K3, and the cut and the full disk under "Seen, and admitted" in its report on storage.
 
 **How it showed.** After a power cut each of three disks had one bad sector, each in another record. The partition stayed offline, and the election that the status asked for lost 270 of 300 records.

@@ -1,5 +1,7 @@
 # A bare mount point that the node may write to passes for a new disk
 
+Status: open
+
 Fixed if `/etc/fstab` lists the mount point, and open otherwise. It breaks P56, and loses nothing. Found by reading the manual against the promises, where it stood as a limit.
 
 **How it shows.** A node starts before a disk is mounted, and its user may write to the mount point. It takes the disk for replaced, and rebuilds the replicas on the file system underneath. With both roles it may make a second store for its controller.

@@ -1,5 +1,7 @@
 # `hawser status` says that a replica with nothing but its skip keeps acknowledged records, if two branches of the metadata had both skipped
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer that loses nothing. Found by a tester of [the fix that keeps every branch's skips](salvage-forgets-a-skip.md).
 
 **How it shows.** A late holder has skipped on the lost branch, and the others have skipped less far under the restored controllers, and written nothing. An unclean election chooses the late holder.

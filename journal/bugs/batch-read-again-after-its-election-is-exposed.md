@@ -1,5 +1,7 @@
 # An aborted record was exposed if its sector was read again just after an unclean election
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P21, P40). What [the fix for repairs behind the scan](repair-behind-the-scan-exposes-aborted-records.md) had left. Found by a reviewer.
 
 **How it showed.** The last replica had lost its producer state, and could not read an aborted batch. The operator gave that batch up. The disk read it again a few milliseconds

@@ -1,5 +1,7 @@
 # One broken link kept a coordinator loading
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 6.
 
 **How it showed.** A broker that could not reach one other broker was restarted, and became the coordinator of its groups again. They could not commit for as long as the link stayed down.

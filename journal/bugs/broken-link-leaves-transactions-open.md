@@ -1,5 +1,7 @@
 # One broken link left transactions open, and visible in only some of their partitions
 
+Status: fixed, other
+
 Fixed. A stall. The review's promises 2 and devices 7.
 
 **How it showed.** A transaction's coordinator could not reach the leader of one of its partitions. An acknowledged commit never reached that partition, nor did the abort of a transaction that had timed out, so readers of committed records stopped there.

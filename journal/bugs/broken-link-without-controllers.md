@@ -1,5 +1,7 @@
 # A broken link stopped transactions once all controllers were down
 
+Status: fixed, other
+
 Fixed. A stall. The check of the promises found it (P36).
 
 **How it showed.** A link between two brokers was down, and then all controllers died. Writes went on, but four transactional producers of eight stopped.

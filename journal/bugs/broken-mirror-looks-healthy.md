@@ -1,5 +1,7 @@
 # A broken mirror looked healthy
 
+Status: fixed, wrong answer
+
 Fixed. A tester stopped the source, re-created a topic, and had one in the way. The console showed a green "running" and a lag of 0, the status was healthy, and no alert fired.
 
 **Cause.** Only `mirror status` knew, and the last lag was kept for ever.

@@ -1,5 +1,7 @@
 # librdkafka was not told of a broker that died while its request for many topics waited
 
+Status: fixed, other
+
 Fixed. A stall, in no release. It came with [the slices for named topics](large-changes-and-listings-take-one-step.md). Found by a reviewer.
 
 **How it showed.** In a test, a request named over 100 topics, and a broker was fenced before the first slice. The answer left it out, which [can hang librdkafka](dead-broker-leaves-metadata-at-once.md).

@@ -1,5 +1,7 @@
 # A healthy broker sent its clients away if the brokers with the next ids had died with the controllers
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reviewer of [the fix for brokers that are left behind together](brokers-left-behind-together-keep-their-clients.md), by reading.
 
 **How it showed.** In a story, the controllers and brokers 2 to 29 of 60 died. After 6.7 s broker 1 closed its clients' connections, although it could reach most other brokers.

@@ -1,5 +1,7 @@
 # A broker that missed the controllers' last entry described no configs while they were down
 
+Status: fixed, other
+
 Fixed. A regression of the fix for stale descriptions, found by its tester.
 
 **How it showed.** The missed entry was only a log start. The broker reached both others, but DescribeConfigs timed out after 5 s.

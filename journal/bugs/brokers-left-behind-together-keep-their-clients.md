@@ -1,5 +1,7 @@
 # Two brokers that were left behind together kept their clients
 
+Status: fixed, other
+
 Fixed. A stall. Found by the reviewer of [the fix for one such broker](left-behind-broker-keeps-its-clients.md).
 
 **How it showed.** In a story, a leader and its follower were cut off from the controllers and from the other two brokers, but not from each other. Both went on naming the old leader, and closed no connection.

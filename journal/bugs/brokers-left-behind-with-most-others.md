@@ -1,5 +1,7 @@
 # A broker that is left behind together with most others keeps its clients
 
+Status: fixed, other
+
 Fixed. A stall. What [the fix for a few such brokers](brokers-left-behind-together-keep-their-clients.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, three of five brokers were cut off from the controllers and from the other two, where a partition got a new leader. One of the three led nothing, and closed no connection.

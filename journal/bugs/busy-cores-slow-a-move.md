@@ -1,5 +1,7 @@
 # Busy cores slow a move
 
+Status: fixed, other
+
 Fixed. Nothing was lost.
 
 **How it showed.** With several times more runnable threads than cores, a move over loopback took 47 s, where the earlier pacer took 13. On quiet cores it took 3.7 s against 7.0.

@@ -1,5 +1,7 @@
 # A saturated disk filled with expired records
 
+Status: fixed, other
+
 Fixed. A stop. The review's devices 5 and R11.
 
 **How it showed.** Producers wrote as fast as the device took it, to two topics of different retention. What was retained fitted twice over, but the disk was full after 35 s, and refused writes again and again.

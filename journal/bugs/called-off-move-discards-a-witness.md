@@ -1,5 +1,7 @@
 # Calling off a move discarded the only replica that knew of a commit
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by reading, and reproduced in the simulator.
 
 **How it showed.** During a move the power failed, and every holder's disk went back unnoticed. The move's new replica knew of later commits, so the partition stayed offline. When the move was cancelled,

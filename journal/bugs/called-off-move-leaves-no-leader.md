@@ -1,5 +1,7 @@
 # A partition stayed without a leader if its move was called off during a comparison
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reviewer of the fixes for producers, in a fresh seed of the simulator.
 
 **How it showed.** After a blackout all three holders had reported, and none was ever elected.

@@ -1,5 +1,7 @@
 # A cluster whose disks were replaced, or one of them copied for the upgrade, deleted no objects
 
+Status: fixed, other
+
 **Found by.** The tester of [the roll call](../store-ownership.md), whose regression it was.
 
 **How it showed.** Every disk was replaced by `hawser disk open`, and later everything restarted. Or brokers got a copy of their disk and the new release in one restart.

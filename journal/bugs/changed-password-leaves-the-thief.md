@@ -1,5 +1,7 @@
 # Changing a stolen password left the thief connected
 
+Status: fixed, security
+
 Fixed. Security. The review's K29.
 
 **How it showed.** A connection that had logged in with the old password went on reading new records.

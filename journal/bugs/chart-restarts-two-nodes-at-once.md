@@ -1,5 +1,7 @@
 # The Helm chart restarted two nodes at once
 
+Status: fixed, other
+
 Fixed, though no Kubernetes has run it. It broke P57. Found by a reader of the manual, where it stood as a limit.
 
 **Cause.** The first three nodes and the others are two StatefulSets, which Kubernetes updates side by side, whatever the disruption budget says. Within one set it went on 30 s after a node was ready, whether or not its replicas had caught up. Either can leave a partition under min ISR.

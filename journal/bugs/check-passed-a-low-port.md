@@ -1,5 +1,7 @@
 # `hawser node --check` passed a port below 1024 that the node could not bind
 
+Status: fixed, other
+
 Fixed. A false report. What [an earlier fix](check-passed-a-node-that-could-not-start.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A listener on port 80 passed the check for a user without `CAP_NET_BIND_SERVICE`, and the node then exited. The service that we ship has no capabilities.

@@ -1,5 +1,7 @@
 # `hawser node --check` passed a node that could not start
 
+Status: fixed, other
+
 Fixed. A broken promise. The review's devices 8.
 
 **How it showed.** A configuration that named a missing secret, password or certificate passed the check, so the upgrade runbook stopped a working node for one that exited.

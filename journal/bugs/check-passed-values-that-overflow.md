@@ -1,5 +1,7 @@
 # `hawser node --check` passed values so large that the node panicked
 
+Status: fixed, other
+
 Fixed. A crash on bad input. Found by a tester of the operator's tools.
 
 **How it showed.** With `storage.sort_delay` at billions of years, or `controller.snapshot_bytes` at 2^63 - 1, the check passed and the node then panicked.

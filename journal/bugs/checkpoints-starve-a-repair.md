@@ -1,5 +1,7 @@
 # On a saturated disk, checkpoints starved repairs and moves
 
+Status: fixed, other
+
 Fixed. A stall. The review's devices 3.
 
 **How it showed.** A repair onto a saturated disk with many idempotent producers stood still until the disk was full. So did the removal of files.

@@ -1,5 +1,7 @@
 # A clean restart of the cluster skipped offsets, if one replica had been released while it stopped
 
+Status: fixed, other
+
 Fixed. A stall, and a needless skip. Caused by [the fix for one absent holder](one-absent-holder-may-have-gone-on.md), and found by its reviewer in the simulator.
 
 **How it showed.** Three brokers stop one after another while a producer writes, so the first is released. After a restart of the controllers, one of the other two is dead or late.

@@ -1,5 +1,7 @@
 # Client ids escaped a coordinator's memory budget
 
+Status: fixed, other
+
 Fixed. A crash. The review's coordinators 9.
 
 **How it showed.** Members joined under a short client id and then sent a long one. The group held 122 MiB, where 64 is the limit.

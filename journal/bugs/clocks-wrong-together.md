@@ -1,5 +1,7 @@
 # Clocks that were wrong together deleted fresh records
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K8 and R17, and controller 10.
 
 **How it showed.** Every clock leapt four minutes as the active controller restarted, and records with a retention of 180 s were gone after 7 s. Records that were

@@ -1,5 +1,7 @@
 # A running broker can kill an aiokafka producer whose client id does not begin with `aiokafka`
 
+Status: fixed, other
+
 Fixed. A refusal of a correct client. It came with [the cure for late requests](../late-requests.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In the check from outside, four of 16 transactional producers of aiokafka 0.15 died before any fault, with `Unexpected error during batch delivery`. Nothing was lost, and nothing aborted was read.

@@ -1,5 +1,7 @@
 # The guard against late commits dropped timely ones
 
+Status: fixed, other
+
 Found by two testers of the clients.
 
 **How it showed.** aiokafka hung in `stop()` after two instances had overlapped. librdkafka's admin client could not rewind a group. sarama's commit was dropped after its coordinator had left and returned.

@@ -1,5 +1,7 @@
 # The guards against late requests made KafkaJS lose and double committed records
 
+Status: fixed, lost data
+
 Found by two testers of the clients.
 
 **How it showed.** A committed transaction lacked some records and had others twice: after an abort that wrote nothing, after a leader had left and returned, and when the transaction coordinator moved under a busy producer, or after an abort. A standby could not take over its transactional id.

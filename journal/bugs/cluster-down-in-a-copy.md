@@ -1,5 +1,7 @@
 # `hawser cluster down` in a copy of a folder stopped the original
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's shell 11.
 
 **How it showed.** With `--dir` naming a copy of a local cluster's folder, `cluster up` said that the cluster was running, and `cluster down` stopped the original.

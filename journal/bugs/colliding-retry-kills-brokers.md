@@ -1,5 +1,7 @@
 # Two batches with one fingerprint crashed every broker
 
+Status: fixed, other
+
 Fixed. A crash. The review's replication 1.
 
 **How it showed.** A batch of one record and a batch of two, with the same stamp and fingerprint, made each leader panic in turn.

@@ -1,5 +1,7 @@
 # `hawser topic delete` deleted another topic, in another cluster
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's clients 1.
 
 **How it showed.** A test cluster was reached through a forwarded Kafka port, and another cluster had the same HTTP port on that host. The command

@@ -1,5 +1,7 @@
 # A lost commit marker counted as an abort, if its producer had since used many partitions and its coordinator had skipped offsets too
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) had left, beside [the case of a new producer id](former-ids-commit-counts-as-aborted.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a partition lost a commit marker in a skip. Before its leader could ask for that, the producer committed in 40 other partitions, and the coordinator's log skipped offsets too.

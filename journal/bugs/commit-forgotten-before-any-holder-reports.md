@@ -1,5 +1,7 @@
 # A commit was forgotten with its witness, if that left before any holder had reported
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, and lost data. What [the second fix](commit-forgotten-while-a-holder-is-awaited.md) of its kind had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story every holder's disk went back unnoticed. A replica that was no holder started first, told the controller of later commits, and stopped. The controllers restarted,

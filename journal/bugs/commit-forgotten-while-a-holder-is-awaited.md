@@ -1,5 +1,7 @@
 # A commit was still forgotten with its witness while a comparison waited for a holder
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, and lost data. Found by a reviewer of [the first fix](commit-forgotten-with-its-witness.md), and reproduced in the simulator.
 
 **How it showed.** As in that entry, but the third holder started only after the witness had gone and the controllers had restarted. Offsets were used again.

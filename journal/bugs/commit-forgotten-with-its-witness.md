@@ -1,5 +1,7 @@
 # The controllers forgot a commit that every holder lacked, and its offsets were used again
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, and lost data. Found by a reviewer of [the fix for a cancelled move](called-off-move-discards-a-witness.md), and reproduced in the simulator.
 
 **How it showed.** Every holder's disk had gone back unnoticed, and the partition stayed offline because a replica that was no holder knew of later commits. Then that

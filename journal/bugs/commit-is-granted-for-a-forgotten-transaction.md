@@ -1,5 +1,7 @@
 # A commit was acknowledged and then aborted, if its coordinator had lost a part of its transaction
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P21). Found by following the orders of events around a skip. [A transaction that no leader showed in time](survey-misses-a-forgotten-transaction.md) was fixed later.
 
 **How it showed.** Every copy of the tail of `__transaction_state` was lost, and its leader skipped offsets. A producer then asked to commit, and was told that it had. Its records were intact, but were aborted later. There were four orders:

@@ -1,5 +1,7 @@
 # A commit of every offset read was refused whole during a revocation
 
+Status: fixed, other
+
 Found by a tester of the clients.
 
 **How it showed.** An application commits one map of all that it has read, in its revoke callback. At its second revocation nothing was stored, so the next owner read those records again.

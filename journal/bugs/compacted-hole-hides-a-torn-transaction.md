@@ -1,5 +1,7 @@
 # A torn transaction is shown in part if compaction has left a hole among its batches
 
+Status: open
+
 Open. Broken promise P125. It takes an accepted loss. Found by a tester of [the fix for compacted topics](torn-transaction-shows-in-other-partitions.md), which leaves this case.
 
 **How it showed.** A committed transaction had batches at 61, 63, 66 and 69. Compaction removed 61, and another producer's batch after 66. The value at 66 was then damaged on every copy.

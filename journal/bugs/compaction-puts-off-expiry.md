@@ -1,5 +1,7 @@
 # Each pass of compaction put off the expiry of records that were stamped in the future
 
+Status: fixed, other
+
 Fixed. Late expiry, which loses nothing. Found by the simulator, with seed 5435 at the time.
 
 **How it showed.** After a salvage had set the cluster time back, a `compact,delete` topic kept its records until the cluster time reached their stamps again.

@@ -1,5 +1,7 @@
 # A replica that had every record was not elected
 
+Status: fixed, other
+
 Fixed. A stop. The review's K18 and K19.
 
 **How it showed.** A follower died, nothing more was written, and the other two disks were lost. The follower came back complete, and the partition waited for an unclean

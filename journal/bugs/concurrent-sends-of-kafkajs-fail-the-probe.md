@@ -1,5 +1,7 @@
 # KafkaJS's concurrent sends lost and doubled records after an abort or an election
 
+Status: fixed, lost data
+
 Shown by the random trials of the probe's tester, in 1 of 2 runs of 40 transactions without `maxInFlightRequests: 1`.
 
 **How it showed.** Two `send` calls of one transaction ran at once, after an abort and moves of coordinators. A connection was closed, and KafkaJS's retry spread its records anew. Every call succeeded.

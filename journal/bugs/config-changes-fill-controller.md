@@ -1,5 +1,7 @@
 # Repeated changes of large configs grew a controller by gigabytes
 
+Status: fixed, other
+
 Fixed. A crash. The review's controller 6.
 
 **How it showed.** With 13 MB of topic configs, 47 requests of 7 KB took the active controller from 128 MB to 1.5 GB.

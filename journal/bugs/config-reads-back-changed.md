@@ -1,5 +1,7 @@
 # A topic config read back changed
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's clients 6.
 
 **How it showed.** `cleanup.policy=delete,compact` was described as `compact,delete`, so a tool that compares the two never finished.

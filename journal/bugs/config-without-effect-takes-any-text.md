@@ -1,5 +1,7 @@
 # `flush.ms=banana` was accepted
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's clients 6.
 
 **How it showed.** The topic configs that have no effect took any text, where Kafka refuses a value of the wrong type.

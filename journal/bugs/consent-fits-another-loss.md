@@ -1,5 +1,7 @@
 # An `accept_loss` that was left in a file consented to another loss
 
+Status: fixed, other
+
 Fixed. A broken promise, which could undo changes of the metadata unasked. Found by following the runbooks.
 
 **How it showed.** Two clusters logged the same number for different losses, although the runbook says that it fits no other. By reading, so did one cluster when an older backup was restored in place of a newer one.

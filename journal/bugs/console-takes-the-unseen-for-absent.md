@@ -1,5 +1,7 @@
 # The console took what it could not see, or had no room for, as absent
 
+Status: fixed, wrong answer
+
 Fixed. Found by a tester with a browser (C4 to C9).
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # `hawser consume --group` skipped the start of a re-created topic, and committed that
 
+Status: fixed, wrong answer
+
 Fixed. Broken promises P38 and P60. Found by a tester of the operator's tools (operator 1): it printed the last 500 of 1,500 records, and committed 1,500.
 
 **Cause.** The command fetched and committed by the topic's name.

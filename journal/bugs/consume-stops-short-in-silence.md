@@ -1,5 +1,7 @@
 # `hawser consume --until end` left out records without a warning, if a transaction ended as it started
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools.
 
 **How it showed.** A record was acknowledged behind an open transaction, which committed while the command started. In 31 of 400 such runs the command printed neither the record nor its warning.

@@ -1,5 +1,7 @@
 # A consumer that has passed a skip misses the records that an unclean election brings back at its offsets
 
+Status: fixed, lost data
+
 Fixed. Records that are served, but that one consumer never gets. Found by reading [the election of a late holder](salvage-forgets-a-skip.md).
 
 **How it shows.** A holder acknowledges offset 1 alone after the controllers' backup. The restored controllers skip from there, and a consumer reads to the end of the skip.

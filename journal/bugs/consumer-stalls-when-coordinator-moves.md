@@ -1,5 +1,7 @@
 # A librdkafka consumer read nothing if its coordinator moved just after an assignment
 
+Status: fixed, other
+
 Fixed. A stall. The review's K14.
 
 **How it showed.** The group's coordinator was handed over between a consumer's assignment and its OffsetFetch. The consumer kept its partitions, and read none of them.

@@ -1,5 +1,7 @@
 # Consumers that replayed history almost stopped a repair
 
+Status: fixed, other
+
 Fixed. A stall. The review's devices 4.
 
 **How it showed.** With four consumers reading cold history from each source, a repair of 200 MB copied 50 kB/s.

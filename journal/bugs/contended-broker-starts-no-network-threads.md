@@ -1,5 +1,7 @@
 # A saturated broker on contended cores starts no network threads
 
+Status: not fixed
+
 Not fixed: its cure gained nothing, and was taken out. It can cost only speed.
 
 **How it showed.** On four-core machines, the thread with the sockets ran for 55 to 70% of the time and waited for a core for 21 to 33%. So it was saturated, but often got no help.

@@ -1,5 +1,7 @@
 # `hawser controller add` advised a setting that would undo a change of address
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools.
 
 **How it showed.** After a controller's address had been corrected in every node's file, the command printed a whole `controllers` line for those files, with the old address. So did `hawser controller remove`.

@@ -1,5 +1,7 @@
 # A controller on a full file system stops once it has used up the space that it set aside
 
+Status: fixed, other
+
 Fixed. A stop. What is left of the review's R8.
 
 **How it shows.** The file system stays full while the metadata grows to several times its size. The controller waits for free space, and without a majority of the controllers no topic can be deleted to free any.

@@ -1,5 +1,7 @@
 # `hawser controller add` with a broker's id cut that broker off, even after it was called off
 
+Status: fixed, other
+
 Fixed. A stop. The review's controller 11.
 
 **How it showed.** Broker 3 was added as a controller with a wrong address. It dropped out of every ISR, and stayed out after `hawser controller remove 3`.

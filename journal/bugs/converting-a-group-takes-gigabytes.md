@@ -1,5 +1,7 @@
 # One heartbeat converted a classic group into gigabytes
 
+Status: fixed, other
+
 Fixed. A stall. The review's coordinators 8.
 
 **How it showed.** Thirty classic members claimed 500,000 partitions each, which did not exist. One consumer-protocol heartbeat then stopped the broker for 11 s.

@@ -1,5 +1,7 @@
 # On a slow disk, a new coordinator can take over 30 s to load a small log
 
+Status: open
+
 Open, and fixed in part. A stall. Found by torture, in seed 7310020 (`careless`).
 
 **How it shows.** Every read, write and fsync takes 100 ms, while replicas move and a broker dies. Most groups commit within 2 s, but the commits of some are refused at once for over 30 s.

@@ -1,5 +1,7 @@
 # Copies are slow on a fast device that several brokers share
 
+Status: open
+
 Open in part. It loses nothing. Six brokers shared a device that wrote 1.7 GB/s, and a move of 4.5 GB did not end in 20 s.
 
 **Cause.** [Traces](../what-limits-a-copy.md) showed the governor taking slight delays and passing stalls for the device's limit. That is cured in the model, where six tests in `storage/pacer/tests.rs` hold it, such as `stalls_that_end_by_themselves_do_not_pass_for_a_limit`.

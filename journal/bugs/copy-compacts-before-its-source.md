@@ -1,5 +1,7 @@
 # A copy compacted away records that its source kept
 
+Status: fixed, lost data
+
 Fixed. A tester set a topic from compact to delete before Kafka had compacted it, and again while the broker that follows configs was cut off. The promoted topic had 10 of 1,000 records.
 
 **Cause.** The copy compacted by its own configs and at its own pace.

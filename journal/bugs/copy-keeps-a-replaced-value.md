@@ -1,5 +1,7 @@
 # A copy kept a replaced value that its source had compacted away
 
+Status: fixed, wrong answer
+
 Fixed. It was what remained of a tester's find in [the fix of a loss](copy-compacts-before-its-source.md). Each key's latest value was right.
 
 **Cause.** The copy followed only new holes above the highest, and searched only for the successors of records outside transactions.

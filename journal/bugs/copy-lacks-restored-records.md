@@ -1,5 +1,7 @@
 # A promotion lacked the records that a restore had brought back to the source
 
+Status: fixed, lost data
+
 Fixed. A tester undid a DeleteRecords from a backup. All checks passed with 100 of 1,000 records.
 
 **Cause.** Nothing compared the log starts.

@@ -1,5 +1,7 @@
 # A mirror misses a tombstone if `delete.retention.ms` is lowered and raised again while it is paused
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Known from [the design](../mirror.md#wrong-guesses), and repeated by its test.
 
 **How it shows.** During a pause the source lowers `delete.retention.ms`, purges a tombstone, and raises it again. The mirror then goes on without a halt, `promote` succeeds, and the copy has the deleted key.

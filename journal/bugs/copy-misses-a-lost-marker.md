@@ -1,5 +1,7 @@
 # In a copy, a transaction whose marker was lost took the outcome of its producer's next one
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer in a restored or mirrored topic, after an operator had accepted a loss at its source.
 
 **How it showed.** A transaction's records were uploaded, its marker was lost with the tail, and the application went on under the same transactional id.

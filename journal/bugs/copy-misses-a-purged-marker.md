@@ -1,5 +1,7 @@
 # A mirror committed an aborted transaction whose marker had been compacted away
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer in the copy of a compacted topic, if the mirror was behind by more than `delete.retention.ms`.
 
 **How it showed.** Torture's `mirrored` seed 3 failed once, because `balances-1` halted as "truncated" from offset 3026. The source had lost nothing. The copy's journal showed the rest.

@@ -1,5 +1,7 @@
 # A copy of a cluster deleted the original's objects
 
+Status: fixed, lost data
+
 **Found by.** The manual warned of it, and a tester wrote the script.
 
 **How it showed.** A topic was deleted in a cluster that ran on copies of the disks. The original then served none of its 1,000 records.

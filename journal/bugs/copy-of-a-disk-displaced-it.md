@@ -1,5 +1,7 @@
 # A copy of a disk displaced the original, and a mistyped path became a disk
 
+Status: fixed, other
+
 Fixed. A stop, and a broken promise. The review's devices 8.
 
 **How it showed.** After `hawser disk open` of a volume made from a snapshot, a topic with one replica was offline for good. The same command made a folder for a path that did not exist, and replicas were put there.

@@ -1,5 +1,7 @@
 # A copy shows the rest of a transaction that its Hawser source hides after a loss
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, after an accepted loss at the source. Known from [the design](../mirror.md).
 
 **How it would show.** An unclean election at the source gives up a batch of a committed transaction. The source then [hides the rest](../../docs/guarantees.md#transactions-in-doubt)

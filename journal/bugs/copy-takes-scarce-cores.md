@@ -1,5 +1,7 @@
 # A copy took scarce cores from live writes
 
+Status: fixed, other
+
 Fixed. Nothing was lost.
 
 **How it showed.** With cores exhausted, live writes lagged 11 to 15 s behind a copy, where they had lagged 1 to 5 s before [links were paced by the kernel](../link-pacing.md).

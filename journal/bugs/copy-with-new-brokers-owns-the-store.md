@@ -1,5 +1,7 @@
 # A copy of a cluster whose brokers were replaced deleted the original's objects
 
+Status: fixed, lost data
+
 **Found by.** The second tester of [the roll call](../store-ownership.md).
 
 **How it showed.** A rehearsal added brokers 4 to 6 and removed 1 to 3. It then deleted the objects of its running original. Also, a copy's status blamed its store, and advised the step that makes it an owner.

@@ -1,5 +1,7 @@
 # A corrupt batch that the last replica did not know to be committed ended its log
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of the review's K9, for damage that is wider than one bit.
 
 **How it showed.** Many batches are acknowledged together, and the broker stops before it has noted that they are committed, which takes up to a second. The other replicas are lost, and a sector of the first batch

@@ -1,5 +1,7 @@
 # Two seeds of the crash model failed on a disk that is both full and corrupt
 
+Status: not fixed
+
 Both were faults of the model, and so was a third. Storage is unchanged. CI found seed 22, and further seeds the others.
 
 | seed | what the trace shows | the model now |

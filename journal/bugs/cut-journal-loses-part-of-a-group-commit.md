@@ -1,5 +1,7 @@
 # A journal that was cut off inside a group commit did not serve that commit's intact batches
 
+Status: fixed, lost data
+
 Fixed. Lost data, if no other replica had them. Found by `one_damaged_file_costs_only_the_batches_that_are_hit`, with `SEED=98` at the time.
 
 **How it showed.** The journal's last file was cut short in the middle of a group commit, or had a bad sector in its very last one. The intact batches of that group commit were not served.

@@ -1,5 +1,7 @@
 # A cut-off broker described configs and quotas that had been replaced
 
+Status: fixed, wrong answer
+
 Fixed. The scenario `settings-under-fire` found it for configs, and a tester for quotas.
 
 **Cause.** DescribeConfigs and DescribeClientQuotas waited a second for a controller, and then answered from the broker's own metadata.

@@ -1,5 +1,7 @@
 # A cut-off broker gave fatal errors after the promotion
 
+Status: fixed, wrong answer
+
 Fixed. A tester cut one broker off just before it. For 9 s that broker answered POLICY_VIOLATION, and new producers gave up 4 of 60 records.
 
 **Cause.** `promote` waited only for the brokers that were up.

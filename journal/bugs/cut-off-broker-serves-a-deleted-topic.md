@@ -1,5 +1,7 @@
 # A broker that was cut off served a deleted topic, even after a new one had taken its name
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a tester who cut links at random while topics were deleted and created.
 
 **How it showed.** A partition's leader was cut off from the other nodes, but not from clients. The topic was deleted and created again. Until the cut ended, a client of that broker read the deleted records under the name of the new topic.

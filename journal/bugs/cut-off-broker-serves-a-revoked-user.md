@@ -1,5 +1,7 @@
 # A broker that was cut off went on serving a user who had been shut out
 
+Status: fixed, security
+
 Fixed. Security. The review's K28.
 
 **How it showed.** A leader lost its links to all other nodes. Half a minute after a user had been denied the topic, that broker still logged it in and gave it records.

@@ -1,5 +1,7 @@
 # Cut-off brokers acknowledged writes to a deleted topic after a new one had taken its name
 
+Status: fixed, lost data
+
 Fixed from feature level 3, [but for three cases](name-is-freed-beside-cut-off-holders.md). Lost data. Found by a tester who cut links at random while topics were deleted and created.
 
 **How it showed.** The three brokers of a partition were cut off together from the other nodes, but not from clients. Its topic was deleted and created again, and both were acknowledged.

@@ -1,5 +1,7 @@
 # A controller served users who had been deleted, or who belonged to a dropped history
 
+Status: fixed, security
+
 Fixed. Broken promises P44 and P132. Found by two testers (access 5, leads 5).
 
 **How it showed.** A standby was cut off, and its console served a deleted user for 10 s. After `controller recover --from`, a controller served one until it was restarted.

@@ -1,5 +1,7 @@
 # A holder that was cut off kept the lead, if the others crashed with a batch of an epoch that it lacked
 
+Status: fixed, other
+
 Fixed. A stall. What [the fix for broken links](cut-off-leader-evicts-its-followers.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a follower loses its links just after a change of leader. The other two replicas take one more batch, crash, and restart. The follower was elected and stayed under min ISR, although they had every record.

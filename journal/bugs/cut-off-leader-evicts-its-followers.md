@@ -1,5 +1,7 @@
 # A leader that lost its links evicted both followers, and refused writes
 
+Status: fixed, other
+
 Fixed. A stall. The review's promises 1.
 
 **How it showed.** A leader lost its link to one follower, and then to the other. Every write was refused for as long as the links stayed down, although the followers reached each other and the controllers.

@@ -1,5 +1,7 @@
 # A cut-off leader led alone for good, if its successor crashed at once
 
+Status: fixed, other
+
 Fixed. A stall (P14). The simulator found it as seed 1000000880006562. It was the commonest failure of a siege.
 
 **Cause.** A leader that reaches no follower gives way to a doubtful holder that has all which it had committed. It forgot how far that was as soon as the metadata named another leader, although it never heard from that one.

@@ -1,5 +1,7 @@
 # A producer kept retrying at a leader that was cut off, and never looked for its successor
 
+Status: fixed, other
+
 Fixed. A stall. Found by torture's demand that transactions go on during a fault.
 
 **How it showed.** In `a_broker_is_cut_off`, a transactional Java producer committed nothing for 30 s, although the other two brokers took writes. All that time it sent one batch to the broker that was cut off, and was told `REQUEST_TIMED_OUT`.

@@ -1,5 +1,7 @@
 # Replicas that were cut off together compacted by settings that had been changed
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a tester of the core, with real processes.
 
 **How it showed.** The three brokers of a compacted partition, out of seven, reached clients and each other, but no other node. `cleanup.policy=delete`, or a `min.compaction.lag.ms` of a day, was set through a fourth.

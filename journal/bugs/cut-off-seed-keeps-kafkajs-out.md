@@ -1,5 +1,7 @@
 # One cut-off bootstrap broker kept new KafkaJS clients out of the cluster
 
+Status: fixed, other
+
 Fixed. A breach of P1 after one cut, with or without logins. Found by a tester of logins under faults.
 
 **How it showed.** The first bootstrap broker had lost its lease, and clients still reached it. KafkaJS never tried the others. With that broker dead, it wrote after 0.4 s.

@@ -1,5 +1,7 @@
 # A controller that the brokers could not reach took over, and stayed
 
+Status: fixed, other
+
 Fixed. A stop. The review's faults 2.
 
 **How it showed.** With one wrong firewall rule on a standby, a restart of the active controller ended all failovers.

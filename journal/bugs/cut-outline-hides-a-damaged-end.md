@@ -1,5 +1,7 @@
 # An offset was used again if every holder's last write was damaged, and its outline was cut to what a crash could leave
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What is left of [damage at the end of both files](damaged-outline-hides-a-damaged-end.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A record is acknowledged, and its holders crash before they write again. On each, that group commit is damaged or blank, and the outline has lost its length.

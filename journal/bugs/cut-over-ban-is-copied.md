@@ -1,5 +1,7 @@
 # `--acls` copied the ban that closed the source, so applications were refused after the promotion
 
+Status: fixed, other
+
 Fixed. Nothing was lost, but the applications stayed down. The runbook had only warned of it.
 
 **Cause.** A mirror follows every change of the source's ACLs, and a ban for the cut-over looks like one that shuts out a thief.

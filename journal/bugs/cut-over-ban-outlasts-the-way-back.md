@@ -1,5 +1,7 @@
 # The ban that had closed the first site outlasted the way back, and was called undone
 
+Status: fixed, wrong answer
+
 Fixed. A tester followed the runbook there and back with `--acls`. `promote` said that the topics took writes, and every producer was refused.
 
 **Cause.** A reversal removed only the rights that the second site lacked, and no denials. The ban then counted as the cluster's own, which the controller does not lift. The command printed what it had asked for.

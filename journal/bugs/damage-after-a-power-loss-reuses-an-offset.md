@@ -1,5 +1,7 @@
 # Damage to the last writes before a power loss let an only replica use their offsets again
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by the author of the fix for [a damaged end](damaged-end-passes-for-a-torn-write.md), and reproduced by a reviewer.
 
 **How it showed.** A partition had one replica. A record was acknowledged, the power failed within a second, and that record's bytes in the journal were damaged. The disk reopened

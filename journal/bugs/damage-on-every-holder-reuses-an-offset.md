@@ -1,5 +1,7 @@
 # Damage to the last write on every holder, after a power loss, let its offset be used again
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, and lost data. It was listed among the limits of the guarantees. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A record was acknowledged, all its holders lost power within a second, and the record's bytes were damaged in each journal. Every disk reopened shorter and reported nothing, and the next record got the same offset.

@@ -1,5 +1,7 @@
 # Damage to the last write of a full disk passed for a torn write
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. It was named as a cost of [an earlier fix](damage-after-a-power-loss-reuses-an-offset.md), and the simulator excused it. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A disk had no free space left, and acknowledged a write into the journal's reservation. That write was then damaged. The disk reopened without it and reported nothing, so an only replica used its offset again.

@@ -1,5 +1,7 @@
 # A damaged or blanked end of the journal passed for a torn write
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's K6, K7 and storage 7, and the simulator's seed 92702898.
 
 **How it showed.** Two bytes of the last write were damaged, or the journal read as zeros from some point on. The disk reopened shorter and said nothing. With no other replica left, offsets

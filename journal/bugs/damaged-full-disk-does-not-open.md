@@ -1,5 +1,7 @@
 # A full disk with a damaged journal did not open, if its standby file was used up
 
+Status: fixed, other
+
 Fixed. A stop. Found by storage's model test, once it damaged disks that fill up.
 
 **How it showed.** In 16 of 2,000 runs, recovery failed for lack of space. In 15 of them the `emergency` file still held some. Such a disk is offline, so it can free nothing.

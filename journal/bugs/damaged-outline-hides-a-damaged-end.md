@@ -1,5 +1,7 @@
 # Damage at the end of both the journal and its outline passed for a torn write
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. It was listed among the limits of the guarantees, and the simulator excused it. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A record was acknowledged, and the power failed. On each holder its group commit was damaged, and so was the last frame of the outline. Every disk reopened shorter and reported nothing, and the next record got the same offset.

@@ -1,5 +1,7 @@
 # Replicas that had each lost another uncommitted batch did not repair one another
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [a corrupt uncommitted batch](corrupt-uncommitted-batch-ends-the-log.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Every broker of a partition stops within a second of acknowledging some batches, and each disk has a different one of those damaged in more than one bit.

@@ -1,5 +1,7 @@
 # Records were kept longer if the cluster time went back twice
 
+Status: fixed, other
+
 Fixed. Late expiry, which loses nothing. Found by a reviewer of [the fix for the first time](only-the-oldest-segment-is-dated.md), and reproduced in storage's tests.
 
 **How it showed.** A disk had dated some stamps from the future. Then the cluster time went back to before that date, as when the controllers are restored from a still

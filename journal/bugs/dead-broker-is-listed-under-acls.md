@@ -1,5 +1,7 @@
 # Under ACLs, librdkafka's admin client was told of a dead broker when it asked for all topics
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, in no release. Found by reading [the fix for a cached listing](listing-answers-a-request-by-name.md).
 
 **How it showed.** In a test, a user who is no super user asked for all topics, and a fenced broker was listed. An admin client [waits for every broker that is listed](dead-broker-leaves-metadata-at-once.md).

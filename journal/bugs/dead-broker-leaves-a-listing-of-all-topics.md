@@ -1,5 +1,7 @@
 # A broker's death can still hang a librdkafka client that asks for all topics
 
+Status: not fixed
+
 A client's fault that Kafka shares. A stall. What is left of the review's K17.
 
 **How it showed.** In a story, a consumer asks for the metadata of all topics, as a classic one with a pattern does, and a broker that has just died is not listed. That is what [sets off librdkafka's own faults](dead-broker-leaves-metadata-at-once.md). The hang itself was not run for this case.

@@ -1,5 +1,7 @@
 # A broker's restart or death could hang librdkafka's transactions and consumers
 
+Status: fixed, other
+
 Fixed. A stall. The review's K17, R1 and clients 3.
 
 **How it showed.** After a graceful restart of a group's coordinator, `send_offsets_to_transaction` never returned. After the deaths of a leader and its successor, some consumers deadlocked.

@@ -1,5 +1,7 @@
 # A dead broker stayed listed under an address that a live one had taken over
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a reviewer of [the fix for a false address](dead-broker-under-a-live-address.md), by reading. It was never released.
 
 **How it showed.** If a broker with a new id took a dead one's host and port, librdkafka was told of both for up to 15 minutes. Two ids with one address are what had hung

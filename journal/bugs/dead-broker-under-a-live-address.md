@@ -1,5 +1,7 @@
 # A dead broker that was listed under a live one's address hung kcat
 
+Status: fixed, other
+
 Fixed. A wrong answer and a stall. It came with [another fix](dead-broker-leaves-metadata-at-once.md), and was never released. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** With one of three brokers dead, `kcat -C -e` hung in 9 of 24 runs. The stock clients' tests that kill a broker and then read with kcat failed about every other time.

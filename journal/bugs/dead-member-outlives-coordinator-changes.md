@@ -1,5 +1,7 @@
 # A dead group member stayed while coordinators kept changing
 
+Status: fixed, other
+
 Fixed. A stall. The review's K22.
 
 **How it showed.** A dead member with a session of 10 s still held its partition after 61 s and nine changes of coordinator.

@@ -1,5 +1,7 @@
 # A broker that stopped hearing the active controller just as it registered stayed out
 
+Status: fixed, other
+
 Fixed. A stall. What [the hand-over for a needed broker](active-controller-misses-a-needed-broker.md) had left. One of about 3,000 of the simulator's sieges found it.
 
 **How it showed.** A broker restarted and was registered, but the link from the active controller to it was cut. It stayed live, with no disk in use. A partition that needed it stayed under min ISR, although it reached the other controllers.

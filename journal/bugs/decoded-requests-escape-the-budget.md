@@ -1,5 +1,7 @@
 # Requests that waited took far more memory than they were charged for
 
+Status: fixed, other
+
 Fixed. A crash. Found by reading, while working out [the most memory that clients can take](../../docs/limits.md#memory).
 
 **How it showed.** It was not seen on a cluster. By arithmetic, 32 MiB of listings with empty names take over 1 GiB once they are decoded, and each connection's

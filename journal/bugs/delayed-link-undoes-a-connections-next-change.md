@@ -1,5 +1,7 @@
 # A change that was delayed between broker and controller undid its connection's next one
 
+Status: fixed, lost data
+
 Found by a tester of the core, with a proxy between the nodes.
 
 **How it showed.** An admin client set a short retention, got `REQUEST_TIMED_OUT`, and then set `retention.ms=-1` on the same connection. The broker's broken link delivered the first change last, and all records were deleted.

@@ -1,5 +1,7 @@
 # While the controllers were down, DeleteRecords stalled Kafka Streams at a rebalance
 
+Status: fixed, other
+
 Fixed. Found by a tester.
 
 **Cause.** Streams trims its repartition topics every 30 s. The request waited its whole timeout for a controller, and held up the later requests on the admin client's connection.

@@ -1,5 +1,7 @@
 # A deleted offset came back after a change of coordinator
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's coordinators 7.
 
 **How it showed.** With a `delete.retention.ms` on `__consumer_offsets` that is shorter than a load, the next coordinator served the offset of a group that had been deleted.

@@ -1,5 +1,7 @@
 # Offsets that the source had deleted came back at the promotion
 
+Status: fixed, wrong answer
+
 Fixed. Two testers deleted a group at the source, so that it would read again. It went on at its old offset.
 
 **Cause.** The mirror only wrote offsets, and its check walked only the source's.

@@ -1,5 +1,7 @@
 # Deleted records returned after a recovery of the controllers
 
+Status: fixed, wrong answer
+
 Fixed at feature level 5. It was a stated limit, which a tester reproduced.
 
 **How it showed.** DeleteRecords was acknowledged on slow disks. The power failed, the controllers came back empty, and 20 records were read again under "Healthy".

@@ -1,5 +1,7 @@
 # `hawser verify` compared no topic of a mirror whose source had deleted one
 
+Status: fixed, other
+
 Fixed. It lost nothing, and said that it could not compare. Found by a tester.
 
 **Cause.** A mirror had one count of uncompared partitions, and those of the deleted topic stayed in it. Reading the code showed more of the kind. A partition without a leader here was in nobody's count, and so passed, as did an empty copy of one that the source refused to serve.

@@ -1,5 +1,7 @@
 # A topic that the second site had deleted was back after a reversal, and no command named it
 
+Status: fixed, wrong answer
+
 Fixed, in that `reverse` names it. Found by a tester.
 
 **Cause.** A reversal looked only at the topics of which the second site has a promoted copy.

@@ -1,5 +1,7 @@
 # A deleted user deleted a topic through a broker that was cut off
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [a cut-off broker](cut-off-broker-serves-a-revoked-user.md), whose author had suspected it.
 
 **How it showed.** A broker lost its links to the controllers. A user was deleted through another broker, and then asked the first to delete a topic. The links came back after 20 s, and the topic was deleted.

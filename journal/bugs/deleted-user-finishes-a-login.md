@@ -1,5 +1,7 @@
 # A deleted user could finish a half-done login over HTTP, at any later time
 
+Status: fixed, security
+
 Fixed. Security. The review's shell 1, and a sibling that we found while fixing it.
 
 **How it showed.** A user sent the first message of a SCRAM login, and kept the connection open with health checks. Half a minute after its deletion it

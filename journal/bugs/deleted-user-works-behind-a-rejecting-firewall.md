@@ -1,5 +1,7 @@
 # A deleted user went on working behind a firewall that rejects connections, and at any cut-off node's console
 
+Status: fixed, security
+
 Fixed. Security (P44). Found by a review of the open bugs.
 
 **How it showed.** Three of five brokers were cut off by resets. The deletion was acknowledged in 0.02 s, and a minute later the user still read and wrote. Over HTTP, any cut-off node served a revoked user without limit.

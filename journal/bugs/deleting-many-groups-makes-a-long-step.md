@@ -1,5 +1,7 @@
 # A DeleteGroups of 130,000 names helped to get a flooded broker fenced
 
+Status: fixed, other
+
 Fixed. A stall. Found while the bound in `docs/limits.md` was measured.
 
 **How it showed.** `hawser-bench memory --together` got its broker fenced once in each of three runs, on a machine that had three times as much work as cores. In a profile of the third, one step

@@ -1,5 +1,7 @@
 # A Deny in Kafka's spelling did not shut out a certificate
 
+Status: fixed, security
+
 Fixed. Security. The review's shell 12.
 
 **How it showed.** Everybody was allowed to write, and one certificate was denied under the name that Kafka gives it. Its subject had an e-mail address, and its write was acknowledged.

@@ -1,5 +1,7 @@
 # A controller that was deposed while suspended set a broker's time back, and its writes expired early if it then died
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [a suspended broker](suspended-broker-stamps-early.md).
 
 **How it showed.** In the simulator, the controller woke after 15 s and answered a leader that was cut off from its successor. The leader took a write, and died

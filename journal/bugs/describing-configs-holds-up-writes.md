@@ -1,5 +1,7 @@
 # Many large DescribeConfigs held up all writes
 
+Status: fixed, other
+
 Fixed. A stall. The review's K25.
 
 **How it showed.** 180 connections asked for 45 MB of configs over and over. Another client's write waited 15 s.

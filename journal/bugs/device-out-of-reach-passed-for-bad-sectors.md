@@ -1,5 +1,7 @@
 # A device that could read nothing had all its batches taken for corrupt
 
+Status: fixed, lost data
+
 Fixed. Lost data, on the last replica. Found by a reviewer of the fix for [unreadable sectors](unreadable-sector-failed-its-disk.md), which caused it.
 
 **How it showed.** When every read of written data failed, as behind a loose cable, the disk did not fail. Its blocks read as zeros, so intact batches could become gaps.

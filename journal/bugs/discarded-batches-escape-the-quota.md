@@ -1,5 +1,7 @@
 # Batches that were too large to keep escaped every quota
 
+Status: fixed, other
+
 Fixed. A broken promise. Caused by [the answer to an oversized Produce](large-record-is-never-answered.md), whose reviewer noticed it.
 
 **How it showed.** In a test, a client with a quota of 1,000 bytes a second sent oversized batches of 3 MiB, and each was read at once. So a quota did not keep a client from filling a broker's link.

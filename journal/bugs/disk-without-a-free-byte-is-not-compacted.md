@@ -1,5 +1,7 @@
 # A disk without a free byte was not compacted if each segment had a live record
 
+Status: fixed, other
+
 Fixed, and since then also if [a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md). A stop of one disk, which lost nothing. What [compacting a full disk](full-disk-never-compacts.md) had left. Found by a tester of that fix, on real processes.
 
 **How it showed.** Disks of 200 to 260 MB, and so with a reserve of 6 to 8 MB, filled with replaced records under load. When one had space again, the broker itself took the last byte. After that it compacted not even a replica without gaps, and a restart did not help.

@@ -1,5 +1,7 @@
 # Two histories of the metadata that both changed topics cannot be joined
 
+Status: fixed, other
+
 Fixed. A stop, with records that are kept but not served. What is left of the review's K5.
 
 **How it showed.** Three controllers were restored from backups, and started with two of four brokers, which had been down since the backup. A topic was created

@@ -1,5 +1,7 @@
 # One send of KafkaJS failed if its transactional id went dormant after an abort
 
+Status: fixed, other
+
 Found by a tester, as a cost of [the fix for idle ids](idle-transactional-ids-fill-a-coordinator.md).
 
 **Cause.** A dormant id forgot which connection had brought its last EndTxn. So the next AddPartitionsToTxn was only probed, and did not vouch for the write behind it.

@@ -1,5 +1,7 @@
 # A recovery that was lost before its election passed for a change that would be undone
 
+Status: fixed, wrong answer
+
 Fixed. A false warning, and like [its sibling](interrupted-recovery-passes-for-a-lost-change.md) a regression of [the fix for copies at hand](recovery-passes-over-a-copy-at-hand.md). Found by the simulator.
 
 **How it showed.** One controller recovered, and then gave that up or lost its disk. With a broker missing, all said from then on that changes "would be undone", so the operator did not consent.

@@ -1,5 +1,7 @@
 # A partition had two owners for a moment
 
+Status: fixed, wrong answer
+
 Fixed. Broken promise P50. Found while [churning groups](leave-goes-to-a-former-coordinator.md) were traced.
 
 **How it showed.** Once, among about 1,000 short-lived members with `group.protocol=consumer`, a partition was assigned to a second member 0.6 s before Java's revoked it.

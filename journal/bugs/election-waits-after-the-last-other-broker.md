@@ -1,5 +1,7 @@
 # After a clean restart with one dead broker, a partition stayed offline for 10 s more than it had to
 
+Status: fixed, other
+
 Fixed. A stall. Caused by [the fix for one absent holder](one-absent-holder-may-have-gone-on.md), and found by a reviewer in the simulator.
 
 **How it showed.** Four brokers stop cleanly, and three start again after the controllers. If the last of those had no replica of a partition, that one got its leader 10 s later.

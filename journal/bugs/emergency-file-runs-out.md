@@ -1,5 +1,7 @@
 # Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many
 
+Status: fixed, other
+
 Fixed. A stop. What [writing uncommitted batches again](uncommitted-batches-keep-a-disk-full.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** In a test, one log goes on writing and never commits, so every journal file of a full disk holds some of its batches. A quarter of the data is deleted, and the disk stays full.

@@ -1,5 +1,7 @@
 # A broker with emptied disks let restored controllers commit a change that had been replaced
 
+Status: fixed, other
+
 Fixed. A stop, which needed an operator. Found by a reviewer of [the first fix](uncommitted-change-in-a-backup.md), and reproduced in the simulator.
 
 **How it showed.** As in that entry, if the first broker to start had emptied disks. Those open soonest.

@@ -1,5 +1,7 @@
 # Restored controllers used offsets again that an absent holder had committed with a follower whose disk was then lost
 
+Status: fixed, lost data
+
 Fixed. Lost data. Missed by [the fix for one absent holder](one-absent-holder-may-have-gone-on.md), and found by a reviewer in the simulator.
 
 **How it showed.** One of three brokers is stopped, the controllers are backed up, and the other two acknowledge a record. After a blackout the controllers are restored.

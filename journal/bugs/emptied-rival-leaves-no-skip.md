@@ -1,5 +1,7 @@
 # Restored controllers used offsets again once an absent holder came back empty, or its follower was removed
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, and a needless skip. Found by the review of [the fix for a removed holder](removed-rival-leaves-no-skip.md).
 
 **How it showed.** A holder acknowledged a record after the controllers' backup. The controllers were restored, and that holder started with empty disks. A replica that had stopped cleanly then used the record's offset again.

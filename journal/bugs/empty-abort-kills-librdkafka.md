@@ -1,5 +1,7 @@
 # An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed
 
+Status: open
+
 Open. A client's fault that Kafka shares. A refusal of a correct client, as in Kafka. [The new epoch after each abort](late-copies-far-apart-pass-for-a-repeat.md) had widened it, and that part is fixed. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In the check from outside, 5 or 6 of 12 transactional producers died with `INVALID_TXN_STATE` after their requests had been held up. Nothing was lost, and nothing aborted was read.

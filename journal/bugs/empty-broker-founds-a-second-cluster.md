@@ -1,5 +1,7 @@
 # Emptied controllers found a second cluster if an emptied broker reaches them first
 
+Status: fixed, other
+
 Fixed. A stop, with records that are kept but not served. What is left of the review's R4.
 
 **How it showed.** All the controllers and one broker of three lost their disks in a blackout, and started 2 s before the other brokers. They founded a new cluster, which refused those.

@@ -1,5 +1,7 @@
 # An emptied controller took another empty one's word, and the metadata forked
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P15, P55). The simulator found it as seed 1000000770000577.
 
 **Cause.** The only voter was emptied. The other controller in its file was still joining, and had no log. That one counted as a voter that had kept running, so the survey ended without asking the brokers.

@@ -1,5 +1,7 @@
 # A copy that has never had a record does not report those that expired before they were copied
 
+Status: fixed, other
+
 Fixed. A missing report. Found by a tester of mirrors, with Kafka 4.4 and with Hawser as the source.
 
 **How it showed.** A mirror had caught up with an empty partition, and was paused. The source got ten records, and deleted them. After `resume` the status said that the mirror had caught up,

@@ -1,5 +1,7 @@
 # An intact disk counts as gone if an empty one is at its path, and it cannot be opened at another
 
+Status: fixed, lost data
+
 Fixed. Lost data. What remains of [the bug with swapped mounts](swapped-mounts-pass-for-a-replaced-disk.md). Found by its fixer.
 
 **How it shows.** A disk is replaced, the broker's mounts are swapped as well, and its intact disk fails to open, or opens late. After a crash of all holders, no election waits for that disk. Records are lost if the

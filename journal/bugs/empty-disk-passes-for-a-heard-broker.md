@@ -1,5 +1,7 @@
 # Restored controllers used offsets again if a broker that was back showed them only empty disks
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What was left of [an emptied holder](lost-rival-is-forgotten-early.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A record was acknowledged after the controllers' backup. They were restored, all of the partition's brokers restarted, and a replica that had stopped cleanly used the record's offset again.

@@ -1,5 +1,7 @@
 # A journal file of size zero crashed its broker at every start
 
+Status: fixed, other
+
 Fixed. A crash. The review's storage 2.
 
 **How it showed.** Ten seconds after each start the broker aborted, and took its sound disks with it.

@@ -1,5 +1,7 @@
 # Changes of users and ACLs timed out while most brokers were down, once the active controller had changed
 
+Status: fixed, other
+
 Fixed. A stall. It was the cost of [a fix](most-brokers-miss-a-revocation.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Two of three brokers were killed, and a password's change was acknowledged. After a restart of the controller, the same change took effect but timed out.

@@ -1,5 +1,7 @@
 # A move that was ending was shown as stalled, with no reason
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools.
 
 **How it showed.** For a moment a drain printed "scans-4: stalled: ", and `hawser_cluster_moves_stalled` counted the move.

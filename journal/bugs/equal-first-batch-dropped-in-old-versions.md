@@ -1,5 +1,7 @@
 # Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch
 
+Status: not fixed
+
 A client's fault that Kafka shares. Lost data. What is left of the review's K4. No fix is left to try.
 
 **How it shows.** It needs franz-go held to version 7 or older, a purge after exactly one batch, and the same keys and values again. Only the simulator has shown it.

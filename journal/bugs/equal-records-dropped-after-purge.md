@@ -1,5 +1,7 @@
 # New records were acknowledged and dropped after a client restarted its sequence
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K4.
 
 **How it showed.** franz-go, under its application's own name, was told that 200 equal records were stored. The log had 100.

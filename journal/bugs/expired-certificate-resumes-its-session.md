@@ -1,5 +1,7 @@
 # An expired certificate still got new connections, by resuming its TLS session
 
+Status: fixed, security
+
 Fixed. Security. Found by [the fourth attack](../past-verification.md#the-fourth-attack-with-tls).
 
 **How it showed.** On real processes, a super user's certificate expired. A new handshake with it was refused, but one that resumed an earlier session was served, on Kafka's port and over HTTPS, with TLS 1.2 and 1.3.

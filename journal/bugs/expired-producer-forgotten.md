@@ -1,5 +1,7 @@
 # After a producer's expiry its retry was stored twice, and its fenced epoch wrote
 
+Status: fixed, wrong answer
+
 Fixed, for idempotent producers at level 3. A wrong answer. The review's K12, with parts of R14 and R15.
 
 **How it showed.** librdkafka lost an answer and was out of reach until it had expired. Its record was then in the log twice. After 17,000 expiries, a write

@@ -1,5 +1,7 @@
 # A change of active controller changed every topic's retention
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's controller 3.
 
 **How it showed.** A cluster kept records for ever. One controller was replaced with a file that lacked that line. When it took over, all records older than a week were deleted.

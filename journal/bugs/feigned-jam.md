@@ -1,5 +1,7 @@
 # A client that feigned a saturated link kept new producers out
 
+Status: fixed, other
+
 Fixed. A stall. The review's K24.
 
 **How it showed.** One client sent 20 late writes, and then kept 300 connections that only announced one. A new producer's record of 900 kB was not stored in 40 s.

@@ -1,5 +1,7 @@
 # A user of the same topic could hold up another's transaction until it timed out
 
+Status: fixed, security
+
 Fixed. Security, and a stop. It broke P43. Found by [an attack from outside](../past-verification.md#the-second-attack-on-a401122).
 
 **How it showed.** A user who may write a topic, and has a transactional id of its own, sent one Produce with many batches under another user's producer id. All were refused.

@@ -1,5 +1,7 @@
 # After a move of a compacted partition, consumers read nothing from it
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 2.
 
 **How it showed.** Every fetch at offset 0 of the new leader was answered with no error and no batch, for up to a day. The status said Healthy.

@@ -1,5 +1,7 @@
 # Four clients together could keep all others' large requests waiting
 
+Status: fixed, other
+
 Fixed. A stall. What [the shares of the budget](stalled-requests-stop-large-writes.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, four users held all the memory for requests that are arriving, and the four overdrafts. A fifth got none.

@@ -1,5 +1,7 @@
 # The simulator demanded the purge of a partition's last record
 
+Status: not fixed
+
 No bug of the broker's. The check was wrong. Seed 426359572 showed it, on `d277c3d`. Found by the simulator.
 
 **How it showed.** A tombstone was reported as overdue, although every replica had ended its purge.

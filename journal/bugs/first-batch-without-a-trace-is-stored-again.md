@@ -1,5 +1,7 @@
 # A producer's very first batch is stored again if every replica has lost its page and the index
 
+Status: open
+
 Open. What [an earlier fix](producer-without-a-trace-is-believed.md) has left.
 
 **Cause.** If the index page is lost on every replica as well, any id may be in the lost page. Sequence 0 of epoch 0 is then taken, or the partition would never take a new producer. So the retry of a producer's very first batch can be stored again, once that has left the log.

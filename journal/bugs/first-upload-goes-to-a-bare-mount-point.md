@@ -1,5 +1,7 @@
 # A cluster's first upload could go to a bare mount point
 
+Status: fixed, lost data
+
 Fixed. Found by reading, and then staged.
 
 **How it showed.** The only broker, or several on one machine, restarted without their share before anything had been uploaded. The first objects went into the bare folder, and their records left the disks.

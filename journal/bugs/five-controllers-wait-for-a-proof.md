@@ -1,5 +1,7 @@
 # Of five controllers, a wait of 0.8 s stood in for a proof
 
+Status: fixed, lost data
+
 Fixed. A lost decision of the controllers. The review's R3.
 
 **How it showed.** The active one of five controllers was paused with an entry that one other had acknowledged. That other restarted with an empty disk, and helped to elect a new leader.

@@ -1,5 +1,7 @@
 # A flipped bit in one frame's header hid other batches from a salvage
 
+Status: fixed, wrong answer
+
 Fixed. Lost data, on a disk that only `hawser disk dump --salvage` can read. Found by seed 2504 of storage's test of any damage.
 
 **How it showed.** One flipped bit made a batch claim five offsets instead of one. The salvage gave it in place of the four intact batches that followed.

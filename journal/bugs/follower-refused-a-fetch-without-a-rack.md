@@ -1,5 +1,7 @@
 # A consumer of @platformatic/kafka died at a change of leader
 
+Status: fixed, other
+
 Fixed. A fatal error (P1). Found by a tester of the clients.
 
 **Cause.** That client repeats its Fetch at the former leader. Kafka lets any replica answer from version 11 on. Hawser did so only in the consumer's rack.

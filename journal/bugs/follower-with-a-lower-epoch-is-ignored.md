@@ -1,5 +1,7 @@
 # After a salvage a leader ignored one broker for good
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reviewer of the fixes for producers, in a fresh seed of the simulator.
 
 **How it showed.** The controllers were set back. A broker restarted before they learnt of it, and got epoch 4 where it had had 5. After the salvage its

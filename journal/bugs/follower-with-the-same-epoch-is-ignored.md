@@ -1,5 +1,7 @@
 # After a salvage a leader ignored a broker that had been given its old epoch again
 
+Status: fixed, other
+
 Fixed. A stall. Suspected by a reviewer of [the fix for a lower epoch](follower-with-a-lower-epoch-is-ignored.md), and then found by the simulator.
 
 **How it showed.** The controllers were set back, and gave a restarted broker epoch 5, which its last process had had. Its replicas never caught up, and a partition of two replicas refused writes.

@@ -1,5 +1,7 @@
 # A forced promotion can show a part of a transaction
 
+Status: open
+
 Open, and known since the mirror was built. No fix keeps P99, by which a forced promotion keeps all that was copied.
 
 **Cause.** Each partition is copied by itself, so one may have a transaction's commit while another lacks even its records.

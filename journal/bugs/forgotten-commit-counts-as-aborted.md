@@ -1,5 +1,7 @@
 # A committed transaction was hidden in a partition that lost its marker, if the coordinator had forgotten that partition
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a partition lost a commit marker in a skip. Before it had asked for that, its producer aborted in 70 other partitions. The committed record then counted as aborted.

@@ -1,5 +1,7 @@
 # A commit that its coordinator had lost was aborted in the partitions that its markers had not reached
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by reading.
 
 **How it showed.** A commit is acknowledged, and its markers reach only some partitions. Every copy of the tail of `__transaction_state` is then lost, with the transaction's record. The other partitions abort it, at the producer's next transaction

@@ -1,5 +1,7 @@
 # A restore took a folder whose purge was forgotten for a live topic
 
+Status: fixed, wrong answer
+
 Fixed. Found by seed 7002 of the seeded test of tiering.
 
 **Cause.** Only the metadata said that a folder was given up. The cluster went back to a backup while the purge waited.

@@ -1,5 +1,7 @@
 # Once a cluster had been taken for a copy, each lost upload hid earlier objects
 
+Status: fixed, other
+
 **Found by.** A tester of the fixes to tiering, by reading.
 
 **How it showed.** The loss of an object and its spare head made the objects that only it listed unreadable, however long ago the fork was, and even if the verdict had lasted for a moment.

@@ -1,5 +1,7 @@
 # A lost commit marker counted as an abort, if its producer had since used many partitions and got a new producer id
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [a fix](forgotten-commit-counts-as-aborted.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test of the coordinator, a producer committed in one partition and then in 39 others, and ran out of epochs. The coordinator could then no longer name the first partition's marker.

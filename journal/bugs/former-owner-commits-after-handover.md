@@ -1,5 +1,7 @@
 # A member committed an offset for a partition that it had handed over
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's coordinators 4.
 
 **How it showed.** In a group of the consumer protocol, a member gave up a partition, and the new owner committed offset 100 there.

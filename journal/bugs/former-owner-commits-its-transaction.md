@@ -1,5 +1,7 @@
 # A former owner's transaction was committed beside the next owner's
 
+Status: fixed, wrong answer
+
 Found by a tester of the core. The fix that stores a revoking member's own offsets caused it.
 
 **How it showed.** With no fault, a member sent its transaction's offsets for partitions that it had handed over, and committed. Readers got both owners' results.

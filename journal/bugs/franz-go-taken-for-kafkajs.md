@@ -1,5 +1,7 @@
 # franz-go was taken for KafkaJS, and its transactions failed
 
+Status: fixed, other
+
 Fixed. A refusal of a correct client. It came with [another fix](kafkajs-offsets-fail-after-an-abort.md), and was never released. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Four cases of `TestTxnEtl`, in franz-go's own suite, could not commit their offsets: `UNKNOWN_TOPIC_OR_PARTITION`.

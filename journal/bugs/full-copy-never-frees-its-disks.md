@@ -1,5 +1,7 @@
 # A copy on full disks never freed them
 
+Status: fixed, other
+
 Fixed. A tester filled two followers' disks and deleted nearly everything at the source. After 75 s the copy still started at 0.
 
 **Cause.** A partition that took no records was not fetched, so it never heard of the source's log start, and its broker would have refused that too.

@@ -1,5 +1,7 @@
 # A full file system stopped a controller whose metadata grew, or that could not overwrite in place
 
+Status: fixed, other
+
 Fixed. A stop. The review's R8.
 
 **How it showed.** On a copy-on-write file system, or if the metadata doubled on a full one, the controller's reserved space did not help, and nothing could then be deleted.

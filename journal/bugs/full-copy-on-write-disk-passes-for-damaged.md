@@ -1,5 +1,7 @@
 # A full disk passed for damaged if its file system copies on write
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, but no loss. What was left of [a full disk that passed for damaged](full-disk-passes-for-a-cut-outline.md), and like it a regression from [the fix for a cut outline](cut-outline-hides-a-damaged-end.md). Found by its fixer, by reading.
 
 **How it showed.** A disk was full to the last block. Its journal took a few more group commits in the space that it had reserved, but their outline could not grow, and the file system refused even to write over the file `durable`.

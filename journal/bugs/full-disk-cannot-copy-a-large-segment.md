@@ -1,5 +1,7 @@
 # A full disk does not compact a segment whose live records exceed its free space
 
+Status: fixed, other
+
 Fixed. A stop. What [compacting a full disk](full-disk-never-compacts.md) has left. Found by its fixer, by reading.
 
 **How it shows.** In a test, half of every segment is replaced, and the other half is more than the disk has free. The disk stays full. With the default settings a full disk can usually spare about 64 MiB, and a segment holds up to 1 GiB.

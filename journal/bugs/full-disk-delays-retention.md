@@ -1,5 +1,7 @@
 # A full disk put retention off by an hour
 
+Status: fixed, other
+
 Fixed. A stop. The review's devices 6.
 
 **How it showed.** Another program filled the disk, and the first trim freed too little for the write that waited before it. A minute after all of a topic's records had expired, only the first was deleted.

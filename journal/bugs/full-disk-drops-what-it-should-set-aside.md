@@ -1,5 +1,7 @@
 # A full disk dropped the batches that it should have set aside
 
+Status: fixed, lost data
+
 Fixed. Lost data. What [the fix for returning replicas](returning-replica-cut-unseen.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a disk with no free space was asked to copy uncommitted batches to a `*.log.aside` file, and then to truncate them. It made no file, and truncated them.

@@ -1,5 +1,7 @@
 # Deleting a topic did not free a disk that had no space left at all
 
+Status: fixed, other
+
 Fixed. A stop. The review's K15, storage 3, R9 and R12.
 
 **How it showed.** Two topics shared the journal's files, and a burst of writes or another program took all the free space. One topic was deleted, and writes were refused for good.

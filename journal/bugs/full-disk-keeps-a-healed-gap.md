@@ -1,5 +1,7 @@
 # A full disk keeps the gap of a sector or a file that can be read again
 
+Status: fixed, wrong answer
+
 Fixed. A stall, and advice that loses an intact record if it is followed. A regression from [the checkpoint that a new gap asks for](restart-hides-a-gap-from-a-removal.md), found by a tester of that fix on real processes.
 
 **How it shows.** The only replica of a record is on a full disk. Its sector cannot be read for a while, or its segment is moved away. The fault ends, and the broker is restarted.

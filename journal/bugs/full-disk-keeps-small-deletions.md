@@ -1,5 +1,7 @@
 # A full disk kept deleted records that were under an eighth of its journal
 
+Status: fixed, other
+
 Fixed. A stop. The review's storage 4.
 
 **How it showed.** A topic with a tenth of the unsorted data was deleted, which was three times what the disk lacked. Nothing was freed, and writes were refused for good.

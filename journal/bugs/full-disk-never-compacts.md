@@ -1,5 +1,7 @@
 # A disk that was full of replaced records was never compacted
 
+Status: fixed, other
+
 Fixed. A stop. Found by a tester of the core.
 
 **How it showed.** Ten keys were written over and over while `min.compaction.lag.ms` held compaction back, until three disks of 1.5 GB were full. 500 kB were live. Long after the lag nothing had been compacted, and no topic on those disks took writes.

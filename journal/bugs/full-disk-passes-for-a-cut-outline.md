@@ -1,5 +1,7 @@
 # A disk that was upgraded while full passed for damaged
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, but no loss. A regression from [the fix for a cut outline](cut-outline-hides-a-damaged-end.md), which was never released. Found by a tester of that fix.
 
 **How it showed.** Another program kept a disk of `ab53891` full to the last block. It was upgraded, given a few trims, and restarted cleanly. It reported a damaged end, and an only replica skipped from offset 50 to 11,000,000,000.

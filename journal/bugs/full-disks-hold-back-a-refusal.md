@@ -1,5 +1,7 @@
 # On full disks the command line's deletions and moves never took effect
 
+Status: fixed, other
+
 Fixed. A regression of two fixes together. Found by a tester.
 
 **How it showed.** Most brokers could not store the metadata. `hawser topic delete`, `topic settings` and `move` timed out and did nothing, however often they were run, so the disks stayed full.

@@ -1,5 +1,7 @@
 # A partition whose disks were full could not move to the brokers that were added for it
 
+Status: fixed, other
+
 Fixed. A stop, which [the wait for an added broker's arrival](absent-broker-became-a-holder-after-the-backup.md) had brought in. Found in its review.
 
 **How it showed.** The disks of all three brokers filled up, and two brokers were added. The new replicas never joined the ISR, so the partition took no writes and its move freed no space.

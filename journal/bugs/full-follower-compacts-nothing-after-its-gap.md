@@ -1,5 +1,7 @@
 # A follower that filled with replaced records after a gap stayed full
 
+Status: fixed, other
+
 Fixed, and since then also if [a large write waits for space](waiting-write-keeps-a-compacted-disk-full.md). A stop of one disk, which lost nothing. What [compacting a full disk](full-disk-never-compacts.md) had left. Its fixer saw the case by reading. A tester of that fix found, on real processes, that it was the usual end if writes go on.
 
 **How it showed.** It took no fault and no other program. With default node settings, 40 or 60 MB/s went to ten keys for 75 s, and a follower had a disk of 1.1 GB. Each pass freed a little. The follower then jumped, took new records, and was full again before its gap was filled.

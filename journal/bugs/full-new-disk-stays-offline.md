@@ -1,5 +1,7 @@
 # An empty disk that was full when it was first opened stayed offline
 
+Status: fixed, other
+
 Fixed. A stop. Found by the check of the promises (P35).
 
 **How it showed.** Something else filled a wiped disk just as its broker started. The disk went offline with "No space left on device", and was still so 90 s after it had space again.

@@ -1,5 +1,7 @@
 # A crash just after a corrupt batch was found forgot it until it was read again
 
+Status: fixed, lost data
+
 Fixed. It could lose data by a removal (P39). What was left of [a restart that hid a gap](restart-hides-a-gap-from-a-removal.md). Found by reading that fix.
 
 **How it showed.** A broker found a corrupt batch and reported the gap, but stopped before a checkpoint had it. After its restart it passed for complete, and an absent broker with the only intact copy could be removed.

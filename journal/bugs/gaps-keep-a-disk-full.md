@@ -1,5 +1,7 @@
 # Deleting a topic does not free a full disk on which thousands of gaps are found
 
+Status: fixed, other
+
 Fixed, for thousands of gaps and for one in each of the oldest journal files. A stop, which loses nothing (P35). The first case was found by a reviewer of [another fix](only-some-bad-sectors-are-tried-again.md), by reading, and the second by the test for the first.
 
 **How it shows.** A full disk finds corrupt batches in its journal. Another replica, with a quarter of the data, is deleted, and the disk stays full. In the tests it takes 8,000 gaps, or one in each of the 16 oldest journal files.

@@ -1,5 +1,7 @@
 # Answers that were still being gathered were charged to no budget
 
+Status: fixed, other
+
 Fixed. Exhausted memory. Found while the bound in `docs/limits.md` was derived.
 
 **How it showed.** In `hawser-bench memory`, 500 connections that fetched 16 partitions from disk took a broker to 5.5 GiB. 500 that listed groups with long names took it from 1.3 to 7.8 GiB.

@@ -1,5 +1,7 @@
 # A test of the benchmark failed now and then in a figure's last digit
 
+Status: fixed, other
+
 Fixed. A flaky test. Found by the test suite.
 
 **How it showed.** `two_generators_share_a_topic_and_their_groups_commit_all_of_it` found that two generators reported 0.4697373489213311 and 0.4697373489213312 cores.

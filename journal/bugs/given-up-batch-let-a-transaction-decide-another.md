@@ -1,5 +1,7 @@
 # After a batch of `__transaction_state` was given up, the next transaction could decide a forgotten one
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's R16.
 
 **How it showed.** The coordinator no longer knew of an open transaction, and kept its producer id. That producer's next commit marker then covered the forgotten records too.

@@ -1,5 +1,7 @@
 # A batch that was given up came back on a follower that could read it again
 
+Status: fixed, wrong answer
+
 Fixed. Replicas answered differently.
 
 **How it showed.** The leader gave up a batch that was corrupt everywhere. A follower's sector healed before it had asked again, and it served the record once it led.

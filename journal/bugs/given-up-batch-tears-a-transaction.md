@@ -1,5 +1,7 @@
 # A reader saw the rest of a committed transaction of which a batch was given up
 
+Status: fixed, wrong answer
+
 Fixed in part. A wrong answer. What was left of the review's K9. [Its other partitions](torn-transaction-shows-in-other-partitions.md) are not. [A commit that has no marker yet, or whose loss is in doubt](torn-transaction-is-not-always-hidden.md) was fixed later.
 
 **How it showed.** Two disks were lost, and a batch of a committed transaction was damaged in more than one bit on the third. Once an operator had given it up,

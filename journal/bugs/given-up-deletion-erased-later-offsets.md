@@ -1,5 +1,7 @@
 # A group's deletion whose last batch was given up erased the offsets that were committed later
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by the review by reading (the end of its report on coordinators).
 
 **How it showed.** At the next load, the coordinator finished the deletion again.

@@ -1,5 +1,7 @@
 # A marker that was given up stays on a follower that had kept its header, so `hawser verify` fails
 
+Status: fixed, wrong answer
+
 Fixed. Replicas differ, but no consumer was shown a wrong record. Found by a tester of the core, with real processes.
 
 **How it shows.** One transaction marker is corrupt on every replica. The leader has lost its header too, and a follower has not. After `hawser elect-unclean --accept-loss`, only that follower has the marker.

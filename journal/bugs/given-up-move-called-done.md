@@ -1,5 +1,7 @@
 # `hawser move` said "Done" of a move that was given up
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's shell 11.
 
 **How it showed.** A partition was moved to a broker that stayed down. The controller gave that target up, and the command printed "Done" and exited with 0. The replicas had not moved.

@@ -1,5 +1,7 @@
 # `hawser rebalance` said "Done" although none of its moves had arrived
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools. [The same fix for `move`](given-up-move-called-done.md) had missed it.
 
 **How it showed.** A new broker's disks failed, or it was removed, while replicas moved to it. The command printed "Done" and succeeded, and the broker had no replica. So did `hawser drain` if its broker was removed meanwhile.

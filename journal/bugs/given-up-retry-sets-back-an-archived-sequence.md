@@ -1,5 +1,7 @@
 # The retry of a given-up batch set an archived producer's sequence back, and its next retry was stored twice
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P7). Found by a reader who had seen no reports.
 
 **How it showed.** An unclean election gave up a producer's first batch, and the producer retried both that and its second. The producer was archived while the first retry

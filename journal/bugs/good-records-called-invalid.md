@@ -1,5 +1,7 @@
 # One record without a key got its whole batch called invalid
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's clients 6.
 
 **How it showed.** Two of ten records for a compacted topic had no key. librdkafka was told that all ten were invalid, where Kafka names the two.

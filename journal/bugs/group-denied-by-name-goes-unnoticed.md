@@ -1,5 +1,7 @@
 # A group that is denied to the mirror's user by name goes unnoticed, unless that user may describe the cluster
 
+Status: not fixed
+
 Beyond any cure with those rights. Its offsets are not copied. The developer of [the fix for hidden groups](promotion-passes-unseen-groups.md) found it.
 
 **Proof.** Take two sources that differ only in that one has such a group. Without Describe on the cluster, ListGroups leaves it out and DescribeAcls is refused. Every other request about a group needs its name, and `__consumer_offsets` needs a right of its own.

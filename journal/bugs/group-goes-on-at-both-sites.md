@@ -1,5 +1,7 @@
 # A consumer that moved to the copy and back got a stale offset
 
+Status: fixed, wrong answer
+
 Fixed. A tester committed once at the copy, and went on at the source. The group resumed at 101 and not at 900.
 
 **Cause.** One commit made the offset the group's own for good, whatever the source's did.

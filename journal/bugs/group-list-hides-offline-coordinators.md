@@ -1,5 +1,7 @@
 # `hawser group list` left out the groups of an offline partition, and said nothing
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a tester of the operator's tools.
 
 **How it showed.** While a partition of `__consumer_offsets` was offline, the command showed no group and exited with 0.

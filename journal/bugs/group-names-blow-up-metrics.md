@@ -1,5 +1,7 @@
 # Long group ids made one scrape of `/metrics` take hundreds of megabytes
 
+Status: fixed, other
+
 Fixed. A crash. The review's shell 10.
 
 **How it showed.** 800 groups with ids of 32,000 control characters made a scrape of 717 MB.

@@ -1,5 +1,7 @@
 # A `--groups` pattern other than names or `PREFIX.*` needed Describe on `*`
 
+Status: fixed, other
+
 Fixed. A tester found this cost of [the fix of a loss](promotion-passes-unseen-groups.md): `billing-[0-9]+` held up the promotion for a user who could describe the prefix `billing-`.
 
 **Cause.** The pattern was split by hand, and anything else was sampled by the empty prefix.

@@ -1,5 +1,7 @@
 # A large static group that restarted exhausted its coordinator
 
+Status: fixed, other
+
 Fixed. A crash. The review's coordinators 2.
 
 **How it showed.** 400 static members restarted together, and each JoinGroup wrote the whole group of 8 MB. Heartbeats of 37 bytes each wrote a member of 15 MB. In both cases the broker ran out of memory.

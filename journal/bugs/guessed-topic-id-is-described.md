@@ -1,5 +1,7 @@
 # A user could see another's new topic by guessing its id
 
+Status: fixed, security
+
 Fixed. Security. Found by reading [the fix for a cached listing](listing-answers-a-request-by-name.md).
 
 **How it showed.** In a test, a user with rights to one topic sent a Metadata request that created it, and also named the next few topic ids. The answer had the name and the partitions of another's topic, which was created at the same time.

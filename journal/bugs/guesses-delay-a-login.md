@@ -1,5 +1,7 @@
 # Guesses at a password from a user's own address delay that user, and Prometheus sends its password in the clear
 
+Status: not fixed
+
 Closed: no broker can cure either. Security. The rest of the review's R27, whose third part [is fixed](waiting-request-keeps-old-rights.md).
 
 **How it showed.** Only by reading, and [docs/security.md](../../docs/security.md#guessing) says both. Behind one proxy, a user waits 0.1 s for each guess at its name that is ahead of it.

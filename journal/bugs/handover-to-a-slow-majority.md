@@ -1,5 +1,7 @@
 # A slow controller handed over to one that needed another slow disk for its majority
 
+Status: fixed, wrong answer
+
 Fixed. Availability. Found by a reviewer of the fix for [wrong clocks](clocks-wrong-together.md).
 
 **How it showed.** Once idle controllers wrote each second, `nor_again_and_again_when_each_is_the_slow_one_in_turn` saw up to nine terms where it allows four.

@@ -1,5 +1,7 @@
 # A stranger's TLS handshakes on the peer port got a broker fenced
 
+Status: fixed, other
+
 Fixed. A stall. Found by [the fourth attack](../past-verification.md#the-fourth-attack-with-tls).
 
 **How it showed.** On real processes with RSA keys of 4,096 bits, a stranger sent one ClientHello over and over, on 250 connections at a time. That took all the time of the thread for control messages.

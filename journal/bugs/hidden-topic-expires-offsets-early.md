@@ -1,5 +1,7 @@
 # Offsets expired early if an ACL hid their topic from a pattern just before a busy coordinator's sweep
 
+Status: fixed, lost data
+
 Fixed. Lost offsets (P51). Found in the review of [a similar bug](postponed-epoch-expires-offsets-early.md).
 
 **How it showed.** A consumer-protocol group read a quiet topic by a pattern, and an ACL's removal hid that topic. The next event was a sweep, in a step that had no time left for the assignor.

@@ -1,5 +1,7 @@
 # Restored controllers stopped waiting for a holder as soon as another disk of its broker had opened
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by running a story with other seeds, of which 3 in 20 failed.
 
 **How it showed.** A leader acknowledged a record after the controllers' backup. The controllers and its follower were restored, and rightly waited for it. Its broker started, and the disk without the replica opened first.

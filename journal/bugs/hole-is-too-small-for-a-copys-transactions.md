@@ -1,5 +1,7 @@
 # A transaction stays open in the copy of a repartition topic if the source has purged fewer offsets than there are open transactions
 
+Status: fixed, other
+
 Fixed. A stall. Found by a tester of mirrors, with Kafka 4.4 and with Hawser as the source.
 
 **How it showed.** Three transactions were open in the copy of a `-repartition` topic when its mirror was paused. The source ended all three, and deleted its records up to

@@ -1,5 +1,7 @@
 # One user's long names could get everybody's listings of groups or transactions refused
 
+Status: fixed, other
+
 Fixed. A refusal that lasted. It came with [the limit on gathered answers](gathered-answers-escape-the-budgets.md), which cured a worse bug. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a client made 4,200 transactional ids of 32,000 bytes. A ListTransactions without a filter then got `POLICY_VIOLATION`, for everyone who might describe those ids, until they expired.

@@ -1,5 +1,7 @@
 # One controller with a hung disk kept the other two from electing a leader
 
+Status: fixed, other
+
 Fixed. A stop. The review's faults 4.
 
 **How it showed.** Two sound controllers of three elected nobody, after the leader lost power with an entry that had reached only the hung one's memory.

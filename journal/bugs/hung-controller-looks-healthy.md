@@ -1,5 +1,7 @@
 # A controller whose disk hung was reported as healthy
 
+Status: fixed, other
+
 Fixed. Broken promises P48, P61 and P74. Found by a tester of the operator's tools.
 
 **How it showed.** A standby's file system was frozen. A minute later the status was healthy, the standby was ready, and it had logged nothing. The runbooks

@@ -1,5 +1,7 @@
 # A hung disk could not be replaced without a restart
 
+Status: fixed, other
+
 Fixed. It broke P34. Found by the tester of storage, on `f8a60b92`.
 
 **How it showed.** After `umount -l` and a new mount, `hawser disk open` said that the disk was open already.

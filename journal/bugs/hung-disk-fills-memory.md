@@ -1,5 +1,7 @@
 # A hung disk filled its broker's memory
 
+Status: fixed, other
+
 Fixed. A crash. The review's replication 7.
 
 **How it showed.** A broker with 240 replicas on a hung disk grew to 1.5 GB in 20 s.

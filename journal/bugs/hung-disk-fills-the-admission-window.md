@@ -1,5 +1,7 @@
 # One hung disk stopped writes to its broker's other disks
 
+Status: fixed, other
+
 Fixed. A stall of 30 s. Found by the tester of the core, on `f8a60b92`.
 
 **How it showed.** A disk hung under 40 MB/s of writes to partitions whose leaders could not move: they had one replica, or the controllers were down. Healthy partitions on the broker's other disk took no write.

@@ -1,5 +1,7 @@
 # Disks that hung together on three brokers excused each other
 
+Status: fixed, other
+
 Fixed. A stall. Found by the tester of the core, on `f8a60b92`.
 
 **How it showed.** Three of 18 disks, on three of six brokers, hung at once. Partitions with two healthy replicas took no write for 22 to 26 s, where two hung disks cost 1.3 s.

@@ -1,5 +1,7 @@
 # A disk that hung while it was opened could not be replaced without another restart
 
+Status: fixed, other
+
 Fixed. It broke P34. What [an earlier fix](hung-disk-cannot-be-replaced.md) had left. Found by a tester of the operator's tools, on `024bbefc`.
 
 **How it showed.** A disk hung, and its broker was restarted before the swap. `hawser disk open` then said that the new disk was open already, for as long as the old one hung.

@@ -1,5 +1,7 @@
 # A share that hung took ever more of a broker's memory
 
+Status: fixed, other
+
 **Found by.** A tester of tiering, by reading. A unit test then showed it.
 
 **Cause.** A write to a folder cannot be cancelled. After its deadline it kept its thread and up to 32 MiB, and each retry added another.

@@ -1,5 +1,7 @@
 # A nearly empty coordinator refused everybody as full
 
+Status: fixed, other
+
 Fixed. A stall. The review's coordinators 5.
 
 **How it showed.** One member repeated its SyncGroup, with assignments that were ignored. Other groups could then neither join nor commit.

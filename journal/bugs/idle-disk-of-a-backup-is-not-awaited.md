@@ -1,5 +1,7 @@
 # Restored controllers skip the records of a late holder whose new follower is on a late disk that their backup shows as empty and not open
 
+Status: fixed, lost data
+
 Fixed. Records that are kept but not served. What [not counting a retired disk as absent](retired-disk-counts-as-absent.md) has cost. Found by the fixer of that bug.
 
 **How it shows.** The controllers' backup shows a disk that has no replicas and is not open. It is opened later, is given a replica, and a holder acknowledges a record with it.

@@ -1,5 +1,7 @@
 # A disk that hung while it was idle or full was never noticed
 
+Status: fixed, wrong answer
+
 Fixed. Found by the tester of the core, on `f8a60b92`. An earlier tester had the full disk as a lead.
 
 **How it showed.** With an idle disk hung, the status said Healthy, nothing was rebuilt and retention stopped. With three full disks and the leader's hung, reads stopped beside two intact replicas.

@@ -1,5 +1,7 @@
 # Flink's exactly-once sink filled the transaction coordinators within days
 
+Status: fixed, other
+
 Fixed. An outage in plain use, which lost nothing. Found by the tester of clients, on `f8a60b92`.
 
 **How it showed.** Flink takes a new transactional id for each checkpoint of each subtask, and ids are kept for a week. One coordinator was full at 256,376, so seven ids a second filled all 16. New ids then got

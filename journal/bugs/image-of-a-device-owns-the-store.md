@@ -1,5 +1,7 @@
 # A cluster on images of another's devices deleted the original's objects
 
+Status: fixed, lost data
+
 **Found by.** The author of [the roll call](../store-ownership.md), as its limit.
 
 **How it showed.** An image keeps inodes and birth times. One that started first stayed the owner, even beside its running original. One that was taken of a running broker was an owner too, for up to 30 s.

@@ -1,5 +1,7 @@
 # A client that gave up before its request's own timeout never heard how a long search ended
 
+Status: fixed, other
+
 Fixed. One producer stalled. Nothing was lost or doubled. Found by the simulator, and staged on real processes by the tester of the record.
 
 **How it showed.** In seed 1000006300005013, a producer restarted its sequence in a tiered topic. The search for an earlier batch of that sequence took about 1.3 s.

@@ -1,5 +1,7 @@
 # A record is cut from a replica that was still being backfilled, if every holder was restored to just before it
 
+Status: fixed, lost data
+
 Fixed. Lost data, and its offset is used again.
 
 **How it showed.** A new replica with a gap had stored the last acknowledged write, but had not heard that it was committed. After a blackout, every holder's disk was restored to the moment before that write. A holder led, and the new replica cut the record.

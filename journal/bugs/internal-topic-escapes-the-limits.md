@@ -1,5 +1,7 @@
 # A client could create an internal topic beyond the limits, which nobody could delete
 
+Status: fixed, other
+
 Fixed. A stall. The review's coordinators 10.
 
 **How it showed.** Before any transaction had run, a client created `__transaction_state` with three times the replicas that the cluster allowed. No other topic could be created after that.

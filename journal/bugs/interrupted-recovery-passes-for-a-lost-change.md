@@ -1,5 +1,7 @@
 # A recovery that a restart had interrupted passed for a change that would be undone
 
+Status: fixed, wrong answer
+
 Fixed. A false warning, and a regression of [the fix for copies at hand](recovery-passes-over-a-copy-at-hand.md). Found by the simulator.
 
 **How it showed.** One controller had recovered and been elected, and everything restarted before the others had its log. They said that changes "would be undone", so the operator did not consent.

@@ -1,5 +1,7 @@
 # Java's producer can commit before it has sent its last records
 
+Status: not fixed
+
 A fault of the client, 4.4.0. Found by `aborts java` on `2f2c448f`.
 
 **How it showed.** At a load average of about 300, with no fault injected, two of six producers died within 160 s. Each logged only

@@ -1,5 +1,7 @@
 # Java's new consumer loses its next subscription if it is fenced while leaving
 
+Status: not fixed
+
 A fault of the client, 4.4.0. Seen once, in torture's seed 36604 with tiering, while all disks were sluggish and a broker was paused.
 
 **How it showed.** A reader with `group.protocol=consumer` called `unsubscribe`, `subscribe` and `poll`, which threw "Consumer is not subscribed to any topics".

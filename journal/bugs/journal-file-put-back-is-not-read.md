@@ -1,5 +1,7 @@
 # A journal file that was missing at one start is not read once it has been put back
 
+Status: fixed, lost data
+
 Fixed. Lost data, if no other replica has its records. Found while testing [another fix](restart-hides-a-gap-from-a-removal.md), and the same without that.
 
 **How it shows.** A sealed journal file is away when its broker starts, so its batches become a gap. The file is put back and the broker restarted, but the gap stays. A segment that is put back is read again, and so is a journal file that was away only while the broker ran.

@@ -1,5 +1,7 @@
 # A bad sector lost the rest of the journal, if the disk's new key was in no checkpoint yet
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [bad sectors in the journal](bad-sector-loses-the-rest-of-the-journal.md).
 
 **How it showed.** A disk reached feature level 3, sealed a journal file, and stopped before its next checkpoint. One bad sector in the later file made it lossy, and cost every batch after that sector.

@@ -1,5 +1,7 @@
 # A bad sector costs the rest of a journal file of feature level 2 that has no outline
 
+Status: not fixed
+
 A limit of [the migration](../migration.md), which reports it. Lost data, if no other replica has the records. What is left of [a journal without an outline](journal-without-an-outline-is-not-mended.md). No fix is left to try. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** The previous release stops, a sector that it wrote since its last checkpoint is destroyed, and this release opens the disk. The disk is lossy, and serves nothing from the rest of that journal file.

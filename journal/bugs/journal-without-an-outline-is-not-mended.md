@@ -1,5 +1,7 @@
 # A bad sector cost the rest of a journal that had no outline
 
+Status: fixed, lost data
+
 Fixed at feature level 3, and [open below it](journal-of-level-2-is-not-read-past-damage.md). Lost data, if no other replica had the records. Found by a reviewer of the fix for [bad sectors in the journal](bad-sector-loses-the-rest-of-the-journal.md).
 
 **How it showed.** A sector that was written since the last checkpoint is destroyed, and the outline is missing, short or damaged. The disk served nothing after that sector, which is up to three journal files.

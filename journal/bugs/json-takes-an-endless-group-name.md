@@ -1,5 +1,7 @@
 # `POST /admin` took a group's name that broke Java's admin client for everybody
 
+Status: fixed, other
+
 Fixed. Broken promises P43 and P47. Found by a tester of the guards (guards 2): after a config was set for a name of 40,000 bytes, `listConfigResources` killed the client's thread.
 
 **Cause.** Only the decoder of Kafka's requests limited the name. The names of quotas, topics and mirrors were checked by the controller already.

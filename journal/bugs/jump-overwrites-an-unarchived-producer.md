@@ -1,5 +1,7 @@
 # A follower that jumped forgot what only its leader had archived of a producer
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P7, P18, P21). Found by a reader who had seen no reports.
 
 **How it showed.** A leader archived a producer, and a follower did not. The producer wrote again, and the follower fell behind and jumped over that batch.

@@ -1,5 +1,7 @@
 # An admin client of kafka-python 2 cannot ask about a group if its client id begins with `kafka-python-producer`
 
+Status: fixed, other
+
 Fixed. A stall of a stock client, which [the fix for that version's producers](kafka-python-2-hangs-at-a-new-coordinator.md) has caused. Found by that fix's reviewer.
 
 **How it showed.** A producer, a consumer and an admin client of kafka-python 2.3 were given one client id, which began with `kafka-python-producer`. The admin client hung when it asked about a group. Its default id is not affected.

@@ -1,5 +1,7 @@
 # kafka-python 2.2 and 2.3 hung when they sent offsets after an abort
 
+Status: fixed, other
+
 Fixed. A stall of a stock client, with no fault. It came with [the cure for late requests](../late-requests.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A producer of kafka-python 2.2.21 or 2.3.3 sent offsets in a transaction, aborted it, and sent offsets in the next. That call never returned. Version 3.0.12 was not affected.

@@ -1,5 +1,7 @@
 # kafka-python 3 reported the commit of a transaction that had been aborted
 
+Status: fixed, wrong answer
+
 Found by a tester of the clients. It is the client's fault, and Kafka 4.4 lets it happen too, but a broker can prevent it.
 
 **How it showed.** kafka-python 3.0.12 wrote, idled past its transaction timeout, wrote again and at once called `commit_transaction()`. That returned normally, and a

@@ -1,5 +1,7 @@
 # kafka-python's admin client could not delete or alter a group's offsets
 
+Status: fixed, other
+
 Found by the tester of [the new guard against late commits](closures-drop-timely-commits.md).
 
 **How it showed.** With no fault, `delete_group_offsets`, `alter_group_offsets` and `commit_async` failed on a connection that was older than the last change.

@@ -1,5 +1,7 @@
 # One of Kafka's settings got a hint that means something else
 
+Status: fixed, wrong answer
+
 Fixed. Broken promise P92. Found by a tester of the operator's tools, with `num.partitions` and `advertised.listeners` in a node's file.
 
 **Cause.** Any setting that shared 60% of its letters was suggested.

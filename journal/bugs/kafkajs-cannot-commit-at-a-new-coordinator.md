@@ -1,5 +1,7 @@
 # KafkaJS could not commit at a new coordinator that an earlier transaction had written to
 
+Status: fixed, other
+
 Found by a tester of the clients. The first [probe](../abandoned-requests.md) caused it.
 
 **How it showed.** `commit()` failed with "Closed connection", and the producer was stuck for good.

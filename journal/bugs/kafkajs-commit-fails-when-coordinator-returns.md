@@ -1,5 +1,7 @@
 # KafkaJS's commit failed if its coordinator left a broker and returned to it
 
+Status: fixed, other
+
 Fixed. A needless failure, which lost nothing that was acknowledged. Caused by the fix for the review's K11, and named by its author.
 
 **How it showed.** The coordinator moved away and back while the producer's connection stayed open. The broker closed that connection at the next EndTxn. Other clients repeat the request on a new one,

@@ -1,5 +1,7 @@
 # KafkaJS is refused a timely request that looks just like a late one
 
+Status: open
+
 Open in part. Found by testers of the clients. Nothing is lost, and Kafka takes these requests.
 
 **How it shows.** `send` or `sendOffsets` fails with `INVALID_TXN_STATE`, and succeeds in the next transaction. Or `commit` fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the producer must be created anew.

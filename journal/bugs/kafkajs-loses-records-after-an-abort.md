@@ -1,5 +1,7 @@
 # After an abort, KafkaJS lost and doubled records that had no key
 
+Status: fixed, lost data
+
 Found by a tester of the clients. A regression from [the fix for late requests](late-request-acts-on-next-transaction.md).
 
 **How it showed.** With no fault, a KafkaJS 2.2.4 producer aborted a transaction. In the next it sent four records without keys to three partitions, and committed. All its calls succeeded, but a reader got `[1, 2, 2]` for `[0, 1, 2, 3]`.

@@ -1,5 +1,7 @@
 # A KafkaJS producer that came back from the archive lost and doubled records that had no key
 
+Status: fixed, lost data
+
 Found by a tester of the clients.
 
 **How it showed.** With no fault, an idempotent KafkaJS producer idled until it had expired, and was archived with 9,000 others. Its next `send` of four records without keys succeeded, but the topic had `[0, 1, 1, 3]`. That happened to 5 of 6 producers.

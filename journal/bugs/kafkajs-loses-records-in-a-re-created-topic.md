@@ -1,5 +1,7 @@
 # An idempotent KafkaJS producer lost and doubled records after its topic was re-created
 
+Status: fixed, lost data
+
 Fixed. Found by a tester of the clients, in plain use. `f8a60b92` has it too, and Kafka does not.
 
 **How it showed.** Twelve producers were idle while their topics were deleted and created again with the same leaders. Every later `send` without keys succeeded. Seven producers had doubled records, and four of them had lost some.

@@ -1,5 +1,7 @@
 # KafkaJS could not send offsets after an abort or a change of coordinator
 
+Status: fixed, other
+
 Fixed. A refusal for good, which came with [the cure for late requests](../late-requests.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** Eight KafkaJS producers committed offsets in their transactions while the coordinators moved. Six failed in `sendOffsets`, with "The coordinator is loading". An application that then aborts is refused again in its next transaction.

@@ -1,5 +1,7 @@
 # A KafkaJS consumer stops reading while all controllers and a broker are down
 
+Status: not fixed
+
 No bug: Kafka does the same, and no record is skipped. A tester saw 484 of 806 records unread, and no error, 36 s after the only controller and one broker of three were killed.
 
 **Cause.** The dead broker is in the ISR of every partition of `__consumer_offsets`, and only a controller can remove it. So each commit gets `COORDINATOR_NOT_AVAILABLE`, or finds its coordinator dead.

@@ -1,5 +1,7 @@
 # KafkaJS was refused for good after one failed send
 
+Status: fixed, other
+
 Fixed. Writes stop. The review's K16.
 
 **How it showed.** One send was stored but reported as failed. None of the next 20 was taken.

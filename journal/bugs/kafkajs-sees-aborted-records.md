@@ -1,5 +1,7 @@
 # On a compacted topic, KafkaJS was shown aborted records and missed committed ones
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, with no fault (P21). Found by a tester of the clients.
 
 **How it showed.** Two transactions overlapped at the end of a pass of compaction, and both aborted. KafkaJS 2.2.4 delivered an aborted record, or dropped the next committed one.

@@ -1,5 +1,7 @@
 # KafkaJS can lose or double a record if it sends at once after an abort
 
+Status: fixed, lost data
+
 Fixed. Lost and doubled data. What [closing its connection at the abort](kafkajs-loses-records-after-an-abort.md) has left. Found by a tester of that fix.
 
 **How it shows.** With no fault and no pause after an abort, 4 of about 6,500 next transactions committed with a record lost or doubled. With a pause of 20 ms, none of 1,200 did.

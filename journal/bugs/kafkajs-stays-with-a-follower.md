@@ -1,5 +1,7 @@
 # KafkaJS with a rack read nothing for five minutes after its follower had gone
 
+Status: fixed, other
+
 Found by a tester of the clients.
 
 **How it showed.** Two of two KafkaJS 2.2.4 consumers with a `rackId` stalled in runs with faults. One stalls whenever the replica in its rack is killed, stopped or moved, or

@@ -1,5 +1,7 @@
 # Records from Kafka were not in the copy as they had been acknowledged
 
+Status: not fixed
+
 No bug of Hawser's. Two checkers saw it under faults, without keeping Kafka's logs. Both were repeated with Kafka 4.4 and librdkafka 2.17.0, with Kafka's logs, the producers' debug logs, and a reader at Kafka.
 
 **Acknowledged records were "at no offset".** That checker knew a record by its key, value and timestamp. Kafka answers a retry with the batch's greatest timestamp as its append time, and librdkafka reports that for each of the batch's records.

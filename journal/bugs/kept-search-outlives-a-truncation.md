@@ -1,5 +1,7 @@
 # A retry was refused as out of order, by a search that was older than a truncation
 
+Status: fixed, wrong answer
+
 Found by a tester of [another fix to those searches](left-over-search-holds-up-a-retry.md), and older than that.
 
 **How it showed.** A cut-off leader kept the unfinished search for a retry's original. Its log was truncated, the batch was stored at a later offset, and it led again. One retry then got `OUT_OF_ORDER_SEQUENCE_NUMBER`, and the next its offset.

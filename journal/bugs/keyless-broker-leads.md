@@ -1,5 +1,7 @@
 # A broker that restarted while the token issuer was down took its leaders back, and admitted no token
 
+Status: fixed, other
+
 Fixed. A stall after two faults, which lost nothing. Found by a tester of logins under faults.
 
 **How it showed.** Its partitions took no writes until the issuer was back, although the other replicas' brokers had the keys. The status was healthy, no alert fired, and KafkaJS's consumer stopped for good.

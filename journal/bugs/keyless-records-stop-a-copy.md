@@ -1,5 +1,7 @@
 # A copy halted when Kafka's compaction dropped records without a key
 
+Status: fixed, other
+
 Fixed. A tester made a topic with such records compacted. The comparison halted the copy, and blamed `delete.retention.ms`.
 
 **Cause.** It assumed that nothing removes a record without a key, which holds only for Hawser.

@@ -1,5 +1,7 @@
 # A node that was killed lost the audit log's last lines
 
+Status: fixed, security
+
 Fixed. Broken promise P114. It was the rest of K17, a documented limit.
 
 **Cause.** Lines wait in a queue for the log's thread, and nothing waited for that. So a change could be made, or a denial answered, with its line still in memory.

@@ -1,5 +1,7 @@
 # `hawser transaction list` said "unknown" of outcomes that the coordinator had
 
+Status: fixed, wrong answer
+
 Fixed. An operator could commit an aborted transaction, and the runbook's `abort --in-doubt` hid half of a committed one. Two testers found it apart.
 
 **How it showed.** One partition of a transaction accepted a loss. The outcome was "unknown" if it was a finished abort, if the producer's previous transaction had not written to that partition, or if the producer had restarted or gone on.

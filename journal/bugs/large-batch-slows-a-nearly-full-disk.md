@@ -1,5 +1,7 @@
 # One large batch slowed every writer of a nearly full disk
 
+Status: fixed, other
+
 Fixed. Found by a tester.
 
 **Cause.** Each retry of a batch beyond the credit made its leader's disk count as full for 2 s.

@@ -1,5 +1,7 @@
 # A large batch was never delivered in a busy fetch session
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 4.
 
 **How it showed.** A partition with a batch over `max.partition.fetch.bytes` stayed at offset 0 through 3,400 answers, while its neighbours advanced.

@@ -1,5 +1,7 @@
 # Creating one huge topic held up writes for one long step
 
+Status: fixed, other
+
 Fixed by a limit. A stall. What [the parts and slices for many topics](many-topics-in-one-step.md) had left of the review's R19 and R21.
 
 **How it showed.** The longest step grew in proportion to the partitions of one new topic, up to 300,000 replicas.

@@ -1,5 +1,7 @@
 # A record that its topic allowed got no answer if it was over `clients.max_request_bytes`
 
+Status: fixed, other
+
 Fixed. A stall. The review's clients 4.
 
 **How it showed.** A topic allowed 50 MiB. A record of 40 MiB timed out with no error code, and so did the small one behind it.

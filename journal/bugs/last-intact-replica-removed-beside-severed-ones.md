@@ -1,5 +1,7 @@
 # `hawser remove-broker` removed the last intact replica, if the others were severed
 
+Status: fixed, lost data
+
 Fixed. Lost data. Caused by [the fix that mends severed tails](damaged-replicas-do-not-repair-one-another.md), and found by its reviewer in the simulator.
 
 **How it showed.** After a crash, two replicas have the same acknowledged batch corrupt, and the third broker is down. Removing that broker was accepted without a word of any loss.

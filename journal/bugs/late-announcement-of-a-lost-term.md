@@ -1,5 +1,7 @@
 # A broker exited on late metadata of a lost history, if that history's announcement of its term was late too
 
+Status: fixed, other
+
 Fixed. A stop. What was left of [a fixed bug](late-metadata-of-a-lost-history.md). Found by its reviewer, and reproduced in the simulator.
 
 **How it showed.** The lost history had the higher term. A controller's greeting at its takeover, and then its snapshot, reached a broker's next process, which restored controllers had registered.

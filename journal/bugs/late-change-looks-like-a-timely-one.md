@@ -1,5 +1,7 @@
 # A late admin request passes if its connection stays open, and no cut is noticed
 
+Status: open
+
 Open. What [the fix for cuts](timed-out-change-arrives-on-an-open-connection.md) has left. Found by reading.
 
 **How it shows.** A request is held up, its client gives it up, and another changes the same thing. Then it arrives, and takes effect. The same holds for a commit that is [only probed](../abandoned-requests.md#the-rule). It takes one of these:

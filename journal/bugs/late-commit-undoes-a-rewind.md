@@ -1,5 +1,7 @@
 # A late OffsetCommit undid a rewind, if it was sent to a broker that later became the coordinator
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, as in Kafka. What was left of [late commits](late-offset-commit-is-not-recognised.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a client that is no member sends a commit of 101 to a broker that is not its coordinator, where it is delayed. The client commits 101 at the coordinator, and then 73.

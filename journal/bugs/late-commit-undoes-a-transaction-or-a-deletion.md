@@ -1,5 +1,7 @@
 # A late OffsetCommit undid a transaction's offset, or a deletion
 
+Status: fixed, wrong answer
+
 Found by a tester.
 
 **How it showed.** An offset of 50 went back to 20, a deleted offset returned, and a late DeleteGroups erased a later commit.

@@ -1,5 +1,7 @@
 # Late commits on a closed connection took effect, if the first did not go back
 
+Status: fixed, wrong answer
+
 Found by a tester of the core. [The fix for timely commits](closures-drop-timely-commits.md) caused it.
 
 **How it showed.** A harmless late commit was followed by one that set 50 back to 20. A late commit of 100 undid a seek to 15. One for a deleted topic skipped 1,000 records of its successor. An operator's reset undid a member's rewind.

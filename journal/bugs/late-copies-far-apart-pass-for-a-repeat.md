@@ -1,5 +1,7 @@
 # An aborted transaction's offsets join the next one if a KafkaJS application sent them twice and both copies are late
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, as in Kafka. What was left of [a late write that was sent twice](late-write-sent-twice-is-taken.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story: a producer of transactions v1 sends a write twice on one connection without an answer, gives the connection up, aborts and begins again. The copies arrive 200 ms apart, and the second is stored.

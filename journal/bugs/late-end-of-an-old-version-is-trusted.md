@@ -1,5 +1,7 @@
 # A late EndTxn of version 0 or 1 ended the next transaction, if it was sent to a broker that later became the coordinator
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, as in Kafka. What was left of the first case of [a late EndTxn](late-end-passes-for-a-timely-one.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a client sends its commit to a broker that is not its coordinator, on a connection that it has used for metadata. The request is delayed, that broker becomes the coordinator, and half of the next transaction is committed.

@@ -1,5 +1,7 @@
 # A late EndTxn of transactions v1 can end the next transaction, if it is its connection's first request
 
+Status: not fixed
+
 A client's fault that Kafka shares. A wrong answer. What is left of the review's K11. No fix is left to try.
 
 **How it showed.** In two stories, a late commit ended the next transaction halfway. In one, the client sent it to a broker that was not its coordinator, on a connection that it had used for

@@ -1,5 +1,7 @@
 # A late first batch entered a new topic of the same name
 
+Status: fixed, wrong answer
+
 Found by a tester of the core.
 
 **How it showed.** A producer's first batch was held up on a connection that it closed, and its topic was created anew. The batch landed there. An aborted one was committed with the next transaction, and an idempotent one got its live producer `OUT_OF_ORDER_SEQUENCE_NUMBER`.

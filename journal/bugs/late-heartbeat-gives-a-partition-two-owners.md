@@ -1,5 +1,7 @@
 # A late heartbeat gave a partition two owners
 
+Status: fixed, wrong answer
+
 Found by a tester of the core.
 
 **How it showed.** A broker-assigned member's first heartbeat was held up on a connection that it closed, and arrived while it was revoking. The next member got partitions that the first still read.

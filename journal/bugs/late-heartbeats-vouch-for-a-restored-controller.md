@@ -1,5 +1,7 @@
 # Heartbeats that were read after a controller's restore let it fork the metadata
 
+Status: fixed, lost data
+
 Fixed. Restored controllers began a second history, and refused the brokers that had the first. Found by the simulator, and then by a tester on real processes.
 
 **How it showed.** In seed 1000006300018497 on `9813981b`, the network delivered old heartbeats to a restored controller's new process.

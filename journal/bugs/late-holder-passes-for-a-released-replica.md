@@ -1,5 +1,7 @@
 # `hawser elect-unclean` prefers a bare skip to a late holder that had replaced the batch before it, and crashed before it noted a commit
 
+Status: fixed, lost data
+
 Fixed. Lost data, whose offsets the command names. What [respecting the batches that a skip has committed](uncommitted-batches-outweigh-a-skip.md) has cost. Found by the fixer of that bug.
 
 **How it shows.** A leader has an uncommitted batch at offset 1 when the controllers are backed up. Another holder then acknowledges offsets 1 and 2 alone, and loses power before it has noted that.

@@ -1,5 +1,7 @@
 # A partition that skipped under restored controllers goes offline when its late holder returns
 
+Status: fixed, other
+
 Fixed. A stop, with records that are kept but not served. Found by a tester of [the fix that made every absent holder cost a skip](absent-holder-went-on-with-less-than-the-backup-requires.md).
 Before that fix it took a `min.insync.replicas` of 1 in the backup.
 

@@ -1,5 +1,7 @@
 # A late JoinGroup spoke for a member that had joined again since
 
+Status: fixed, wrong answer
+
 Found by reading, and shown in the simulator.
 
 **How it showed.** A JoinGroup arrived on an abandoned connection, after the member's next one. It began a generation that the member did not know of, with an outdated list of the partitions that it owns.

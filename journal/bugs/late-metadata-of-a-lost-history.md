@@ -1,5 +1,7 @@
 # A broker exited when late metadata from before a restore of the controllers reached it
 
+Status: fixed, other
+
 Fixed. A stop. Found by the simulator.
 
 **How it showed.** The controllers were restored from backups, and registered a restarted broker whose disks had not opened yet. Then changes arrived that the

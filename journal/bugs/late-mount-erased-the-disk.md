@@ -1,5 +1,7 @@
 # A disk that was mounted after its broker had started was erased
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's devices 1.
 
 **How it showed.** Three brokers started on empty mount points that they could write to. Their disks were mounted seconds later, and after the next restart none of them held a record.

@@ -1,5 +1,7 @@
 # A late mount left a node with two stores, and its controller did not start again
 
+Status: fixed, other
+
 Fixed. Broken promises P14, P58 and P60. Found by a tester of the operator's tools.
 
 **How it showed.** A node with both roles had its store on a disk other than its first, and started once before that disk was mounted. It made a new store on its first disk. After the runbook's steps all was healthy,

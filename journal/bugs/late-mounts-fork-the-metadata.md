@@ -1,5 +1,7 @@
 # Two disks that were mounted late forked the metadata
 
+Status: fixed, lost data
+
 Fixed. Acknowledged changes were undone, with no disk lost and no command given. Found by a tester.
 
 **How it showed.** Of three nodes with both roles, one was down during a deletion and a creation. The other two then started on empty mount points. The controllers recovered from the stale copy, and later refused the real disks.

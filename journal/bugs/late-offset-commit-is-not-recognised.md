@@ -1,5 +1,7 @@
 # A late OffsetCommit set an offset back if its client was no member, or its coordinator had returned
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, as in Kafka. Named by the author of the fix for [a member's late commit](late-offset-commit-sets-offset-back.md).
 
 **How it showed.** In two stories, a commit of 73 arrives on an abandoned connection after one of 101 was acknowledged, and the group's offset was then 73. In one the client is no member.

@@ -1,5 +1,7 @@
 # A member's late OffsetCommit set its offset back
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found while fixing the review's K11.
 
 **How it showed.** In a story: a member commits 101 on a new connection, and its earlier commit of 73 then arrives on the one that it had given up. The group's offset was 73.

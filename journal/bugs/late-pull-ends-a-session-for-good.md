@@ -1,5 +1,7 @@
 # After a salvage, a late pull of a broker's last process kept its replicas out of sync for good
 
+Status: fixed, other
+
 Fixed. A stall. Found by the simulator, about once in 15,000 seeds.
 
 **How it showed.** The controllers were set back, and gave a restarted broker epoch 7 where it had had 12. It followed its leader again. Then a pull

@@ -1,5 +1,7 @@
 # A late request of transactions v1 acted on the producer's next transaction
 
+Status: fixed, lost data
+
 Fixed. Lost data, and a wrong answer. The review's K11 and coordinators 11.
 
 **How it showed.** Stock librdkafka lost the packets of one connection for a few seconds, gave it up, and went on. Its old EndTxn then arrived, and committed half of the

@@ -1,5 +1,7 @@
 # An aborted transaction's write joined the next one if it arrived late twice on one connection
 
+Status: fixed, wrong answer
+
 Fixed, [one case](late-copies-far-apart-pass-for-a-repeat.md) only later. A wrong answer. What was left of the review's K11.
 
 **How it showed.** In a story: a v1 producer sends a write twice on one connection without an answer, gives the connection up, aborts and begins again. Both copies then arrive, and the second was stored.

@@ -1,5 +1,7 @@
 # A re-created topic took a later batch first
 
+Status: fixed, wrong answer
+
 Listed as a limit, and shown on real processes by a tester.
 
 **How it showed.** A producer from before the re-creation had two batches refused. The retry of the second came first and was stored, and the first then failed for good.

@@ -1,5 +1,7 @@
 # A partition waited for a command if a holder was lost just as the controllers recovered lost decisions
 
+Status: fixed, other
+
 Fixed. A stall (P13). The simulator found it as seeds 1000000770001310, 1000000880003955 and 1000000880003993.
 
 **How it showed.** The controllers salvaged the metadata, and 20 ms later a partition's new leader was emptied. Its other two holders had kept running, but it stayed offline until `hawser resume`.

@@ -1,5 +1,7 @@
 # A broker without logins that has missed the first ACL serves strangers over HTTP
 
+Status: open
+
 Open in part. A breach of P44 and P85. Found by a tester of logins.
 
 **How it showed.** One broker asked for no login, and was paused or cut off while the cluster's first ACL was acknowledged. A stranger then read a record there, deleted a topic and added a disk.

@@ -1,5 +1,7 @@
 # After a pause, partitions of churning groups had no owner for a minute
 
+Status: fixed, other
+
 Fixed where the member asked to leave. A stall. The tester of connectors noted it as a lead.
 
 **How it showed.** Members lived for up to 14 s, and brokers were paused for up to 6 s. Some partitions then had no owner for 50 to 70 s. Describing the groups showed members that had long closed.

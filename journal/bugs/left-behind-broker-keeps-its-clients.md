@@ -1,5 +1,7 @@
 # A broker that had lost the controllers kept naming itself as the coordinator
 
+Status: fixed, other
+
 Fixed. A stall. Found by CI, in torture's `a_broker_loses_only_the_controllers`.
 
 **How it showed.** A transactional producer committed nothing for 30 s, although the other brokers went on. It asked the broker that was cut off for its coordinator, was given that same broker, was told `NOT_COORDINATOR`, and asked again.

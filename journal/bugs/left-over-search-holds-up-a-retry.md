@@ -1,5 +1,7 @@
 # On a slow disk, a search that was left over kept a later retry from ever being answered
 
+Status: fixed, other
+
 Found by torture, in seeds 7310002 and 7310020, after [two](retry-never-gets-its-append-time.md) [fixes](retry-search-starts-too-far-back.md) for the same symptom.
 
 **How it showed.** Every disk took 100 ms for each operation, and a partition whose only producer was repeating a batch took no write for 30 s.

@@ -1,5 +1,7 @@
 # At feature level 2, a controller that loaded a snapshot could serve a late repeat again
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by reading [the fix for repeated requests](repeated-request-is-applied-twice.md).
 
 **Cause.** A snapshot of level 2 has no field for the requests whose replies have been forgotten.

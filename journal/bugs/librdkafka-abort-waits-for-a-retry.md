@@ -1,5 +1,7 @@
 # librdkafka's abort waits for a retry that it never sends
 
+Status: not fixed
+
 A fault of the client. Found by a tester of the clients.
 
 **How it showed.** While partitions moved, 9 of 20 producers of librdkafka 2.16.1 stayed in `abort_transaction` for over 45 s.

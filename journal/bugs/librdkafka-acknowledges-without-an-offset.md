@@ -1,5 +1,7 @@
 # A test of librdkafka failed now and then on a delivery without an offset
 
+Status: fixed, other
+
 Fixed. A flaky test. Found by the test suite.
 
 **How it showed.** `confluent_kafka::eager_group` failed once with `garbled: 4 None scan-…`. The log held every scan once and in order.

@@ -1,5 +1,7 @@
 # librdkafka hangs in a transaction after a short blackout
 
+Status: not fixed
+
 A fault of the client, which torture took for one of the cluster. Found by torture.
 
 **How it showed.** `passwords_and_rights_hold_through_an_empty_broker_and_a_blackout` failed once. The cluster was whole 1.3 s after the blackout, but librdkafka 2.16.1 stayed in `send_offsets_to_transaction` for the two minutes

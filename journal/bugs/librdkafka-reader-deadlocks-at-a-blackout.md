@@ -1,5 +1,7 @@
 # librdkafka's consumer deadlocks if a blackout follows a change of leader
 
+Status: not fixed
+
 A fault of the client, 2.16 and 2.17, with Kafka too. Found by torture.
 
 **How it showed.** In three of torture's tests and in [a long run](../last-check.md#an-hour-of-torture), one librdkafka consumer read nothing more after all brokers had been down. The cluster was healthy, and the other readers resumed.

@@ -1,5 +1,7 @@
 # A denial or a quota that the second site had lifted was still there after the way back
 
+Status: fixed, security
+
 Fixed. Seeds 7 and 8 of the seeded test found it, once that had rights and quotas.
 
 **Cause.** What both sites had at a reversal counted as the first site's own. The source could revoke such a right, but lift no denial, nor anything that it dropped before the mirror's first look.

@@ -1,5 +1,7 @@
 # Light writes kept every large one out, on slow disks
 
+Status: fixed, other
+
 Fixed. A stall, which lost nothing. It broke P13 and P43. Found by an hour of torture on `024bbefc`, in seed 1799520752003 of the variety `crowded`.
 
 **How it showed.** Every disk took 100 ms for each operation, and a broker was dead. One leader took small writes, but none of three batches of 66 to 220 kB got an answer in 30 s. Two never reached its log.

@@ -1,5 +1,7 @@
 # A store that had two names was taken for its own rival, and renamed
 
+Status: fixed, other
+
 Fixed. A stop. It came with [the fix for a second store](late-mount-makes-a-second-store.md). Found by a tester of that fix.
 
 **How it showed.** A node had its controller's store on its second disk, and a symbolic link to it on the first, which is the only place where `ab53891` looks. The start renamed the only store as superseded, advised deleting it,

@@ -1,5 +1,7 @@
 # Hundreds of TLS links that opened together evicted each other
 
+Status: fixed, other
+
 Fixed. A stall, in no release. It came with [the thread for peers' handshakes](handshakes-on-the-peer-port-hold-up-heartbeats.md). Found by a reviewer.
 
 **How it showed.** On real processes with RSA keys of 4,096 bits and a busy machine, callers from 150 addresses opened links to one node at once, and retried as nodes do.

@@ -1,5 +1,7 @@
 # A Metadata request that named a deleted topic could be answered without a row for it
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, in no release. Found by reading [the slices for many topics](many-topics-in-one-step.md).
 
 **How it showed.** In a unit test, a topic is deleted while a listing of all topics waits for its first slice. The listing leaves it out, rightly, and is cached.

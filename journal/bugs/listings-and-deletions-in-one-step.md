@@ -1,5 +1,7 @@
 # Listing a coordinator's groups, or deleting a large one, was one step of its broker
 
+Status: fixed, other
+
 Fixed. A stall. The coordinators' part of the review's R21.
 
 **How it showed.** By reading. ListGroups, ListTransactions, DescribeGroups, OffsetFetch and DeleteGroups could each handle hundreds of megabytes at once.

@@ -1,5 +1,7 @@
 # A log start offset was shown, and acted on, a moment before the brokers had stored it
 
+Status: not fixed
+
 Fixed at feature level 5. What [the fix of DeleteRecords](deleted-records-return-after-a-recovery.md) had left. Found by reading.
 
 **How it showed.** Retention, or a DeleteRecords that was not acknowledged yet, advanced a start, and a client saw it. Before a disk had stored it, the power failed and the controllers lost their disks. The earliest offset went back.

@@ -1,5 +1,7 @@
 # An upgrade could stop the groups of a coordinator that held many long ids from growing
 
+Status: fixed, other
+
 Fixed. A stall, in no release. It came with [the charge for listings](huge-listing-is-refused.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a coordinator loaded nearly as many groups with ids of 2,000 bytes as an earlier release had room for. One of them then committed for a further partition, and got `INVALID_COMMIT_OFFSET_SIZE`.

@@ -1,5 +1,7 @@
 # An upgrade could stop all transactions of a coordinator that held many long ids
 
+Status: fixed, other
+
 Fixed. A stall, in no release. It came with [the charge for listings](huge-listing-is-refused.md). Found by a reviewer.
 
 **How it showed.** In a test, a coordinator loaded as many transactional ids of 200 bytes as an earlier release had room for. No transaction could add a partition: each got `POLICY_VIOLATION`.

@@ -1,5 +1,7 @@
 # An error message or a quota that quoted a very long name could not be encoded
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. One of the review's smaller things in shell.
 
 **How it showed.** DescribeGroups, ConsumerGroupDescribe and ConsumerGroupHeartbeat could answer with a message of over 32,767 bytes. After a quota was set over HTTP for a name of

@@ -1,5 +1,7 @@
 # A link that dropped many packets got a running broker fenced
 
+Status: fixed, other
+
 Fixed. A needless failover, which lost nothing. The review's R26.
 
 **How it showed.** Under overload, a broker whose link was saturated was fenced in one run of four ([admission](../admission.md)). With a fifth of their packets to the controllers dropped, six brokers were fenced seven times in four minutes.

@@ -1,5 +1,7 @@
 # The loss of controllers' disks deleted or stranded records that were intact on three brokers
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K5, R4 and R6.
 
 **How it showed.** After a blackout with two controllers wiped, the only way on was `accept_loss`, which deleted the newer topic. With all three wiped nothing was served again.

@@ -1,5 +1,7 @@
 # After two restores, failovers that had been lost passed for a second history
 
+Status: fixed, other
+
 Fixed. A stall (P37). The simulator found it as seed 1000000000000455.
 
 **Cause.** Restored controllers went on while the only disks with some later failovers were not open. They were restored again, so both branches were now only brokers' copies.

@@ -1,5 +1,7 @@
 # The loss of one batch of `__consumer_offsets` killed a group's consumers, or left a partition unread
 
+Status: fixed, other
+
 Fixed. It takes an accepted loss. Found by the tester of the operator's tools, on `f8a60b92`.
 
 **How it showed.** In a group of the consumer protocol, every member was told the epoch 0, and died of `INVALID_REQUEST`. If the lost batch was a member's departure, a partition had no reader for 304 s.

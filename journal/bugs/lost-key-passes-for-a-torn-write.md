@@ -1,5 +1,7 @@
 # A bad sector that held a disk's new key passed for a torn write, if the power failed just after the rise to level 3
 
+Status: fixed, lost data
+
 Fixed. Lost data that the disk did not report. Found by a reviewer of [another fix](record-passes-for-the-journal-behind-damage.md).
 
 **How it showed.** A disk reached feature level 3 and made further writes durable. The power failed before the outline's next fsync, and the sector with the key was destroyed.

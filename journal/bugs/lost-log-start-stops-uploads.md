@@ -1,5 +1,7 @@
 # A tiered partition uploaded and expired nothing if every node had forgotten its log start offset
 
+Status: fixed, other
+
 **Found by.** The simulator, and then a tester.
 
 **How it showed.** Consumers at the earliest offset got nothing until somebody sent DeleteRecords.

@@ -1,5 +1,7 @@
 # An aborted transaction was committed with the next, if its marker was lost and its producer used many partitions
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [the fix for lost markers](skipped-marker-joins-two-transactions.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a partition lost an abort marker in a skip. Its producer wrote to 34 other partitions, and then committed in the first. That also committed the aborted record.

@@ -1,5 +1,7 @@
 # A retry was stored twice if its leader had lost both files of a page of expired producers
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a reviewer of the fix for K12.
 
 **How it showed.** An archived producer retried the first batch of an epoch other than 0, and it was stored again, although two other replicas had intact archives.

@@ -1,5 +1,7 @@
 # A lost page of the producers' archive could double a batch, or let a fenced epoch write
 
+Status: fixed, wrong answer
+
 Fixed, for as long as the log has the producer's batches. A wrong answer. Found by reading.
 
 **How it showed.** Both files of a page were lost on the leader, and no in-sync follower had an intact one. A producer of that page retried the first batch of an epoch above 0, and it was stored twice. Or an instance that it had fenced sent such a batch, and it was stored.

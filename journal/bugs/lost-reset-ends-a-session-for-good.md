@@ -1,5 +1,7 @@
 # A late pull still ended a session for good if the answer to it was lost
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reviewer of [the first fix](late-pull-ends-a-session-for-good.md), and reproduced in the simulator.
 
 **How it showed.** As in that entry, but the leader's one answer to the late pull was lost. The follower's replica left the ISR, and stayed out.

@@ -1,5 +1,7 @@
 # Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by the review of [the fix for an emptied holder](emptied-rival-leaves-no-skip.md).
 
 **How it showed.** A holder acknowledged a record after the controllers' backup, and they were restored. Its offset was used again in three orders of events:

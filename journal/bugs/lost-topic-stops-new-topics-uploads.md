@@ -1,5 +1,7 @@
 # If every tiered topic lost all its objects, no new topic uploaded
 
+Status: fixed, other
+
 **Found by.** A tester of the fixes to tiering.
 
 **How it showed.** The only tiered topic lost its one upload. A new topic uploaded nothing until DeleteRecords gave the lost records up.

@@ -1,5 +1,7 @@
 # A producer whose transactional id was lost altogether was not fenced
 
+Status: fixed, wrong answer
+
 Fixed. A committed transaction was called aborted and stored twice, and a replaced producer committed and fenced its successor. Found by a tester.
 
 **How it showed.** An unclean election of a partition of `__transaction_state` gave up every record of an id. librdkafka got `INVALID_PRODUCER_ID_MAPPING`, aborted, took a new producer id, and sent its records again.

@@ -1,5 +1,7 @@
 # One lost upload made a partition's history unreadable, or stopped other topics' uploads
 
+Status: fixed, other
+
 **Found by.** Testers of tiering.
 
 **How it showed.** With the newest object and its spare gone, none of 900 earlier records could be read. With only the object gone, no new topic uploaded.

@@ -1,5 +1,7 @@
 # A lower replication factor dropped the replica from which a corrupt batch was being repaired
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reader who had seen no reports.
 
 **How it showed.** One of two replicas had a corrupt batch, and had asked the other for it. An operator reassigned the partition to the first alone. The move ended at once,

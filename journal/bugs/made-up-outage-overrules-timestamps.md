@@ -1,5 +1,7 @@
 # `hawser trust-clocks` deleted records that were seconds old by their timestamps and by right clocks
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [wrong clocks](clocks-wrong-together.md).
 
 **How it showed.** Every node's clock was ten days behind, and was set right by a reboot. The status reported an outage of ten days, and advised the command if the

@@ -1,5 +1,7 @@
 # Millions of segments stalled a healthy disk at every checkpoint
 
+Status: fixed, other
+
 Fixed. A stall. The review's storage 6.
 
 **How it showed.** A topic with `segment.ms=1` and 30,000 partitions made three million segments in two minutes. The checkpoint grew to 380 MiB, and another topic's writes took 1.5 s at each one.

@@ -1,5 +1,7 @@
 # Creating, changing or listing many topics held up writes for one long step
 
+Status: fixed, other
+
 Fixed. A stall. Parts of the review's R19 and R21. [Some large requests still take one step.](large-changes-and-listings-take-one-step.md)
 
 **How it showed.** In tests, the longest step grew in proportion. For 8,000 topics a broker made 1.2 million allocations to create them and 40,000 to list them, and the controller made 200,000 to change their configs.

@@ -1,5 +1,7 @@
 # A marker that had outlived an unclean election could be lost from the leader alone
 
+Status: fixed, other
+
 Fixed. A broken promise. The review's faults 5.
 
 **How it showed.** A marker in a range that was given up is made again from its header. If the leader later lost that range, it filled it with nothing, and the replicas differed for good.

@@ -1,5 +1,7 @@
 # A transaction stayed open while its partition kept archiving producers, if hashes had moved to disk
 
+Status: fixed, other
+
 Fixed. A stop. Caused by [a fix](archived-producers-fill-their-budget.md) that was never released, and found by its reviewer.
 
 **How it showed.** With `broker.producer_memory_bytes` at one byte in every simulated run, a transactional producer could not finish in 5 of 414 runs.

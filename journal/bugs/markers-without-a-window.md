@@ -1,5 +1,7 @@
 # Many wide transactions that timed out together exhausted the brokers
 
+Status: fixed, other
+
 Fixed. A crash. The review's coordinators 6.
 
 **How it showed.** 3,000 transactions of 1,000 partitions each timed out together, and brokers ran out of memory.

@@ -1,5 +1,7 @@
 # Nothing was rebuilt while more than a third of the brokers were down
 
+Status: fixed, other
+
 Fixed. It broke P49. It stood as a limit in the manual of `f8a60b92`.
 
 **How it showed.** With two of five brokers dead for good, the partitions that had lost two replicas took no writes until an operator drained those brokers.

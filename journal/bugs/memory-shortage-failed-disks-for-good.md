@@ -1,5 +1,7 @@
 # A shortage of memory for two seconds failed sound disks for good
 
+Status: fixed, other
+
 Fixed. A stop. The review's K20.
 
 **How it showed.** Fsyncs failed with `ENOMEM` on three brokers. Long afterwards all three disks were offline, and the status suggested an unclean election.

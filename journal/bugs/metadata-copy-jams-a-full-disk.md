@@ -1,5 +1,7 @@
 # The copy of the metadata kept a full disk from freeing its journal
 
+Status: fixed, lost data
+
 Fixed. A stop. Caused by [the fix for lost controllers](lost-controller-disks.md), and found by a test of real processes.
 
 **How it showed.** `a_topic_can_be_deleted_however_long_it_has_been_full` failed in one run of five: the deleted topic's journal file stayed.

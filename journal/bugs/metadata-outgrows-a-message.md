@@ -1,5 +1,7 @@
 # Raised limits let the metadata outgrow one message
 
+Status: fixed, other
+
 Fixed. A stop. The review's R24, which was only read.
 
 **How it showed.** It was not run: it takes a gigabyte of metadata. No broker could then have started.

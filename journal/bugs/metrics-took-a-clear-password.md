@@ -1,5 +1,7 @@
 # `/metrics` took a password in the clear from any address
 
+Status: fixed, security
+
 Fixed. Security (P46). Found by a review of the documents' caveats.
 
 **Cause.** Prometheus speaks no SCRAM, so `/metrics` was exempt from the rule for Basic authentication.

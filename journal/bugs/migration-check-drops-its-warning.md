@@ -1,5 +1,7 @@
 # `hawser migrate --check` dropped its warning of a damaged metadata log
 
+Status: fixed, other
+
 Fixed. Found by a tester. The warning came only with the migration, when there was no way back.
 
 **Cause.** `Folder::check` threw away the outcome that it had worked out.

@@ -1,5 +1,7 @@
 # `hawser migrate` made a secured cluster's files readable by every user
 
+Status: fixed, security
+
 Fixed. Plain use. Found by the tester of the operator's tools, on `f8a60b92`.
 
 **How it showed.** After the migration of a cluster with logins, its segments and metadata had mode 0644.

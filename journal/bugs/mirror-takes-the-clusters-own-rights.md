@@ -1,5 +1,7 @@
 # A mirror removed rights and quotas that it had not added
 
+Status: fixed, security
+
 Fixed. A tester deleted a trial mirror, which shut out the cluster's own application. Tidying the source took a promoted topic's rights too.
 
 **Cause.** All that the source had counted as the mirror's.

@@ -1,5 +1,7 @@
 # A mirror's password lay readable on every node's disk, also after the mirror's deletion
 
+Status: fixed, security
+
 Fixed where there is a node secret. Broken promises P46 and P100. It was half of K16; a tester of logins showed it, and found the rest (access 7).
 
 **Cause.** The password and the key are part of the metadata, which is stored as it is. A deletion only appended a record.

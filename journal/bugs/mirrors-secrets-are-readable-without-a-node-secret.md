@@ -1,5 +1,7 @@
 # Without logins and a node secret, a mirror's password and key are readable on disk
 
+Status: not fixed
+
 Fixed in a cluster with logins, and beyond any cure in one without. What [their encryption](mirrors-password-lies-on-every-disk.md) had left.
 
 **Cause.** Nodes without a node secret share nothing that their disks lack. Any broker must be able to log in at the source after an unattended restart, from its disks and settings alone. So whoever has those can too.

@@ -1,5 +1,7 @@
 # A twin that a full disk had given up was logged as corruption
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by the check of the promises on `f60cc9d`, and caused by keeping producer state twice.
 
 **How it showed.** After a disk had been full, a broker whose bytes nobody had touched logged "found corruption" for a `.twin` file.

@@ -1,5 +1,7 @@
 # A revocation was acknowledged although most brokers were cut off, and went on serving the user
 
+Status: fixed, security
+
 Fixed. Security. Found by reading [the fix for one cut-off broker](cut-off-broker-serves-a-revoked-user.md).
 
 **Cause.** Brokers that hear no controller go on by their old users and ACLs if they are a majority, so that traffic survives an outage of the controllers. They cannot tell

@@ -1,5 +1,7 @@
 # A waiting move dropped the last intact replica
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's faults 1.
 
 **How it showed.** A move waited for a broker that was down. The three in-sync brokers then died together, and the two that were to stay lost their

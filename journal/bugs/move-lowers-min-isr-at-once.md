@@ -1,5 +1,7 @@
 # Asking for a move to fewer replicas let one replica of three acknowledge writes
 
+Status: fixed, lost data
+
 Found by a tester, from another's lead.
 
 **How it showed.** A partition on three brokers was to move to one that was down. Two of the three stopped, and the third acknowledged a write. The move was cancelled, that disk was lost, and the record with it.

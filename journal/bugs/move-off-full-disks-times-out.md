@@ -1,5 +1,7 @@
 # The order of a move off full disks timed out
 
+Status: fixed, other
+
 Fixed. Found by a tester, as a cost of [waiting until a move is stored](recovery-forgets-an-acknowledged-move.md).
 
 **Cause.** Failovers used up the spare space of the metadata's file, and a restarted broker needs a new file.

@@ -1,5 +1,7 @@
 # A move to a disk that was slower than the partition's writes never ended
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 8.
 
 **How it showed.** A partition that took 50 MB/s had not reached a disk that took 40 MB/s after 90 s.

@@ -1,5 +1,7 @@
 # A move does not end if the full disks that it keeps have no space for a batch that they were fed
 
+Status: fixed, other
+
 Fixed. A stop. What [the fix for moves to one added broker](one-added-broker-frees-no-full-disk.md) has left. Found by a tester of that fix.
 
 **How it shows.** Another program fills the disks of three brokers to the last byte while a producer writes. Partitions are then moved from the first broker to a fourth, which copies them and leads.

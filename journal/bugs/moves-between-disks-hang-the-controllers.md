@@ -1,5 +1,7 @@
 # One AlterReplicaLogDirs hung the controllers for minutes
 
+Status: fixed, other
+
 Fixed. A stall. The review's controller 5.
 
 **How it showed.** After a request to move 30,000 replicas to their broker's other disk, a dead broker's partition took no write for over a minute.

@@ -1,5 +1,7 @@
 # A deleted topic's name could be used again while its cut-off holders still acknowledged writes to it
 
+Status: fixed, lost data
+
 Fixed. Lost data. What [holding the name](cut-off-brokers-commit-to-a-deleted-namesake.md) had left. Found by a tester of that fix.
 
 **How it showed.** All the holders of a partition were cut off from the other nodes, but not from clients, and its topic was deleted. A new topic still got the name, and writes that those brokers acknowledged under it were lost, in three cases:

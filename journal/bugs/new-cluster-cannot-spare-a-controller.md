@@ -1,5 +1,7 @@
 # A new cluster served clients before it could spare a controller
 
+Status: fixed, other
+
 Fixed. A stop. The review's R5.
 
 **How it showed.** Brokers were admitted while one of three controllers had none of the log. It counted as emptied, so the death of another ended all failovers.

@@ -1,5 +1,7 @@
 # Amid a rolling upgrade, the new command line failed without naming the cause
 
+Status: fixed, other
+
 Fixed. A tester got "missing field `starts`" from `mirror status`, the advice to give `--force` from `promote`, and an empty message from `restore`.
 
 **Cause.** The brokers of `f8a60b92` lack some routes, and their survey of a source has no log starts.

@@ -1,5 +1,7 @@
 # A slow partition whose leader kept changing never uploaded
 
+Status: fixed, other
+
 **Found by.** A tester of tiering, by reading. The simulator then showed it.
 
 **How it showed.** With an upload due within 400 s and a failover every 110 s, nothing was uploaded. A restore would have lacked all of the partition (P129).

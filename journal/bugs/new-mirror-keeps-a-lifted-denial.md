@@ -1,5 +1,7 @@
 # A mirror that is created anew can keep a denial that its source lifts
 
+Status: open
+
 Open for a denial that limits a right which outlasts the mirror's deletion. Found by a tester. `promote` names it, but `verify` passes, and the user stays refused until it is removed by hand.
 
 **Cause.** A deletion left all the denials that the mirror had copied, and the record that they were its own went with it. The next mirror took them for the cluster's.

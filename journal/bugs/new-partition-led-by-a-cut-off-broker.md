@@ -1,5 +1,7 @@
 # A new partition was led by a broker that reached no follower, and took no writes
 
+Status: fixed, other
+
 Fixed. A stall. The simulator's sieges found it.
 
 **How it showed.** A broker had lost its links to the others. A new partition that had it first in its list stayed under min ISR for as long as the links were down, although the other two replicas reached each other.

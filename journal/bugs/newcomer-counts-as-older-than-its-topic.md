@@ -1,5 +1,7 @@
 # After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence
 
+Status: fixed, wrong answer
+
 Fixed from feature level 3 on. A wrong answer, but to no client that is known. What was left of the review's R15. Found by that review.
 
 **How it showed.** A cluster had re-created 1,023 topics. Once it has deleted 4,096, every new topic counts as re-created. A new producer's batch that overtook its first one was then refused once, and stored if it was the first to be retried.

@@ -1,5 +1,7 @@
 # No alert fired when the whole cluster was down
 
+Status: fixed, other
+
 Fixed. A broken promise. The review's clients 5.
 
 **How it showed.** With every node dead, no shipped rule was pending, and the pages that had been pending went away.

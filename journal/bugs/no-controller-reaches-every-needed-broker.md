@@ -1,5 +1,7 @@
 # Writes stop if every controller lacks a link to some broker that is needed
 
+Status: fixed, other
+
 Fixed. A stall. The check of the promises found it (P14). What [the hand-over for a needed broker](active-controller-misses-a-needed-broker.md) has left.
 
 **How it showed.** Each of three brokers lost its link to another controller, and a broker that restarted did not start again. Each broker still reaches a majority of the controllers, but one is always fenced.

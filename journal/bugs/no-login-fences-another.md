@@ -1,5 +1,7 @@
 # A delayed batch can be appended after its producer has changed its login
 
+Status: open
+
 Open. What [the fix for a new login](retry-under-a-new-login-is-stored-twice.md) has left. Each case takes a change of login.
 
 **Fixed without a proxy.** A batch is [probed](../abandoned-requests.md#the-rule) if another login has gone past its epoch or [its sequence](delayed-copy-under-the-old-login.md) since its own last wrote, and that state is still in memory. A delayed one lies on a closed connection, and is dropped.

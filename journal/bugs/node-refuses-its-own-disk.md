@@ -1,5 +1,7 @@
 # A node with both roles now and then refused its own disk as being in use
 
+Status: fixed, other
+
 Fixed. A stop. Found by following the runbooks.
 
 **How it showed.** A restarted node exited, saying of one of its disks that "it is in use". With 16 disks on a busy machine, 22 of 456 starts did.

@@ -1,5 +1,7 @@
 # Guesses at the node secret were answered without limit
 
+Status: fixed, security
+
 Fixed. Broken promise P46. It was half of K16, which a tester of logins showed on real processes: 700 to 2,600 answers a second.
 
 **Cause.** Only clients' logins went through the throttle.

@@ -1,5 +1,7 @@
 # Retention freed nothing of a partition that had no leader
 
+Status: fixed, other
+
 Fixed at feature level 3. A stop. The review's R10, which it had found by reading.
 
 **How it showed.** A partition's holders were down, and a replica that was behind them ran on a full disk. Its records expired, and kept their space until the partition had a leader again.

@@ -1,5 +1,7 @@
 # The controller's work grew with the number of offline replicas, until it could not keep up
 
+Status: fixed, other
+
 Fixed. A stall. The review saw it (controller, "Seen, and not counted as bugs").
 
 **How it showed.** In the controller's test rig, on a busy machine, 45,000 replicas waited for a dead holder. That took 45% of the controller's thread for as long as it lasted.

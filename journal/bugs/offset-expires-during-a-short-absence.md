@@ -1,5 +1,7 @@
 # A committed offset expired as soon as its topic's subscriber was briefly away
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's coordinators 3.
 
 **How it showed.** One member of a group read a busy topic, and another a quiet one. The second left for 10 s, and found its offset gone,

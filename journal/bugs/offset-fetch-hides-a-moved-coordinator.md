@@ -1,5 +1,7 @@
 # After a coordinator had moved, sarama and aiokafka could not read their offsets
 
+Status: fixed, other
+
 Found by a tester of the clients.
 
 **How it showed.** A partition of `__consumer_offsets` was moved, and its old broker kept running. sarama's `OffsetManager` then failed 15 of 15 times with "There are unstable offsets", and aiokafka's `committed()` with an unknown error.

@@ -1,5 +1,7 @@
 # A replica that had lost its last records gave their offsets to others
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's K6, K7 and storage 7.
 
 **How it showed.** After a blackout two disks were empty, and the end of the third's journal was damaged or blank. Offsets that a consumer had read came to

@@ -1,5 +1,7 @@
 # A value that an earlier release had accepted kept a topic's other configs from being changed
 
+Status: fixed, other
+
 Fixed. A stop. Caused by [the check of configs that have no effect](config-without-effect-takes-any-text.md), and seen by its reviewer.
 
 **How it showed.** A topic had `flush.ms=-1` from `ab53891`. After the upgrade, a change of its `retention.ms` was refused with `INVALID_CONFIG`.

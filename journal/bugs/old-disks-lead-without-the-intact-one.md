@@ -1,5 +1,7 @@
 # Old disks led while the intact ones were away
 
+Status: fixed, lost data
+
 Fixed. Lost data, and offsets used twice. The review's K1 and K2.
 
 **How it showed.** After a blackout, one broker came back with a disk from a moment earlier, and the other two before their disks were mounted. The old disk led,

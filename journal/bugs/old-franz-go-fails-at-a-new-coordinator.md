@@ -1,5 +1,7 @@
 # A change of coordinator fails the transactions of franz-go, if it is held to Kafka 2.0
 
+Status: fixed, other
+
 Fixed. A refusal of a correct client. What [the fix for franz-go](franz-go-taken-for-kafkajs.md) has left, as its reviewer had read.
 
 **How it shows.** Six transactional sessions of franz-go 1.22.3 ran with `MaxVersions(kversion.V2_0_0())`, and aborted every third transaction. In a rolling restart, three of them failed to commit their offsets,

@@ -1,5 +1,7 @@
 # A broker that was cut off could serve a revoked user for 10 s, if other brokers' old reports reached it late
 
+Status: fixed, security
+
 Fixed. Security. What was left of [a revocation that was acknowledged too soon](revocation-acknowledged-too-soon.md). Found by its reviewer, and reproduced in a unit test only.
 
 **How it showed.** While the controllers were down, the brokers reported that to one another. One broker was paused, or the reports to it were delayed. The controllers returned, but could not reach it, and a revocation was acknowledged.

@@ -1,5 +1,7 @@
 # A retry whose original had left memory got another append time after a change of the timestamp type
 
+Status: fixed, wrong answer
+
 What [an earlier fix](retry-goes-by-the-present-timestamp-type.md) had left.
 
 **Cause.** Neither a header nor the producer state has the type, so the answer was a guess.

@@ -1,5 +1,7 @@
 # A retry from before the last five batches was refused, although the batch was stored
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's K13.
 
 **How it showed.** After three changes of leader among 110 other producers, Java's client told its application that a stored record had failed.

@@ -1,5 +1,7 @@
 # Restored controllers used offsets again that a single absent holder had gone on to commit
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [records committed on two branches](records-committed-on-two-branches.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** A partition had two replicas and a minimum of one. One of its brokers was stopped, the controllers were backed up, and the other acknowledged a record.

@@ -1,5 +1,7 @@
 # When all disks were full, the moves to one added broker never ended
 
+Status: fixed, other
+
 Fixed. A stop. Found by a tester of the core.
 
 **How it showed.** The disks of all three brokers were full, and one broker was added, as `hawser status` advised. It got a copy of every partition. Then every move stalled, no old copy was deleted,

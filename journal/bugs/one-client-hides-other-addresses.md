@@ -1,5 +1,7 @@
 # One misconfigured client kept other dropped addresses out of the log
 
+Status: fixed, other
+
 Fixed. Broken promise P136. Found by a tester of logins (access 10): beside a client that retried twice a second, an address that was dropped once was never named.
 
 **Cause.** All addresses and causes shared five lines in 10 s. So did refused connections.

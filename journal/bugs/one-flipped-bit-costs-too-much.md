@@ -1,5 +1,7 @@
 # One flipped bit in the last replica ended its log, tore a transaction or doubled a retry
 
+Status: fixed, lost data
+
 Fixed. Lost data, and a wrong answer. Three of the five cases of the review's K9.
 
 **How it showed.** With two disks lost, one bit was flipped on the third. In a batch that a checkpoint had passed before its commit was noted, it cost the 40 batches after it. In a sorted batch, a

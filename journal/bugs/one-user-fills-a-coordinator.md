@@ -1,5 +1,7 @@
 # One user could fill a coordinator, and lock others out of their groups
 
+Status: fixed, other
+
 Fixed. A stall. The review's K27.
 
 **How it showed.** A user whose ACLs allowed only its own groups committed offsets until the coordinator was full. Another user's consumer could not join its existing group.

@@ -1,5 +1,7 @@
 # A user could fence another's producer, or have its record acknowledged and dropped
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K10.
 
 **How it showed.** A user wrote under an id that it had read in the topic. With a high epoch it stopped the producer. With bytes that collided, the producer was told that its record was stored.

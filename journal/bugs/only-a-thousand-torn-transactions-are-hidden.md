@@ -1,5 +1,7 @@
 # An unclean election hid at most 1,000 torn transactions of a partition
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by reading.
 
 **How it showed.** An operator gave up batches of more than 1,000 transactions. A `read_committed` consumer got what was left of the further ones, and the command did not name them. Of 1,001 that were open at once, it got all.

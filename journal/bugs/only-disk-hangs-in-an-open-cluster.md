@@ -1,5 +1,7 @@
 # In an open cluster, `disk open` is refused at a broker whose only disk hangs at its start
 
+Status: open
+
 Open. Broken promise P34. Nothing is lost. Found by a tester of [the replacement of such disks](hung-opening-cannot-be-replaced.md).
 
 **How it showed.** The disk was swapped by the runbook, and the broker said that it serves only the admin. With logins the admin's command works.

@@ -1,5 +1,7 @@
 # Unreadable sectors were tried again in only 100 places of a replica
 
+Status: fixed, lost data
+
 Fixed. Lost data, if no other replica has the batches. Found by reading.
 
 **How it shows.** A replica loses batches to more than 100 separate sectors, which later work again. The batches of the further sectors stay missing.

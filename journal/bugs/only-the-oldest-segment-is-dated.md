@@ -1,5 +1,7 @@
 # After the controllers were restored, records were kept longer by the age of the backup
 
+Status: fixed, other
+
 Fixed. Late expiry, which loses nothing. Found by the simulator's check that what is due does go, about once in 3,000 seeds.
 
 **How it showed.** Restored controllers go on from the cluster time in their backup, so every record since has a stamp in the future. Those records

@@ -1,5 +1,7 @@
 # Beside listeners with logins, the clients of an open one were super users
 
+Status: fixed, security
+
 Fixed. Broken promises P44, P110 and P112. It was K15, a documented limit, which a tester of logins showed on real processes.
 
 **How it showed.** A client without a login read a topic that it was denied, and made itself a user for the secured listener. A tester of the operator's tools found the reverse:

@@ -1,5 +1,7 @@
 # A node without logins served strangers until it had the metadata, although the cluster had ACLs
 
+Status: open
+
 Fixed. Broken promise P44. Found by a tester of [the fix for strangers](open-listener-makes-super-users.md).
 
 **How it showed.** The first step of securing a cluster had not reached one broker. After a blackout, a stranger there read `/metrics`, opened a disk, and made the controllers go on without two brokers.

@@ -1,5 +1,7 @@
 # Far over the budget for producers, open transactions kept new producers out of a small table
 
+Status: fixed, other
+
 Fixed. A stop. Found by the reviewer of [the index on disk](archived-producers-fill-their-budget.md).
 
 **How it showed.** With `broker.producer_memory_bytes` at one byte in every simulated run, 5 of 469 runs did not recover: new producers kept getting `NOT_ENOUGH_REPLICAS`.

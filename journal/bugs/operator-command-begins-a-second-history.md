@@ -1,5 +1,7 @@
 # An operator's command made restored controllers begin a second history, with one broker of three back
 
+Status: fixed, other
+
 Fixed. A stop, which needed an operator. Found by the simulator's runs that spare no controller.
 
 **How it showed.** The controllers were restored, and the first disk to open was as old as their backup. `hawser controller add` was carried out at once. A third of a second later another broker's disk opened, which had seen more, and was refused.

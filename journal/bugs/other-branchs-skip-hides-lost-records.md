@@ -1,5 +1,7 @@
 # `hawser elect-unclean` counted too few lost records if two branches of the metadata had both skipped
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [keeping every branch's skips](salvage-forgets-a-skip.md) had cost. Found by the fixer of that bug.
 
 **How it showed.** After the controllers' backup, a holder acknowledged a record at offset 1 alone, and then skipped from offset 2. The controllers were restored without it, and the others skipped from offset 1, but less far.

@@ -1,5 +1,7 @@
 # A confirmed outage deleted records that were young by their timestamps, if their stamp had lain in the future
 
+Status: fixed, lost data
+
 Fixed. Lost data. A reviewer's doubt about [an earlier fix](made-up-outage-overrules-timestamps.md).
 
 **How it showed.** In a test, a record that was 5 s old expired with a retention of a minute, as soon as an outage of two hours was confirmed.

@@ -1,5 +1,7 @@
 # Kept outcomes made an idle transactional id nine times as large
 
+Status: fixed, other
+
 Fixed. A regression of [the fix for unknown outcomes](known-outcome-is-listed-as-unknown.md), found by a tester.
 
 **How it showed.** An id that had written to 256 partitions took 4.6 kB of its coordinator's budget, where it had taken 0.5 kB. A transaction of more partitions was forgotten at once for some.

@@ -1,5 +1,7 @@
 # A look that had begun for one mirror changed the next mirror of that name
 
+Status: fixed, wrong answer
+
 Fixed. It was a lead from [a starting broker's old snapshot](starting-broker-goes-by-old-users.md).
 
 **How it showed.** A mirror was deleted and created anew from another source, while its first source was slow to answer. A topic of the first source then appeared in the new mirror, and held up its promotion.

@@ -1,5 +1,7 @@
 # A lagging consumer hung if two partitions' next batches were larger than it asked for
 
+Status: fixed, other
+
 Fixed. A stall, from [sweeps](../sweeps.md). Found by the simulator's seed 770000177 on `f2528b53`.
 
 **How it showed.** Every Fetch was answered with no records.

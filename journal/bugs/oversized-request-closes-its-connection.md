@@ -1,5 +1,7 @@
 # A request that is over a limit closes its connection
 
+Status: not fixed
+
 No bug. Nothing is lost or applied, the broker's log says what to send less of, and [the limits](../../docs/limits.md#one-request) are documented. Found by a developer or a reviewer; which of them was not recorded.
 
 **A Produce of several batches that is over `clients.max_request_bytes`** cannot be given an error. One of its batches may be the retry of a batch that is stored, and must not be told that it failed.

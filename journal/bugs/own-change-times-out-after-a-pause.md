@@ -1,5 +1,7 @@
 # After a pause, a change timed out because its own client had made an earlier one
 
+Status: fixed, other
+
 Found by a tester of the clients. [An earlier fix](probe-passes-a-timed-out-change.md) caused it.
 
 **How it showed.** For 4 s after a broker's pause, a new change on an old connection got `REQUEST_TIMED_OUT`, which most admin clients do not retry.

@@ -1,5 +1,7 @@
 # A partition took no write for 30 s, with slow disks and a paused broker
 
+Status: fixed, other
+
 Fixed. A stall of one producer, which lost nothing. Seen once, in torture's seed 4606 of the variety `mirrored`.
 
 **How it showed.** Every disk took 100 ms for each operation, and 46 partitions were being repaired. The partition had its leader and all its replicas in sync.

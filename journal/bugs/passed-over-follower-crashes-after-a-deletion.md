@@ -1,5 +1,7 @@
 # A replica that a skip had passed over crashed its broker once its offsets were deleted
 
+Status: fixed, other
+
 Fixed. A crash. Found by a reader who had seen no reports.
 
 **How it showed.** A leader had skipped offsets, and `DeleteRecords` had moved the log start offset to the end of the skip. A replica with committed records at those offsets came

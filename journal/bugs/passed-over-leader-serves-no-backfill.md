@@ -1,5 +1,7 @@
 # A partition stayed under min ISR for good if its leader was a replica that an earlier skip had passed over
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reader who had seen no reports.
 
 **How it showed.** Two replicas went on without the third and skipped offsets, and then lost their disks. The third came back with its records and was elected.

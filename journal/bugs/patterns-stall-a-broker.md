@@ -1,5 +1,7 @@
 # A regular expression stopped a broker for seconds, and stored ones stalled each coordinator in turn
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 2 and coordinators 1.
 
 **How it showed.** One ListTransactions with a pattern of 530 bytes took 5 s of a broker's thread. Patterns that groups had stored stalled each new coordinator until it was fenced, with no client there.

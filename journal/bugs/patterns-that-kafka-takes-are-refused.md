@@ -1,5 +1,7 @@
 # Some classes in a pattern were refused although Kafka takes them
 
+Status: fixed, other
+
 Fixed. A refusal (P47). Found by a tester of the clients.
 
 **How it showed.** With `group.protocol=consumer`, a subscription to `[\w-.]+` or `\pL+` got `INVALID_REGULAR_EXPRESSION`. So did `\Qscans.\E.*`, which Java's `Pattern.quote` makes. Kafka 4.4 takes all three.

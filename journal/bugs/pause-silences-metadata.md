@@ -1,5 +1,7 @@
 # After a pause, a broker answered no Metadata for twice as long
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 9.
 
 **How it showed.** A broker was stopped for 6 s in the middle of a listing. The first Metadata afterwards took 12 s.

@@ -1,5 +1,7 @@
 # A paused broker denied a write by its old ACLs
 
+Status: fixed, wrong answer
+
 Fixed. A breach of P85 and P1 after one pause. Found by a tester of logins under faults.
 
 **How it showed.** A right was granted while a leader was paused. When it woke, it failed the waiting writes with `TOPIC_AUTHORIZATION_FAILED`, which no client retries.

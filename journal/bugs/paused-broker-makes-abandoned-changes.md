@@ -1,5 +1,7 @@
 # A paused broker made changes that their clients had abandoned
 
+Status: fixed, lost data
+
 Found by two testers.
 
 **How it showed.** A broker was paused, and an admin client timed out there and went on elsewhere. When the broker ran again, it deleted a re-created topic with its records, set a retention back, and brought back a deleted user, an old password and a revoked right.

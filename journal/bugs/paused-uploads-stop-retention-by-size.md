@@ -1,5 +1,7 @@
 # With uploads paused, `retention.bytes` deleted nothing after a change of leader
 
+Status: fixed, other
+
 **Found by.** A tester of tiering.
 
 **How it showed.** 40 MB stayed under a limit of 4 MB.

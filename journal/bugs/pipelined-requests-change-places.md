@@ -1,5 +1,7 @@
 # Requests on one connection took effect out of order
 
+Status: fixed, lost data
+
 Fixed. Lost data, a wrong answer, and security. The review's clients 2.
 
 **How it showed.** A client sent a second request before the first was answered. DeleteRecords removed a record that was sent after it, DeleteAcls removed a Deny

@@ -1,5 +1,7 @@
 # A plain power loss during a move made offsets leap
 
+Status: fixed, other
+
 Fixed. A needless leap of offsets. Found by a reviewer of the fix for [refilled offsets](offsets-refilled-after-a-crash.md).
 
 **How it showed.** The power failed while a partition was being written to and moved, and every disk came back intact. The log resumed ten billion offsets further on,

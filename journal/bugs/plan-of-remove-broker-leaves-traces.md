@@ -1,5 +1,7 @@
 # `hawser remove-broker --plan` leaves two small traces in the active controller
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P56). Found by a tester of [another fix to plans](plan-of-remove-disk-crashes-controllers.md), and older than that.
 
 **How it shows.** After the plan, the broker's partitions no longer count as "in too few racks" until they next change. And if the plan comes within 2 s of the broker's death, a disk of that broker which then goes back by a few writes

@@ -1,5 +1,7 @@
 # `hawser remove-disk --plan` crashed the controllers
 
+Status: fixed, other
+
 Found by a tester of another fix to that command.
 
 **How it showed.** With one failed disk, the command made the active controller panic, and its retry the next one. The quorum was lost until they were started again.

@@ -1,5 +1,7 @@
 # The controllers passed the lead round for a broker that heard none of them, and then gave up on it for good
 
+Status: fixed, other
+
 Fixed. A stall, and needless elections. The review of [the hand-over for a needed broker](active-controller-misses-a-needed-broker.md) found both. Neither was in a release.
 
 **How it showed.** A broker that heard nothing for 4 s in every 6, as a starved one does, caused 11 hand-overs in a minute.

@@ -1,5 +1,7 @@
 # While a transaction was open, `consume` and `group reset` used another offset than the one asked for
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, with no fault (P60). Found by a tester of the operator's tools.
 
 **How it showed.** With a transaction open at offset 5, `group reset --to 15` committed 5, and `consume --from 15` printed offset 5. `consume --until end` stopped at 5 without a word.

@@ -1,5 +1,7 @@
 # Offsets expired early if a busy coordinator was replaced just after their topic's subscriber had left
 
+Status: fixed, lost data
+
 Fixed. Lost offsets (P51). Found by a reader who had seen no reports.
 
 **How it showed.** The only subscriber to a quiet topic left a large consumer-protocol group, whose coordinator was too busy to run the assignor, and was then replaced.

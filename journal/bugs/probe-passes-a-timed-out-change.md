@@ -1,5 +1,7 @@
 # A paused broker still made the change of a client that keeps its connection after a timeout
 
+Status: fixed, lost data
+
 Found by the tester of [the first fix](paused-broker-makes-abandoned-changes.md).
 
 **How it showed.** sarama's admin client timed out on a DeleteTopics and lived on. The paused broker's probe passed, and it deleted the re-created topic with 100 records.

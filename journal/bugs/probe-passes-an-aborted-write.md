@@ -1,5 +1,7 @@
 # KafkaJS's aborted write passed the probe, and joined the next transaction
 
+Status: fixed, wrong answer
+
 Found by the tester of [the fix that brought the probe](closures-make-kafkajs-lose-records.md), which caused it.
 
 **How it showed.** KafkaJS was cut off from a leader until a send had timed out. It aborted, and began anew. When the link healed, the aborted record was committed with the next transaction, in 3 of 5 runs.

@@ -1,5 +1,7 @@
 # `hawser produce` failed on small lines if the topic took only small batches
 
+Status: fixed, other
+
 Fixed. A refusal; nothing was lost. Found by a tester of the operator's tools.
 
 **How it showed.** With `max.message.bytes` at 20,000, a file of short lines failed with `MessageTooLarge`.

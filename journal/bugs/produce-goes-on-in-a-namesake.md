@@ -1,5 +1,7 @@
 # `hawser produce` went on in a re-created topic, or failed, by chance
 
+Status: fixed, other
+
 Fixed. Found by reading every command for topics that it knows only by name.
 
 **How it showed.** If the new topic had the same leaders, the command wrote on to partitions that it had not used yet, and reported all its lines as written. At any other it failed.

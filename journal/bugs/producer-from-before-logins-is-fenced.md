@@ -1,5 +1,7 @@
 # A producer from before logins, or before feature level 3, could be fenced by another user
 
+Status: fixed, security
+
 Fixed. Security, and a stop. Found by a reviewer of the fix for [one user harming another's producer](one-user-harms-anothers-producer.md).
 
 **How it showed.** A producer wrote to a partition at level 2, and went on at level 3. Another user with the right to write that topic sent a batch under its id with a later epoch, and the producer's next batch was refused as fenced.

@@ -1,5 +1,7 @@
 # A producer whose archived state every replica had lost was believed
 
+Status: fixed, wrong answer
+
 Listed as a limit, and shown on real processes by a tester.
 
 **How it showed.** One sector of each archive file was zeroed on every broker, after the producers' batches had been deleted. A retry was stored again, and a fenced epoch wrote.

@@ -1,5 +1,7 @@
 # One client filled every broker's memory with producers
 
+Status: fixed, other
+
 Fixed. A crash. The review's K26 and R18.
 
 **How it showed.** One connection wrote a small record to each of 500 partitions under each of 10,000 producer ids, and each broker grew by 130 bytes for each pair, for a day.

@@ -1,5 +1,7 @@
 # A restore that had been promoted halfway was called whole
 
+Status: fixed, wrong answer
+
 Fixed. Found by reading.
 
 **How it showed.** `mirror promote` on an unfinished restore advised `--force`, which made the topic writable. A repeated `hawser restore` then waited for ever, or, once new writes had reached the plan's end, said that the topic was restored.

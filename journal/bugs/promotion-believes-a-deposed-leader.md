@@ -1,5 +1,7 @@
 # An unforced promotion believed a deposed leader of Kafka's
 
+Status: fixed, lost data
+
 Fixed. A tester cut one broker off from Kafka's controller. Three of nine mirrors were promoted with 500 of 1,000 records.
 
 **Cause.** That broker went on listing itself as the leader, and failed no fetch, so nobody asked another.

@@ -1,5 +1,7 @@
 # An unforced promotion lost the offsets of a committed transaction
 
+Status: fixed, lost data
+
 Fixed. A tester held up the marker in the source's `__consumer_offsets`. The copy had the transaction's records, and the offset from before it.
 
 **Cause.** Nothing asked for stable offsets.

@@ -1,5 +1,7 @@
 # An unforced promotion passed a topic that the mirror's user could not see
 
+Status: fixed, lost data
+
 Fixed for a topic that `--topics` spells out, and for every topic if that user may describe the cluster. Found by a tester. [The rest is open](hidden-topic-goes-unnoticed.md).
 
 **Cause.** Metadata leaves such topics out without an error.

@@ -1,5 +1,7 @@
 # An unforced promotion lost what Kafka had acknowledged under `min.insync.replicas`
 
+Status: fixed, lost data
+
 Fixed. A tester stopped one of two brokers, and wrote with `acks=1` all through the promotion. Kafka later served 287 records, and the copy had 100.
 
 **Cause.** Kafka 4 holds the high watermark then, which the survey took for the log's end.

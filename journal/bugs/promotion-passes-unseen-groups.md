@@ -1,5 +1,7 @@
 # An unforced promotion passed groups that it could not see
 
+Status: fixed, lost data
+
 Fixed. Testers hid a group from the mirror's user, and took another's coordinator down. Each lost its offsets.
 
 **Cause.** ListGroups omits both kinds without an error, and a `__consumer_offsets` that could not be described passed for healthy.

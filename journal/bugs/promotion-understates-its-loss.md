@@ -1,5 +1,7 @@
 # A promotion did not say all that may be missing
 
+Status: fixed, wrong answer
+
 Fixed. Testers found four ways. A forced one named no offsets if part of the source answered, hid a re-created topic once the source was lost, and named nothing when it was repeated. An unforced one dropped the failure of its last look.
 
 **Cause.** The list was made from whatever the source said at that moment, and kept nowhere.

@@ -1,5 +1,7 @@
 # Behind a proxy that hid a closure, some clients' late requests passed the probe
 
+Status: fixed, wrong answer
+
 A cost of [the probe](../abandoned-requests.md), pointed out by the reader of the changed tests. `f8a60b92` kept these out.
 
 **How it showed.** A proxy held a request back, and kept the broker's connection open. KafkaJS's write could then join its next transaction, or its EndTxn end that at a new coordinator.

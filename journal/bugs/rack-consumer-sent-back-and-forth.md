@@ -1,5 +1,7 @@
 # Consumers with a rack read nothing while the controllers were down
 
+Status: fixed, other
+
 Fixed. A stall. The review's replication 3.
 
 **How it showed.** With no controller quorum, writes were acknowledged, and a consumer in a follower's rack got none of them.

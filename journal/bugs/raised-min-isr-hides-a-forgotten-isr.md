@@ -1,5 +1,7 @@
 # Raising min ISR after a salvage let a released replica lead, with no loss accepted
 
+Status: fixed, lost data
+
 Fixed. Acknowledged records were given up unannounced, and their offsets could be used again (P3, P6). Found by reading, while tracing seed 1000006200009739 on `5de19797`.
 
 **Cause.** After a salvage, a partition needs an accepted loss if min ISR of its replicas are unheard, since those may have gone on alone. That went by the present minimum.

@@ -1,5 +1,7 @@
 # A test of the migration's fuzz target failed now and then
 
+Status: fixed, other
+
 Fixed, in the test. Found by a run of the suite on `6f4934f3`.
 
 **How it showed.** `the_migration_reads_what_is_put_together_here` failed 9 runs of 300: "it has a Plan without field 4".

@@ -1,5 +1,7 @@
 # Batches stayed missing although their sector could be read again
 
+Status: fixed, lost data
+
 Fixed. Lost data, if no other replica had them. Found by a reviewer of the fix for [unreadable sectors](unreadable-sector-failed-its-disk.md), which caused it.
 
 **How it showed.** A sector returned `EIO` three times in a row while the device read other files, and later it worked again. Its batches had become a gap by then, and the last replica never served them again.

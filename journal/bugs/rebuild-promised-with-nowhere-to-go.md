@@ -1,5 +1,7 @@
 # The status promised a rebuild that could not happen
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's clients 6.
 
 **How it showed.** With one broker of three dead, the status said that its replica "is rebuilt in 297 s". It admitted that there was nowhere to go only when that time was up.

@@ -1,5 +1,7 @@
 # A sector of the journal that worked again was not read if its file's index was rebuilt meanwhile
 
+Status: fixed, lost data
+
 Fixed. Lost data, if no other replica had the batches. Found by reading.
 
 **How it showed.** A sector of a sealed journal file could not be read, and that file's index was lost too. The sector later worked again, but its batches stayed missing.

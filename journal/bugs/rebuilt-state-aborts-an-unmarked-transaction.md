@@ -1,5 +1,7 @@
 # A transaction counted as aborted if its marker was lost together with the producer state
 
+Status: fixed, wrong answer
+
 Fixed. Committed records were hidden, and the operator had no choice.
 
 **How it showed.** The last replica had lost its producer state and a commit marker's header. After `hawser elect-unclean`, no `read_committed` consumer saw that transaction.

@@ -1,5 +1,7 @@
 # Reckless seeds of the simulator still fail now and then
 
+Status: open
+
 Open. Found by campaigns of new seeds, in which most controllers lose their disks beside other faults.
 
     cargo run --release -p hawser-sim -- run --seeds 50000 --from 1000001600000000

@@ -1,5 +1,7 @@
 # In data of feature level 2, a record can pass for the frames behind its own corrupt header
 
+Status: fixed, security
+
 Fixed by [the migration](../migration.md), which gives every frame a key and never reads behind a corrupt header. Security and a wrong answer. What [a fix](record-passes-for-frames.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A client that knows a disk's id writes a batch of several records, one of which is a row of frames, while the disk is at level 2. Later the header of that batch's frame is corrupted, by more than one bit.

@@ -1,5 +1,7 @@
 # A record's value could pass for storage's own frames
 
+Status: fixed, lost data
+
 Fixed. Security, lost data and a wrong answer. The review's storage 1, and the slow half of its storage 5.
 
 **How it showed.** A client that knew a disk's id wrote one large record whose value was a row of frames. Once the segment was sorted, fetches of earlier offsets returned the forged

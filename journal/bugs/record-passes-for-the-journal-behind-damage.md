@@ -1,5 +1,7 @@
 # At feature level 2, recovery took a record's value for the journal behind a lost header
 
+Status: fixed, lost data
+
 Fixed. Security and a wrong answer. Caused by the fix for [a journal without an outline](journal-without-an-outline-is-not-mended.md), found by its reviewer, and never released.
 
 **How it showed.** A client that knew a disk's id wrote a record whose value was a row of group commits. The first sector of that write was then lost, as a power loss can do. The disk reopened with nine committed batches

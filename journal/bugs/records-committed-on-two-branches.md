@@ -1,5 +1,7 @@
 # Under restored controllers, replicas that had been released led, and used offsets again
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [lost controllers' disks](lost-controller-disks.md).
 
 **How it showed.** A partition had four replicas and a minimum of two. Two of its brokers were stopped, the controllers were backed up, and the other two acknowledged

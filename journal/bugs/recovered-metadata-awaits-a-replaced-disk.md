@@ -1,5 +1,7 @@
 # Recovered metadata made a partition wait five minutes for a disk that had been replaced
 
+Status: fixed, other
+
 A stall. Found by a tester of [the fix that waits for a late holder](skip-gives-up-a-late-holders-records.md), on real processes.
 
 **How it showed.** After the controllers' backup, a partition was moved to its leader and a fourth broker. Every node was killed, the controllers were restored, the fourth broker's disks were emptied, and the leader started 25 s late.

@@ -1,5 +1,7 @@
 # `hawser controller recover` called a topic that it had kept undone
 
+Status: fixed, other
+
 Fixed. A misleading message. Found by a tester who followed the runbooks.
 
 **How it showed.** `undone: topic "later" exists, and did not in the history that was given up`, of a topic that was created in the chosen history.

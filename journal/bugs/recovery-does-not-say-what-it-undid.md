@@ -1,5 +1,7 @@
 # `hawser controller recover` did not say what it undid, and the status exited with 1 until then
 
+Status: fixed, other
+
 Fixed. Found by two testers.
 
 **How it showed.** `--from` gave up topics, users and settings, and printed only that a controller was active. While restarted controllers waited for brokers, `hawser status` exited with 1, which means no answer.

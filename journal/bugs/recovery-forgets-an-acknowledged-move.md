@@ -1,5 +1,7 @@
 # A recovery could forget a move that had been acknowledged
 
+Status: fixed, lost data
+
 Fixed at feature level 5. What [the fix for settings](setting-acknowledged-on-full-disks-is-undone.md) had left, as its developer recorded.
 
 **How it showed.** A move was ordered while most brokers' disks were full, or it added no replica. It was acknowledged, the controllers lost their disks, and the replicas were where they had been.

@@ -1,5 +1,7 @@
 # A recovery forgot drains, an operator's placements, and that a standalone topic was to gain copies
 
+Status: fixed, lost data
+
 Fixed at feature level 5. Acknowledged changes were lost under "Healthy", but no record. Two testers found it apart.
 
 **How it showed.** After the controllers had lost their disks, the balancer refilled a drained broker and moved placed partitions. A standalone node's topic stayed at one copy when brokers joined.

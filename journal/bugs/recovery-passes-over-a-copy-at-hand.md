@@ -1,5 +1,7 @@
 # `hawser controller recover` passed over the newest copy at hand
 
+Status: fixed, lost data
+
 Fixed. A topic was undone, and the broker that had it was refused. Seen in the simulator's seed 1000006300013882, and traced by a tester on real processes.
 
 **How it showed.** A broker ran with the newest copy and one dead disk, and could not reach one of three controllers. The operator agreed to go on without that disk.

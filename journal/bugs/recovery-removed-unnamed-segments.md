@@ -1,5 +1,7 @@
 # After damage to the journal, recovery removed the segments that the lost part had named
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by reading, while the review's devices 1 was fixed.
 
 **How it showed.** A backfilled or compacted segment is named only by an entry in the journal, until the next checkpoint. If that entry was lost, the intact file was removed as garbage.

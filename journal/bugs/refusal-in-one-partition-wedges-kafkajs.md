@@ -1,5 +1,7 @@
 # A send that was refused in only one partition left KafkaJS unable to write
 
+Status: fixed, other
+
 Found by the tester of [the refusal](concurrent-sends-of-kafkajs-fail-the-probe.md), which caused it.
 
 **How it showed.** After an election, a `send` to two partitions of one broker failed. Every later one got `OUT_OF_ORDER_SEQUENCE_NUMBER`.

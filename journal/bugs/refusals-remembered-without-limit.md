@@ -1,5 +1,7 @@
 # Refused batches were remembered without limit
 
+Status: fixed, other
+
 Fixed. A crash. The review's replication 5 and shell 10.
 
 **How it showed.** One producer sent batches to millions of partitions that do not exist, and the broker grew by gigabytes.

@@ -1,5 +1,7 @@
 # Huge admin requests got brokers fenced, although they were refused
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 6.
 
 **How it showed.** A user without rights repeated a DeleteTopics of 480,000 names. Each took 0.9 s of a broker's thread, and writes stopped.

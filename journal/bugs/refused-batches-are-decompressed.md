@@ -1,5 +1,7 @@
 # Small compressed writes stopped other producers, although they were refused
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 5, and a part of R19.
 
 **How it showed.** A user without rights sent 65 kB/s of requests that expand to 60 MB each. A producer of 300 kB batches got no acknowledgement in 20 s.

@@ -1,5 +1,7 @@
 # A refused client certificate left no audit line
 
+Status: fixed, security
+
 Fixed. Broken promise P114. Found by a tester of the audit log.
 
 **How it showed.** A client showed a certificate of another authority. The HTTP port logged nothing, and the Kafka port one ordinary line for five tries, and none at the level `error`.

@@ -1,5 +1,7 @@
 # A join that was refused again and again kept other replicas out of the ISR
 
+Status: fixed, other
+
 Fixed. Found by the simulator, as seed 1000003300003154 on `f2528b53`.
 
 **How it showed.** A broker was cut off from its peers but not from the controllers. Another partition of the same leader then stayed below its minimum for good, although its follower had caught up.

@@ -1,5 +1,7 @@
 # Expired tokens hid guesses at the admin's password from the audit log
 
+Status: fixed, security
+
 Fixed. Broken promise P114. Found by a tester.
 
 **How it showed.** While 60 clients retried an expired token, 1 of 20 wrong passwords for `admin` was logged.

@@ -1,5 +1,7 @@
 # Refused writes kept their whole frames in memory
 
+Status: fixed, other
+
 Fixed. A crash. The review's shell 3.
 
 **How it showed.** Two connections of a user without rights held 1.9 GiB, with refused writes of 31 MiB whose answers waited behind a Fetch.

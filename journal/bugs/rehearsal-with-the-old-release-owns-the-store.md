@@ -1,5 +1,7 @@
 # A copy of a cluster that first ran `f8a60b92` deleted the original's objects
 
+Status: fixed, lost data
+
 **Found by.** The tester of [the roll call](../store-ownership.md).
 
 **How it showed.** The disks were copied with `cp -a`, started once with `f8a60b92`, and upgraded. A topic was deleted there. The original then served none of its 1,000 records.

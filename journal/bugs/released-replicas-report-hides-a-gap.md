@@ -1,5 +1,7 @@
 # `remove-broker` removed the only complete replica, if a released one had once reported another gap
 
+Status: fixed, lost data
+
 Found by a tester of [the fix before](removal-misses-a-gap-while-no-replica-runs.md).
 
 **How it showed.** Broker 3 reported a gap, stopped, and was released. Broker 1 stopped intact, and broker 2 reported a gap among later records and stopped. Broker 1 was then removed without a word.

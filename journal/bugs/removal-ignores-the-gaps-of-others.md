@@ -1,5 +1,7 @@
 # `remove-broker` removed the only complete replica, and the status advised that as no loss
 
+Status: fixed, lost data
+
 Fixed. Lost data (P39, P40). Found by a tester of the operator's tools, both with a leader and without one.
 
 **How it showed.** Broker 1 was down with an intact replica, broker 2 had one corrupt batch, and broker 3 an empty disk. `hawser remove-broker 1` succeeded without a word, although the controller knew of the gap.

@@ -1,5 +1,7 @@
 # `remove-broker` removed the only complete replica if no other replica ran, and the active controller had no report of their gap
 
+Status: fixed, lost data
+
 Fixed. Lost data (P39). What was left of [a removal that ignored gaps](removal-ignores-the-gaps-of-others.md). Found by a tester of that fix.
 
 **How it showed.** Broker 1 was down with an intact replica, broker 2 had a corrupt batch, and broker 3 had had an empty disk. Brokers 2 and 3 went down too, and the active controller changed.

@@ -1,5 +1,7 @@
 # `hawser remove-disk` could not name a disk that shared its path with its successor
 
+Status: fixed, other
+
 Fixed. A stall that an operator could not end. Found by a tester of [the fix that waits for a late holder](skip-gives-up-a-late-holders-records.md), on real processes.
 
 **How it showed.** [Recovered metadata](recovered-metadata-awaits-a-replaced-disk.md) listed an emptied broker's old disks beside its new ones. `hawser remove-disk` asked for one of the broker's disks, and listed each path twice.

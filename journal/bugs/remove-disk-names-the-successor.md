@@ -1,5 +1,7 @@
 # `hawser remove-disk` said that an emptied disk was working
 
+Status: fixed, other
+
 Fixed. A misleading refusal. Found by a tester who followed the runbooks.
 
 **How it showed.** After a blackout a broker came back with an empty disk. `hawser remove-disk` of that path said that it "was working when it was last heard of", and the partitions stayed offline.

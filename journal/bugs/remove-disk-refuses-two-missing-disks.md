@@ -1,5 +1,7 @@
 # `hawser remove-disk` could name neither of two missing disks at one path
 
+Status: fixed, other
+
 A regression from [letting only an unused disk replace another](replaced-disk-makes-its-successor-gone.md). Found by a tester of that fix.
 
 **How it showed.** A broker started once on a bare mount point, and then with the right disk. All nodes crashed, and the path could not be read. The status advised `hawser remove-disk`, which refused the path as ambiguous.

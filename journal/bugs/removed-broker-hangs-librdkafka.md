@@ -1,5 +1,7 @@
 # Removing a dead broker after a blackout could hang librdkafka's transactions
 
+Status: fixed, other
+
 Fixed. A stall of a stock client. Nothing was lost. The check of the promises found it (P1, P14).
 
 **How it showed.** All nodes were killed, and one broker of four stayed dead. The operator ran the `hawser remove-broker` that the status gave.

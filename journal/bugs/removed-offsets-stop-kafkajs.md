@@ -1,5 +1,7 @@
 # After a move of a compacted partition, KafkaJS stalled and kafka-go read the log again and again
 
+Status: fixed, other
+
 Fixed. A stall, with no fault (P52). Found by a tester of the clients. What [an earlier fix](fetch-stuck-in-removed-offsets.md) had left.
 
 **How it showed.** Behind a million removed offsets, KafkaJS read 10 of 30,012 records. kafka-go delivered those ten 13,000 times in 40 s.

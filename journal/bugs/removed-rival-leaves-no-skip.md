@@ -1,5 +1,7 @@
 # Restored controllers used offsets again once an absent holder was removed
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What was left of [one absent holder](one-absent-holder-may-have-gone-on.md). Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** The controllers were restored from a backup, and a partition waited for a holder that had acknowledged records since. The operator ran the `hawser remove-broker` that the status gave.

@@ -1,5 +1,7 @@
 # Restored controllers commit batches that an absent or removed holder had replaced
 
+Status: fixed, lost data
+
 Fixed. A wrong answer. What is left of [the removal of an absent holder](removed-rival-leaves-no-skip.md). Two fixes have failed. One is left to try, and would cost every write. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it shows.** A leader stops with an uncommitted batch, and the controllers are backed up. Its successor acknowledges another record at that offset. The controllers are restored, and the operator removes

@@ -1,5 +1,7 @@
 # A renewed certificate without its intermediate was taken, and shut every client out
 
+Status: fixed, security
+
 Fixed. Broken promises P62 and P92. Found by a tester of logins (access 9), with `cert.pem` in place of `fullchain.pem`.
 
 **Cause.** A renewal was judged by the node's own certificate alone.

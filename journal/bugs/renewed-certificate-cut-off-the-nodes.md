@@ -1,5 +1,7 @@
 # A renewed certificate cut each node off at its next restart
 
+Status: fixed, other
+
 Fixed. An outage (P62). Found by a tester who renewed a certificate with one that allows only `serverAuth`.
 
 **Cause.** New files were checked only for their form. Links that were open went on, so nothing showed.

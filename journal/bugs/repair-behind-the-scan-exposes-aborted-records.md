@@ -1,5 +1,7 @@
 # An unclean election exposed an aborted record that had been repaired while the producer state was rebuilt
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P21, P40). Found by a reader who had seen no reports.
 
 **How it showed.** The best replica that was left had lost its producer state and the header of an aborted batch. It scanned its log to rebuild that state, and fetched the

@@ -1,5 +1,7 @@
 # The copy that refused writes waited for gave way to other programs
 
+Status: fixed, other
+
 Fixed. A stall. Found by checks on busy machines, and staged by the tester of the record, on `f8a60b92`.
 
 **How it showed.** Beside 20 busy programs on one core, a partition that had lost two replicas refused writes for 53 s.

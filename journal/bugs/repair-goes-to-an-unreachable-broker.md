@@ -1,5 +1,7 @@
 # A repair went to a broker that no other reached, and stayed there
 
+Status: fixed, other
+
 Fixed. A stall. Found by the tester of the core, on `f8a60b92`.
 
 **How it showed.** One broker reached the controllers but no broker, and another died. Half of the repairs copied nothing, beside a healthy spare.

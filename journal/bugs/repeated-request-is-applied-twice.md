@@ -1,5 +1,7 @@
 # Deleted topics came back, because a repeated request was applied twice
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's controller 4.
 
 **How it showed.** While the controllers' disks were slow, a client created 600 topics and deleted them. Both requests succeeded, and then the topics existed again.

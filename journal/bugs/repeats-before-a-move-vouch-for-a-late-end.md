@@ -1,5 +1,7 @@
 # Repeats before a move vouched for a late EndTxn after it
 
+Status: open
+
 Fixed. Found by a developer, by reading, and shown in the simulator. It could commit half of a transaction of kafka-python 2, behind a proxy that hides a closure.
 
 **Cause.** A new coordinator [believes an EndTxn in doubt after eight refusals](kafka-python-2-hangs-at-a-new-coordinator.md). The broker counted those for each connection, and the count outlasted the coordinator.

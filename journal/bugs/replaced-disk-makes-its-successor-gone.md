@@ -1,5 +1,7 @@
 # An intact disk counted as gone if the disk that it had replaced was mounted at its path
 
+Status: fixed, lost data
+
 Found by a tester of [a fix that was undone](recovered-metadata-awaits-a-replaced-disk.md), on real processes.
 
 **How it showed.** A broker's disk was replaced, and a topic was written. All nodes were killed. Two holders came back with old images, and the third with the replaced disk at the path. A leader was elected

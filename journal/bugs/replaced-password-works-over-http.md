@@ -1,5 +1,7 @@
 # A password that `kafka-configs.sh` had replaced or removed still worked over HTTP
 
+Status: fixed, security
+
 Fixed. Broken promises P44 and P132. Found by a tester of logins (access 4).
 
 **How it showed.** In a cluster that offers only SCRAM-SHA-512, the old password read records and deleted a topic over HTTP, and the new one got 401.

@@ -1,5 +1,7 @@
 # A replica was cut back to a holder whose disk was older still
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by the simulator's runs with no budget.
 
 **How it showed.** After a blackout two disks had been restored, and the third was empty. The controllers noticed that one had gone back, though it still had the last

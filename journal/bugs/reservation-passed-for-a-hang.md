@@ -1,5 +1,7 @@
 # A slow disk was called stalled while it reserved space for its journal
 
+Status: fixed, other
+
 Fixed. A needless failover. Found by `every_disk_crawls`.
 
 **How it showed.** With every disk equally slow, that story failed with 4 of the seeds 1 to 60: one disk was called stalled, and its leaders moved.

@@ -1,5 +1,7 @@
 # A disk that hung among slow ones was found late
 
+Status: fixed, other
+
 Fixed. A stall. `a_disk_that_hangs_among_slow_ones_is_found` missed its 2.5 s with the seeds 32, 183 and 252 of 1 to 300.
 
 **Cause.** A disk was given six of its peers' group commits, whose time includes the reservations before them. But it [reports each such step](reservation-passed-for-a-hang.md), so it needs only six steps.

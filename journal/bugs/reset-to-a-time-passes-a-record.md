@@ -1,5 +1,7 @@
 # `hawser group reset --to TIME` could pass a record that was dated after that time
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools.
 
 **How it showed.** A partition had no record since the time, and one was written while the command ran. In 5 of 300 such runs the group was set beyond it. `hawser consume --from` has the same code.

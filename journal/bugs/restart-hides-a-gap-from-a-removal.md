@@ -1,5 +1,7 @@
 # `remove-broker` removed the only complete replica after the one with a gap had restarted
 
+Status: fixed, lost data
+
 Fixed, and [what it left open](../marks-of-damage.md) has been fixed since. Lost data (P39). Found by a tester of [an earlier fix](removal-misses-a-gap-while-no-replica-runs.md), and older than that.
 
 **How it showed.** Broker 1 was down with the only intact copy of a record, and its removal was refused because broker 2 had reported a corrupt batch. Broker 2 restarted, and the removal was then accepted until that batch was next read. On a large disk, whose scrub takes days, that could be long.

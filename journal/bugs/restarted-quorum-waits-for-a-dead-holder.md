@@ -1,5 +1,7 @@
 # After a restart of the controllers, two running replicas can wait for a dead one until an operator removes it
 
+Status: fixed, other
+
 Fixed. A stall. It is the price of [a fix for lost data](records-committed-on-two-branches.md), and the review of the simulator's sieges found that they excuse it.
 
 **How it showed.** One controller of three and one broker died for good. A second controller and a second broker crashed, and the third broker was stopped. Those three came back.

@@ -1,5 +1,7 @@
 # After a return to a backup, two topics shared a folder, and one deleted the other's objects
 
+Status: fixed, lost data
+
 **Found by.** A tester of tiering.
 
 **How it showed.** Restoring `scans` deleted the only copy of `billing`.

@@ -1,5 +1,7 @@
 # A restore of more than the disks hold filled them
 
+Status: fixed, other
+
 Fixed. Found by a tester (P109). The restore stalled, and other topics' writes were refused.
 
 **Cause.** Ages count from the restore, so a local retention by age freed nothing meanwhile. The copy also outran its own uploads.

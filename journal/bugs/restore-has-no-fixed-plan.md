@@ -1,5 +1,7 @@
 # A restore followed its source's later expiry, hung when it was repeated, and forgot its losses
 
+Status: fixed, lost data
+
 **Found by.** Testers of tiering.
 
 **How it showed.** After a change of leader, 1,000 restored records were deleted, and the command printed that it had them. A repetition waited for ever, or named none of the records that the first run had given up.

@@ -1,5 +1,7 @@
 # A restore shows a transaction in one partition, and lacks it in another
 
+Status: open
+
 Open. A wrong answer.
 
 **Found by.** The manual stated it as a limit, and a review counted it against P21.

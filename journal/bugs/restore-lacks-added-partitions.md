@@ -1,5 +1,7 @@
 # A restore lacked the partitions that an idle topic had gained
 
+Status: fixed, wrong answer
+
 **Found by.** A new test, which waited in vain for a manifest.
 
 **Cause.** Each manifest has the topic's number of partitions, but a new partition woke none of the others' leaders. The store heard of it only with the next upload or change.

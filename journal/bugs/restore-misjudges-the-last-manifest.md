@@ -1,5 +1,7 @@
 # A restore brought back deleted records or replaced configs, or refused a sound store
 
+Status: fixed, wrong answer
+
 **Found by.** Testers of tiering.
 
 **How it showed.** One flipped bit in a manifest without records undid a DeleteRecords. A crash amid an upload was called damage. A late PUT was called a second history. Of two changes of configs, the first was restored.

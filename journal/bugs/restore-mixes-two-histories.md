@@ -1,5 +1,7 @@
 # After every node went back to an older image, `hawser restore` silently skipped uploaded records
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer.
 
 **How it showed.** Records before offset 3000 were deleted. All nodes then went back to an image that ended at 1000, and uploaded up to 4000 anew. A restore into a new cluster began at 3000, not at 1000, and reported nothing.

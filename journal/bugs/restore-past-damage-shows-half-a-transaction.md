@@ -1,5 +1,7 @@
 # A restore past a damaged object showed half of a transaction
 
+Status: fixed, wrong answer
+
 **Found by.** A tester of tiering.
 
 **How it showed.** A reader got a transaction's credit without its debit.

@@ -1,5 +1,7 @@
 # A restore went on with another topic that had been given its name
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P109). A tester's lead.
 
 **How it showed.** `hawser restore scans --as bills` was interrupted. `hawser restore bills` then finished it, and succeeded, although the store had a topic `bills` of its own.

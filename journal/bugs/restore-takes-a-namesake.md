@@ -1,5 +1,7 @@
 # `hawser restore NAME` silently took another cluster's topic of that name
 
+Status: fixed, wrong answer
+
 **Found by.** A tester of tiering.
 
 **How it showed.** Production restored staging's records.

@@ -1,5 +1,7 @@
 # A restore took what a copy of the cluster did for the original's history
 
+Status: fixed, lost data
+
 **Found by.** A tester of the fixes to tiering.
 
 **How it showed.** A copy of a cluster shortened its retention. It deleted no object, but a restore then succeeded with none of 1,000 records. By reading: the original also took a missing object for one that the copy had swept, and gave its records up.

@@ -1,5 +1,7 @@
 # A restored topic expired records by the configs of its last upload
 
+Status: fixed, lost data
+
 Fixed. Found by a tester, who raised `retention.ms` after the last upload, restored the topic, and saw its records expire.
 
 **Fix.** A change of a topic's configs writes a new head in each partition. That alone is no cure, since the store may be down just then, and a limit may have been a default of the old cluster.

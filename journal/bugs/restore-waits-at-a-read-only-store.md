@@ -1,5 +1,7 @@
 # A restore from a read-only store waits, although the disks have room
 
+Status: open
+
 Open. A stall, and a regression from [pacing a restore](restore-fills-the-disks.md). Found by a tester.
 
 **How it shows.** The topic has a local retention, as any does whose source had set `retention.ms`. Its copy stops after 32 MiB of a partition.

@@ -1,5 +1,7 @@
 # Brokers deleted acknowledged topics when the controllers' metadata had gone back
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's controller 1, and the silent form of K5.
 
 **How it showed.** Under restored controllers, or after a salvage from a backup, a newer topic was deleted from three intact disks, and the status was Healthy.

@@ -1,5 +1,7 @@
 # Restored controllers began a second history by finishing a change of voters
 
+Status: fixed, other
+
 Fixed. A stop, which needed an operator. Found by the simulator's runs that spare no controller.
 
 **How it showed.** The controllers were backed up while one was joining or leaving. Restored, they finished that change at once, and then refused every broker's disks.

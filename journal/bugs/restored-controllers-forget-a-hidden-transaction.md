@@ -1,5 +1,7 @@
 # Restored controllers forgot in silence that a torn transaction was hidden
 
+Status: fixed, wrong answer
+
 Fixed at feature level 5. `read_committed` readers saw half of a transaction under "Healthy". Found by a tester.
 
 **How it showed.** With the other brokers down, `hawser elect-unclean` hid the rest of a torn transaction. The controllers were restored to before that, and its broker started last.

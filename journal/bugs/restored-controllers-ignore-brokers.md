@@ -1,5 +1,7 @@
 # Restored controllers ignored the running brokers for good
 
+Status: fixed, other
+
 Fixed. A stop. The review's controller 2.
 
 **How it showed.** Three restored controllers that found each other before a broker spoke fenced every broker, and nothing failed over again.

@@ -1,5 +1,7 @@
 # A mirror overlooks that its source was restored from a backup, if the copy's last batch is written there again
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Known from [the design](../mirror.md#wrong-guesses), and repeated by its test.
 
 **How it shows.** While the mirror is paused, the whole source is restored and takes other records. The batch at the copy's last offset is the same as before, byte for byte, with its timestamps.

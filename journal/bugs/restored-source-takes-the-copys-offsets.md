@@ -1,5 +1,7 @@
 # A source that was restored from a backup took the copy's offsets and retention back with it
 
+Status: fixed, lost data
+
 Fixed. A tester restored a source. The copy halted and kept its records, but had deleted or rewound a group's offset. It had also taken the backup's short retention, so a forced promotion deleted all records.
 
 **Cause.** Offsets were followed until a halt was recorded, which can take 15 s, and configs even after that.

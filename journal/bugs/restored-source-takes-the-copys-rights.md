@@ -1,5 +1,7 @@
 # A restored source took the copy's rights, and its quiet partitions' offsets, back with it
 
+Status: fixed, lost data
+
 Fixed at feature level 5. A tester found what [the fix for offsets and configs](restored-source-takes-the-copys-offsets.md) had left. After a forced promotion, a user whom the source had revoked could write again.
 
 **Cause.** ACLs and quotas followed the source whatever its logs showed. And a partition without a write since the backup looks sound, so its offsets and its topic's configs followed too.

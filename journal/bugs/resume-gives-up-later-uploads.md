@@ -1,5 +1,7 @@
 # A resume on restored disks gives up what was uploaded after their backup
 
+Status: open
+
 Open. Lost data (P105), though the objects stay, and `hawser restore --as` gets them. It is what is left of [the same loss at an unclean election](backup-gives-up-uploaded-records.md).
 
 **How it shows.** The controllers and one broker get their backups, and the other disks are lost. `hawser resume --restored` goes on from that broker's log. Kafka's unclean election does so too.

@@ -1,5 +1,7 @@
 # After a promotion, records that were copied from a Hawser were kept for up to a second term of retention
 
+Status: fixed, wrong answer
+
 Fixed. Records expired late, and none was lost. Known from [the design](../mirror.md).
 
 **How it showed.** With seven days of retention, a record that was six days old when it was copied, just before the promotion, stayed until it was thirteen days old.

@@ -1,5 +1,7 @@
 # Once a disk had been retired, one dead broker at a restart of everything needed an operator
 
+Status: fixed, other
+
 Fixed. A stall, but no loss (P13, P14). A regression from [the wait for a late holder](skip-gives-up-a-late-holders-records.md), which was never released. Found by a tester of that fix.
 
 **How it showed.** A disk was drained and taken out of its broker's `disks`, or it failed and its replicas were rebuilt. Any time later everything was restarted, without one other broker or disk.

@@ -1,5 +1,7 @@
 # Retiring a node's first disk took the controller's store with it
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's controller 8.
 
 **How it showed.** The runbook was followed on a standalone node. The drain ended, the disk was taken out of `disks`, and the node never served again.

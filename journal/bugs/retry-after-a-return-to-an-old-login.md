@@ -1,5 +1,7 @@
 # A retry was refused after its producer had returned to its first login
 
+Status: fixed, other
+
 Found by a tester of the core.
 
 **How it showed.** Three batches went under the logins A, B and A. The first one's retry got `OUT_OF_ORDER_SEQUENCE_NUMBER`.

@@ -1,5 +1,7 @@
 # A retry got another append time after its topic's timestamp type had changed
 
+Status: fixed, wrong answer
+
 Found by a tester.
 
 **How it showed.** A retry was told -1 in place of its original's append time, or its own time as one.

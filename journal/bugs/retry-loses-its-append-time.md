@@ -1,5 +1,7 @@
 # A retry was not told its append time
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's replication 9.
 
 **How it showed.** On a `LogAppendTime` topic a retry was answered with the time -1.

@@ -1,5 +1,7 @@
 # On a slow disk, a retry in a topic with `LogAppendTime` was never answered
 
+Status: fixed, other
+
 Found by fresh seeds of torture, on a busy machine.
 
 **How it showed.** Every disk took 100 ms for each operation, and a partition with `message.timestamp.type=LogAppendTime` took no write for 30 s, in seeds 7310000, 7310002, 7310003 and 7310012. Its only producer was repeating a batch.

@@ -1,5 +1,7 @@
 # The retry of a batch that an unclean election had given up was refused
 
+Status: fixed, lost data
+
 Fixed. Lost data. Part of the review's K9.
 
 **How it showed.** The producer still had the only copy of a batch, and got `OUT_OF_ORDER_SEQUENCE_NUMBER` for it.

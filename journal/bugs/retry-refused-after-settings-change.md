@@ -1,5 +1,7 @@
 # A retry got a final error after its topic's settings had changed
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's replication 9.
 
 **How it showed.** After `max.message.bytes` was lowered, or the topic became compacted, the retry of a stored batch was told that it could not be written.

@@ -1,5 +1,7 @@
 # On a slow disk, the search for a retry's original took too long, or never ended
 
+Status: fixed, other
+
 Found by torture, in seed 7310011.
 
 **How it showed.** Every disk took 100 ms for each operation, and a partition took no write for 30 s. Its only producer, which repeats any of its last eight batches, had fallen silent.

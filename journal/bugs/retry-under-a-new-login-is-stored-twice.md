@@ -1,5 +1,7 @@
 # A retry was stored twice if its producer had a new login
 
+Status: fixed, wrong answer
+
 Found by a tester of logins.
 
 **How it showed.** Credentials were rotated between two users, and a leader was killed. Java's producers stored 10 to 35 records twice, and librdkafka's died of `OUT_OF_ORDER_SEQUENCE_NUMBER`.

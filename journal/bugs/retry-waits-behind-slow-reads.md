@@ -1,5 +1,7 @@
 # On a disk that crawls, a retry in a topic with `LogAppendTime` can hold its producer up for over 30 s
 
+Status: fixed, other
+
 Fixed. A stall. What [three](retry-never-gets-its-append-time.md) [earlier](retry-search-starts-too-far-back.md) [fixes](left-over-search-holds-up-a-retry.md) have left. Found by torture, in seeds 7310002 (`crowded`) and 7310020 (`careless`).
 
 **How it shows.** Every disk takes 100 ms for each operation, while replicas move and consumers read history. A partition's only producer repeats a batch, and the partition takes no write for 30 s. In one run the retry was answered after 22 s.

@@ -1,5 +1,7 @@
 # Writes stalled for about 300 ms when a returned broker took its leaderships back
 
+Status: fixed, other
+
 Fixed. Nothing was lost.
 
 **Cause.** The three replicas hear of an election at different moments, and each order cost a producer a backoff of 100 ms, or several:

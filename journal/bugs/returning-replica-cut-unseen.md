@@ -1,5 +1,7 @@
 # A returning replica was cut if it had not noted that its further records were committed
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by reading, and reproduced in the simulator.
 
 **How it showed.** After a blackout two disks had lost the last acknowledged record, and went on without the third, as `controller.comparison_wait` allowed. The third came back with the only copy,

@@ -1,5 +1,7 @@
 # Files from before a cluster was secured stayed readable by all, and got the passwords' hashes
 
+Status: fixed, security
+
 Fixed. Broken promise P62. Found by a tester of the operator's tools: after the four steps, `metadata.log` had mode 0644.
 
 **Cause.** Privacy came from the umask alone, and the controllers' logs and the brokers' journals use their files again.

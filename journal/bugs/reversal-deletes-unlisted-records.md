@@ -1,5 +1,7 @@
 # `mirror reverse` deleted acknowledged records that it had not listed
 
+Status: fixed, lost data
+
 Fixed. One tester wrote while the command ran. Another restored the first site from a backup, and wrote below the fork.
 
 **Cause.** It compared only end offsets, once, and then deleted writable topics one by one.

@@ -1,5 +1,7 @@
 # A reversal can miss a fork if both histories were written within 2 s of starting from one backup
 
+Status: open
+
 Open. It is what [an earlier fix](reversal-trusts-a-repeated-last-record.md) left.
 
 **How it shows.** The first site starts from a backup and at once takes six records with timestamps of the producer's choosing. They are copied, promoted, and deleted at the second site.

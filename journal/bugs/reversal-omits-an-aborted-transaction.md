@@ -1,5 +1,7 @@
 # A reversal did not list a transaction that the promotion had aborted
 
+Status: fixed, lost data
+
 Fixed. Lost data, for an operator who followed the manual. Found by a tester.
 
 **How it showed.** A transaction was copied, committed at the first site, and aborted at the second by `promote --force`. `reverse --plan` listed only its marker, so saving what it listed saved none of its records.

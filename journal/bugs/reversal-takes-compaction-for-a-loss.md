@@ -1,5 +1,7 @@
 # `mirror reverse` demanded `--accept-loss` once the last records below the fork were compacted
 
+Status: fixed, other
+
 Fixed. A tester found this cost of [the fix of a loss](reversal-deletes-unlisted-records.md), after a clean promotion.
 
 **Cause.** A record that the second site lacks counted as got only if that site had a later one below the fork.

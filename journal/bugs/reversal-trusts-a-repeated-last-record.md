@@ -1,5 +1,7 @@
 # A reversal deleted an unlisted record of a restored site that had written its last record again
 
+Status: fixed, lost data
+
 Fixed. A tester found this cost of [the fix for needless refusals](reversal-takes-compaction-for-a-loss.md).
 
 **Cause.** A record that the second site had compacted or expired counted as got if a later one was the same. A restored first site may take a new record, and then the old last one again, with its offset, timestamp and leader epoch.

@@ -1,5 +1,7 @@
 # A revocation was acknowledged while a broker that was cut off or paused still served the user
 
+Status: fixed, security
+
 Fixed. Security. What the fixes for [one cut-off broker](cut-off-broker-serves-a-revoked-user.md) and for [most of them](most-brokers-miss-a-revocation.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, a password's change was acknowledged at once, although one broker had just been cut off and would take the old one for 10 s. A broker that was paused did not count the pause toward those 10 s.

@@ -1,5 +1,7 @@
 # A right that was revoked during a failover came back with the first site
 
+Status: fixed, security
+
 Fixed. A tester removed a user's Read at the second site. After the way back the user read again.
 
 **Cause.** A mirror removed only what it had seen at its source.

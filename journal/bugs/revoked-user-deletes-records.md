@@ -1,5 +1,7 @@
 # A user who had been shut out deleted records through a broker that was cut off
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by a reviewer of the fix for [admin changes at a cut-off broker](deleted-user-acts-through-a-cut-off-broker.md).
 
 **How it showed.** In a unit test: a leader learnt that a user's ACL was gone while that user's `DeleteRecords` waited, and still proposed the deletion to the controller.

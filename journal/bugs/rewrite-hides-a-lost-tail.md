@@ -1,5 +1,7 @@
 # A replica's lost batches could go unreported, if a full disk wrote its uncommitted batches again
 
+Status: fixed, lost data
+
 Fixed. It could have lost data. Caused by [a fix](uncommitted-batches-keep-a-disk-full.md) that was never released, and found by its reviewer.
 
 **How it showed.** In two tests of one disk. Neither was followed to a loss in a cluster.

@@ -1,5 +1,7 @@
 # Brokers whose links each work in only one direction take no writes
 
+Status: open
+
 Open. A stall. The check of the promises found it (P14).
 
 **How it showed.** Each of three brokers could open connections to only one other, in a ring. No partition took a write. `hawser status` named the links.

@@ -1,5 +1,7 @@
 # The rolling upgrade failed as written
 
+Status: fixed, other
+
 Fixed. It broke P60. Found by a reader of the manual.
 
 **How it showed.** The runbook installed `kit/hawser`, and `deploying.md` puts only the package in `kit`. With a binary there, its copy in `/usr/local/bin` would have hidden every later package from the unit. Pasted into a shell, the steps also restarted a node whose check had failed.

@@ -1,5 +1,7 @@
 # The runbook for two histories of the metadata lost records
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by following the runbook.
 
 **How it showed.** It emptied the disks of the history that was given up. A topic with one replica, older than both histories, was then lost but for a dump, which names no topics and includes aborted records.

@@ -1,5 +1,7 @@
 # Four recipes left out a step or a warning, and a log line blamed a suspension that had not happened
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools, who followed them word for word.
 
 **How it showed, and the fix.**

@@ -1,5 +1,7 @@
 # A running `hawser consume` or `hawser produce` never learned that its topic had grown
 
+Status: fixed, wrong answer
+
 Found by a tester of the operator's tools.
 
 **How it showed.** A topic grew from one partition to four. A running consumer then printed 27 of 40 records without a warning, and a running producer went on hashing keys by the old count.

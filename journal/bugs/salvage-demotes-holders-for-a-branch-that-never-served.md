@@ -1,5 +1,7 @@
 # A salvage can leave a partition without a holder, for the sake of a branch that never served it
 
+Status: fixed, other
+
 Fixed. A stop, with records that are kept but not served. Found by the simulator's runs that spare no controller.
 
 **How it shows.** A partition is moved after the controllers' backup. The controllers are restored, and register brokers whose disks have not opened. Some of those disks then open, and the later metadata is salvaged.

@@ -1,5 +1,7 @@
 # A salvage forgot the registration of a running broker, which then exited
 
+Status: fixed, other
+
 Fixed. A stop. Found by the simulator.
 
 **How it showed.** Restored controllers registered a broker before its disks had opened, and halted when they did. The controller that then salvaged had restarted, and did not know

@@ -1,5 +1,7 @@
 # A salvage forgot a skip, and `hawser elect-unclean` then deleted records that it did not name
 
+Status: fixed, wrong answer
+
 Fixed. Lost data and a wrong answer. Found by a tester of that fix: [the one that made every absent holder cost a skip](absent-holder-went-on-with-less-than-the-backup-requires.md), which widened it.
 
 **How it showed.** A holder acknowledged offsets 1 to 5 alone after the controllers' backup. The controllers were restored, the holder was over 10 s late, and the others skipped from offset 1.

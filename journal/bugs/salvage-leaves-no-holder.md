@@ -1,5 +1,7 @@
 # A salvage left a partition offline, with intact replicas and no holder
 
+Status: fixed, other
+
 Fixed. A stop. Found by the simulator, once it restored a whole site often enough.
 
 **How it showed.** All the controllers were restored to before a partition had moved, and every broker registered with them before its disks had opened. After the salvage all three replicas were behind.

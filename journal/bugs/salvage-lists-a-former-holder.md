@@ -1,5 +1,7 @@
 # After a salvage, a truthful `hawser resume` used offsets again
 
+Status: fixed, wrong answer
+
 Fixed. Lost records (P3, P6, P40). Found on real processes, by doing what the status said.
 
 **How it showed.** One of three nodes with both roles was stopped. The other two took 60 records, and then lost their disks. The controllers recovered unasked, and the status gave

@@ -1,5 +1,7 @@
 # A salvage did not wait for an unreadable disk that had the last copy of a change
 
+Status: fixed, lost data
+
 Fixed.
 
 **How it showed.** In seed 1900000000006252 on `ad739ff2`, brokers 1 and 2 had stored a change that broker 3 had not. Then all controllers were restored, broker 2 lost both disks, and one disk of

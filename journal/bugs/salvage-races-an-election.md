@@ -1,5 +1,7 @@
 # Of five controllers, a salvage could race an election, and the metadata forked
 
+Status: fixed, wrong answer
+
 Fixed. A stop: the brokers exited, and their disks were refused but left as they were.
 
 **How it showed.** In seed 1000005500001521 on `6d8637f2`, three of five voters were emptied. One survivor heard all three, and salvaged the log. Two of the emptied ones had meanwhile ended their survey,

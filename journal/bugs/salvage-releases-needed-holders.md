@@ -1,5 +1,7 @@
 # A salvage released holders that every commit had needed
 
+Status: fixed, other
+
 Fixed. A stall (P14). The simulator found it as seed 1000000770000898.
 
 **Cause.** With min ISR 3, a salvage released two holders whose disks had failed, since the third had kept running. The third was then emptied. The two came back with every record, but only `hawser elect-unclean` would let them lead.

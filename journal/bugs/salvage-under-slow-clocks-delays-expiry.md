@@ -1,5 +1,7 @@
 # After a salvage under clocks that were behind, offsets, producers and transactional ids expired late
 
+Status: fixed, other
+
 Fixed. Late expiry, which lost nothing. Found by the simulator's check that what is due does go.
 
 **How it showed.** All the controllers lost their disks while the clocks were a day behind. What was written before was then kept a day longer than its retention.

@@ -1,5 +1,7 @@
 # No salvage began if the highest id in the list was not a member
 
+Status: fixed, other
+
 Fixed. A stop. The review's R7.
 
 **How it showed.** With every controller emptied, and a list that named one which the metadata did not, the controllers waited for good.

@@ -1,5 +1,7 @@
 # Restored controllers waited for ever for one that had been removed since their backup
 
+Status: fixed, other
+
 Fixed. A stop. Found by the simulator's runs that spare no controller.
 
 **How it showed.** A controller was removed, and the others were then restored from older backups, or lost all but a log that lagged. They named the removed one as missing, and never went on.

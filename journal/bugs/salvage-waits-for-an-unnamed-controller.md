@@ -1,5 +1,7 @@
 # A salvage waited for a controller that it did not name, or that no broker spoke to
 
+Status: fixed, other
+
 Fixed. A stop. Found by the simulator's runs that spare no controller, and by the reviewer of [another fix](salvage-waits-for-a-removed-controller.md).
 
 **How it showed.** The controllers were lost while one was joining or leaving, and that one was not started. They waited for it, and logged `missing=[]`.

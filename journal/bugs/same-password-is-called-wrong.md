@@ -1,5 +1,7 @@
 # Setting the same password again called it wrong in logins that were under way
 
+Status: fixed, wrong answer
+
 Fixed. Broken promise P1. Found by a tester.
 
 **How it showed.** `hawser user set` was repeated with an unchanged password, and Java's clients threw `SaslAuthenticationException`.

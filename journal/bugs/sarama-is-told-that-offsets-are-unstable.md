@@ -1,5 +1,7 @@
 # sarama was told for good that its offsets were unstable
 
+Status: fixed, wrong answer
+
 Found by a tester of the clients.
 
 **How it showed.** With `ReadCommitted`, sarama could not read its offsets after the coordinator had moved.

@@ -1,5 +1,7 @@
 # SCRAM told a stranger which users exist
 
+Status: fixed, security
+
 Fixed. Security. The review's K30.
 
 **How it showed.** Two brokers gave the same salt for a real user, and different ones for a made-up name. The made-up salts also had a length of their own.

@@ -1,5 +1,7 @@
 # The scrub missed a journal file that was lost together with its index
 
+Status: fixed, other
+
 Fixed. A broken promise. The review's R13.
 
 **How it showed.** The replicas with batches in that file went on counting as complete until somebody read or sorted them.

@@ -1,5 +1,7 @@
 # Brokers passed on the answers of a second cluster
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's controller 9.
 
 **How it showed.** Emptied controllers founded a second cluster. A quota that was set through a running broker was acknowledged and did not exist, and the status was Healthy with no topics.

@@ -1,5 +1,7 @@
 # A second cluster told the operator to start a broker that was running
 
+Status: fixed, other
+
 Fixed. A stall, with wrong advice (P37). The simulator found it as seed 1000000770000672.
 
 **Cause.** A broker whose disks would not open joined a second cluster. After a blackout they opened, with the first cluster's metadata. The controllers took no such broker for a witness, so they waited for it.

@@ -1,5 +1,7 @@
 # A second process took the id of a broker that was only paused
 
+Status: fixed, other
+
 Fixed. A stall. The review's R25.
 
 **How it showed.** A process that was started by mistake with a broker's id, and with empty disks, was let in if that broker had been silent for 2 s. The rightful broker exited when it was heard again.

@@ -1,5 +1,7 @@
 # The end of a second process passed for the end of the paused broker whose id it wanted
 
+Status: fixed, other
+
 Fixed. A stall. Named by the author of [the last fix](waiting-process-ends-a-paused-broker.md), and reproduced in the controller's stories.
 
 **How it showed.** A broker was silent, and a second process with other disks waited for its id. When that one ended, a third was let in at once, without `controller.repair_grace`.

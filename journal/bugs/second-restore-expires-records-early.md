@@ -1,5 +1,7 @@
 # Records expired early if the controllers were restored from an older backup, and then from a newer one
 
+Status: fixed, lost data
+
 Fixed. Early expiry (P28, P30), which deleted acknowledged records.
 
 **How it showed.** In seed 1000005700000997 on `2f2c448f`, an emptied controller began the cluster time again while every clock was 30 hours behind. A purge that was waiting stored that time.

@@ -1,5 +1,7 @@
 # A second restore gave two producers one id
 
+Status: fixed, wrong answer
+
 Fixed. A tester's lead (P109) was that it hid committed records. It did not.
 
 **Cause.** A restored producer's id was derived from its cluster. A topic that was restored within that cluster had an aborted transaction under this id, and the next restore gave the producer's later records the same one.

@@ -1,5 +1,7 @@
 # The second retry of a given-up batch was refused, although the first had stored it
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by the reviewer of [the fix for an archived producer's sequence](given-up-retry-sets-back-an-archived-sequence.md).
 
 **How it showed.** A producer was archived while its retry of a given-up batch was uncommitted. It wrote its next batch, and retried both.

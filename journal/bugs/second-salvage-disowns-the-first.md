@@ -1,5 +1,7 @@
 # A second salvage disowned the brokers that had seen the first
 
+Status: fixed, other
+
 Fixed. A stop, which could need an operator. Found by the simulator's runs that spare no controller.
 
 **How it showed.** The controllers salvaged the metadata, and lost it again before any topic or replica had changed. The next salvage was at once halted by a broker that it had just taken the metadata from.

@@ -1,5 +1,7 @@
 # A crash just after an unclean election left transactions open for good
 
+Status: fixed, wrong answer
+
 Fixed. A stall, or a wrong answer. Found by a reviewer of the fix for [refilled offsets](offsets-refilled-after-a-crash.md).
 
 **How it showed.** An unclean election chose a replica that lacked a transaction's marker, and its broker lost power before it had fsynced anything. The transaction was never

@@ -1,5 +1,7 @@
 # After two skips in a coordinator's log, the next transaction decided one whose record the second had lost
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [a fix](skipped-marker-joins-two-transactions.md) had left. Found by reading.
 
 **How it showed.** In a story, a coordinator's log skipped offsets. A producer began a transaction and wrote a record, and a second skip lost that beginning. The producer's next instance then committed the record with its own.

@@ -1,5 +1,7 @@
 # A second mirror of the same name reported the first one's topics as missing
 
+Status: fixed, wrong answer
+
 Fixed. A tester went through the runbook twice, with other topics. The second `promote` exited with 1.
 
 **Cause.** The last look at the source took in every promoted topic whose origin had the mirror's name.

@@ -1,5 +1,7 @@
 # With logins on, `hawser resume` could not reach brokers that waited for it
 
+Status: fixed, other
+
 Fixed. Broken promises P60 and P120. Found by a tester of the fixes, after a restart with two empty disks: each command got "Connection refused".
 
 **Cause.** A broker without metadata kept its ports shut if it had logins, since it would have called right passwords wrong.

@@ -1,5 +1,7 @@
 # Setting a user's password can hang its transactional librdkafka producers
 
+Status: open
+
 Open. A hang in plain use, which `f8a60b92` has too. Broken promise P1. Nothing is lost. Found by a tester of the clients.
 
 **How it showed.** `hawser user set` was repeated with an unchanged password. Of 12 idle producers on their defaults, 11 then hung in `send_offsets_to_transaction`, with 2.16.1 and with 2.17.0.

@@ -1,5 +1,7 @@
 # A setting that was acknowledged on full disks was undone, and records were deleted by the old one
 
+Status: fixed, lost data
+
 Fixed. It was a stated limit until a tester showed that it loses records.
 
 **How it showed.** `retention.ms=-1` was acknowledged while no broker could write. After a crash and the loss of the controllers' disks the status was healthy, and the old retention deleted every record.

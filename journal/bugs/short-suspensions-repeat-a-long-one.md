@@ -1,5 +1,7 @@
 # After one long suspension, each short one delayed all expiry by as long
 
+Status: fixed, other
+
 Fixed at feature level 5. Late expiry (P54), which lost nothing. Found by a tester.
 
 **How it showed.** A broker's machine was frozen for 70 s, and later for 0.1 s every few seconds. A record with a retention of 10 s, written after the long freeze, went after 81 s.

@@ -1,5 +1,7 @@
 # The simulator waited for a change of settings that a late blackout had lost
 
+Status: fixed, other
+
 Fixed. A false alarm of the simulator, about once in 20,000 seeds. No broker was at fault. Found by a campaign of the simulator.
 
 **How it showed.** A run failed with "what the story waits for did not happen", in the check that tombstones do go.

@@ -1,5 +1,7 @@
 # The simulator overlooked a salvage if no broker had heard the last decision
 
+Status: fixed, other
+
 Fixed. A false alarm of the simulator. No broker was at fault. Found by a run of the simulator.
 
 **How it showed.** The cluster had recovered from the loss of the controllers' disks, but the checks still judged it by the metadata from before.

@@ -1,5 +1,7 @@
 # The simulator took a second cluster for a fork of the metadata
 
+Status: fixed, other
+
 Fixed. A fault of the check. Seeds 1000000990008289, 1000001000011404 and 1000001000008553.
 
 **How it showed.** The only founder of a cluster had been removed from its quorum. It and one broker were then emptied, and started with files that listed only the founder. They began a cluster of their own,

@@ -1,5 +1,7 @@
 # Restored controllers skipped the records of a late holder whose new follower was emptied or absent
 
+Status: fixed, wrong answer
+
 Fixed. Lost data. What was left of [empty disks that passed for a heard broker](empty-disk-passes-for-a-heard-broker.md). Found by a tester of the promises, on real processes. The case of an absent follower was found by its fixer, by reading.
 
 **How it showed.** After the controllers' backup, a partition was moved to a fourth broker, and its leader acknowledged records with that one. Every node was killed, the controllers were restored, and the fourth broker's disks were emptied.

@@ -1,5 +1,7 @@
 # Restored controllers skip the records of a late holder that went on alone
 
+Status: fixed, lost data
+
 Fixed. Lost data. What is left of [a late holder's skipped records](skip-gives-up-a-late-holders-records.md). Found by its fixer, as a limit of that fix.
 
 **How it shows.** A partition has a `min.insync.replicas` of 1. After the controllers' backup one holder acknowledges a record alone. Every node stops, the controllers are restored, and that holder starts over 10 s after the rest, with intact disks.

@@ -1,5 +1,7 @@
 # Skipped offsets crashed kafka-go, and could stall KafkaJS
 
+Status: fixed, other
+
 Fixed. A stop of stock clients (P52). Found by a tester of the clients.
 
 **How it showed.** After any skip, kafka-go 0.4.51 panicked at that offset, at every start. KafkaJS 2.2.4 stalled there if the next batch was larger than its limit for a partition.

@@ -1,5 +1,7 @@
 # A committed transaction was aborted in a partition that had lost its marker and five later aborts
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by reading. One later abort used to be enough.
 
 **How it showed.** Every copy of a partition's tail is lost, and its leader skips offsets. The tail had a transaction's commit marker, and then five aborts of the same producer, with commits between them. The committed transaction's records are intact, but are now aborted.

@@ -1,5 +1,7 @@
 # After a skip that lost records, a transaction could take the next one's outcome
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Named by the author of the skip, and reproduced by a reviewer.
 
 **How it showed.** In two stories, a partition's lone survivor led from an older disk after a blackout. If it had lost an abort marker, the producer's next commit also committed the aborted records.

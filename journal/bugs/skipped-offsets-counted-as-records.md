@@ -1,5 +1,7 @@
 # An unclean election counted skipped offsets as records
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a reviewer of the fix for [refilled offsets](offsets-refilled-after-a-crash.md).
 
 **How it showed.** A survivor's gap spanned an earlier skip, and `hawser elect-unclean` said that 11000000003 records were lost, when six were.

@@ -1,5 +1,7 @@
 # Each skip of offsets made later backfills of its partition slower
 
+Status: fixed, other
+
 Fixed. A stall. Found by the check of the promises, and caused by the skip.
 
 **How it showed.** With segments of 16 MiB, a wiped broker's refill grew from 3.5 s to about 10 s over ten skips. On `ab53891` it stayed at 3.5 s. Under mixed faults refills grew from 3 s to 42 s, with a stall of 36 s, and to 65 s on a very busy machine; on `ab53891` none took over 7 s. Each ended unaided, but too late for one scenario of the check.

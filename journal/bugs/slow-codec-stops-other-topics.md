@@ -1,5 +1,7 @@
 # A topic with a slow codec stopped writes to other topics
 
+Status: fixed, other
+
 Fixed. Broken promises P43 and P59. Found by the tester of guards.
 
 **How it showed.** Four batches of 650 kB, each 56 MiB when plain, went to a topic with zstd at level 22. A topic with only a limit on timestamps took no write for 35 s, and the broker held 2.8 GB.

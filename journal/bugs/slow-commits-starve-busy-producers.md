@@ -1,5 +1,7 @@
 # Slow commits make the admission queue starve the busiest producers
 
+Status: open
+
 Open for commits that take over about 400 ms although fsyncs are quick. Fixed otherwise, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
 
 [Tidewater on 50 four-core machines](../fleet-on-machines.md) left its brokers short of cores, and commits took 100 to 200 ms on average. On several brokers the busiest producers

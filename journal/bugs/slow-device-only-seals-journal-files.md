@@ -1,5 +1,7 @@
 # On a slow device, the journal did little but seal its files
 
+Status: fixed, other
+
 Fixed, as far as we could reproduce it. A stall, by which the full CI of `f8a60b92` failed in `seeds::seed_2` and `sorting::the_power_fails_while_batches_are_sorted_moved_and_compacted`. Found by the outside review (K40).
 
 **How it showed.** A partition with a full ISR took no new write for 30 s, and thousands were refused with `NOT_ENOUGH_REPLICAS`.

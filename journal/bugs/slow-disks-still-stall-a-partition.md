@@ -1,5 +1,7 @@
 # With slow disks and one more fault, a partition got no new write acknowledged for 30 s
 
+Status: open
+
 Open, and fixed in part. A stall. Seen in torture's seeds 42458 and 30767 of the variety `tiered-mirrored`, with four rounds, on an overloaded machine. Both pass on a quieter one, also without this fix, so they do not show it.
 
 **How it shows.** Every disk takes 100 ms for each operation, a broker is paused or a disk hangs, and 16 or more replicas are moving. The partition has a leader and meets min ISR, and others take writes.

@@ -1,5 +1,7 @@
 # One replica that compacted more slowly than the leader kept all from purging tombstones
 
+Status: fixed, other
+
 Fixed. Deleted keys' tombstones stayed for as long as writes went on. Found by a tester of the core.
 
 **How it showed.** One follower's disk took 5 ms for each operation, and it stayed in the ISR. With `max.compaction.lag.ms` at 2 s and `delete.retention.ms` at 5 s, a tombstone was still served after 120 s.

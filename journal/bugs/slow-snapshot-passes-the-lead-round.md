@@ -1,5 +1,7 @@
 # The controllers passed the lead round while a broker received its first snapshot
 
+Status: fixed, other
+
 Fixed. A stall, and needless elections. [The fix for a deaf broker](deaf-broker-keeps-registering.md) caused it, and its review found it. It was in no release.
 
 **How it showed.** A partition needed a broker that had restarted, and snapshots took 8 s to reach that broker. The controllers went through four terms meanwhile.

@@ -1,5 +1,7 @@
 # A topic that was slow to compact held up the compaction of all others
 
+Status: fixed, other
+
 Fixed. A stall. The review's R23, which it had found by reading.
 
 **How it showed.** In a test of one disk, a partition of two records was compacted only after all eight long partitions of another topic. Batches that expand enormously can make such passes last very long.

@@ -1,5 +1,7 @@
 # A sound copy halts at a hole with fewer offsets than it has vanished transactions
 
+Status: open
+
 Open for transactions that were committed and then wholly replaced, if the source is Kafka, or the copy is behind by `delete.retention.ms`. [The fix that caused it](copy-misses-a-purged-marker.md) has the measurements. Nothing wrong is shown, and the topic must be copied afresh.
 
 **Cause.** Each such transaction needs an offset of the hole for its substitute marker.

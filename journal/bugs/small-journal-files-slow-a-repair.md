@@ -1,5 +1,7 @@
 # A repair got far less than its 16 MB/s on a busy machine, if journal files were small
 
+Status: fixed, other
+
 Fixed. It cost time, and no data. Found by the check of the promises (P14).
 
 **How it showed.** In `cold-history` with seed 21323376, on a machine with about twice as many runnable threads as cores, a replica of about 450 MB was rebuilt in 65 s. That is 7 MB/s. With another seed it took 10 s. The scenario sets `storage.journal_file_bytes` to 2 MiB.

@@ -1,5 +1,7 @@
 # Small answers that were never read escaped the memory budget
 
+Status: fixed, other
+
 Fixed. A crash. The review's shell 10.
 
 **How it showed.** 800 connections each left 31 answers of just under 64 KiB unread, and held 1.2 GiB.

@@ -1,5 +1,7 @@
 # A mirror's revocations, and repeated ones, did not wait for the lease
 
+Status: fixed, security
+
 Fixed. Broken promise P85. Found by two testers (access 6, leads 6).
 
 **How it showed.** After `mirror delete`, or a repeated `user delete` that found no such user, the user read on at a cut-off broker for 7 or 8 s.

@@ -1,5 +1,7 @@
 # Sorting delays writes on capped volumes more than it used to
 
+Status: fixed, other
+
 Fixed in the model; the runs below have not been repeated. A regression in latency, from [the device's schedule](../device-schedule.md). Nothing is lost.
 
     hawser-bench speed fleet --systems hawser --device cloud --rate 130000 --warm-up 10 --seconds 25

@@ -1,5 +1,7 @@
 # A killed upload left records in a folder store for good
 
+Status: fixed, other
+
 **Found by.** A tester of tiering.
 
 **How it showed.** `KEY#1` outlived its deleted topic.

@@ -1,5 +1,7 @@
 # Two damaged replicas do not repair one another if one has purged tombstones beyond where the other has been compacted
 
+Status: fixed, wrong answer
+
 Fixed. A stall, which deletes nothing. Found by a tester of the core, with real processes.
 
 **How it shows.** Two replicas are corrupt in different batches, and no third is complete. One has purged tombstones. The other has not been compacted that far, because it was restored from an older image.

@@ -1,5 +1,7 @@
 # A broker without its lease called the right password wrong
 
+Status: fixed, wrong answer
+
 Fixed. Broken promises P85 and P1. Found by a tester of logins (access 2).
 
 **How it showed.** A password was changed while one broker was cut off. Java's producers that tried that broker first died of `SaslAuthenticationException`.

@@ -1,5 +1,7 @@
 # A broker without its lease told some clients that a replaced password was right
 
+Status: fixed, security
+
 Fixed. Broken promises P85 and P1. It was an exception in [an earlier fix](stale-broker-calls-a-right-password-wrong.md), which that fix's author reported.
 
 **How it showed.** A client that gave no name and used SaslAuthenticate 1, as KafkaJS does, logged in with the last known password, and was closed at its first request. With a newer password KafkaJS gave up.

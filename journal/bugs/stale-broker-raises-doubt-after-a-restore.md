@@ -1,5 +1,7 @@
 # A broker that had not heard restored controllers put a healthy one in doubt about its users, again and again
 
+Status: fixed, other
+
 Fixed. A stall, in no release. It came with [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md), which cured a worse bug. Found in the review of that fix.
 
 **How it showed.** In a unit test, a broker was told a later version of the users and ACLs, and a controller then showed that there is none. Told the same version again, it was in doubt again, and so served only the super users of its configuration.

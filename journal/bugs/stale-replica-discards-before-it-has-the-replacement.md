@@ -1,5 +1,7 @@
 # A damaged replica from before a purge of tombstones discards its old records before it has their replacements
 
+Status: fixed, lost data
+
 Fixed. Lost data, if the source's disk is lost during the repair and no third replica has those records.
 
 **How it showed.** A replica was restored from before a purge, and then lost a batch with its header. It discarded all its records before the purge, to fetch them from the purged replica. That one's disk was then lost, and with it records that had been intact on both.

@@ -1,5 +1,7 @@
 # A replica from before a purge of tombstones discarded the only intact copy of a batch
 
+Status: fixed, lost data
+
 Fixed. Lost data.
 
 **How it showed.** The replica had lost a batch with its header. It discarded its older records, to fetch them from a purged replica, on which one of them was corrupt.

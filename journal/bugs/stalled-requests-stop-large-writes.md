@@ -1,5 +1,7 @@
 # Requests that stalled halfway stopped all large writes
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 8 and R20.
 
 **How it showed.** 3,000 connections each sent 33 kB of a request and stalled. A producer of 600 kB batches got no acknowledgement in 45 s.

@@ -1,5 +1,7 @@
 # A stand-in marker committed a transaction whose record an unclean election had lost
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Caused by [the stand-in](lost-marker-of-a-forgotten-partition.md), and found by its reviewer.
 
 **How it showed.** In a story, an unclean election in `__transaction_state` lost the record of an open transaction. The producer's next instance wrote to three other partitions and then to that transaction's, which was thereby committed.

@@ -1,5 +1,7 @@
 # A deleted user read records and deleted a topic at a broker that was starting
 
+Status: fixed, security
+
 Fixed. A breach of P44, P85 and P132 in plain use. Found by a tester of logins under faults.
 
 **How it showed.** A user was deleted, and a broker was later restarted cleanly. An HTTP request of that user which reached it as it started was served, in four runs of four. A newer user's right password got 401.

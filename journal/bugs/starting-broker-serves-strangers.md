@@ -1,5 +1,7 @@
 # A stranger read records and deleted a topic at a starting broker without logins
 
+Status: fixed, security
+
 Fixed. A breach of P44, P85 and P110 in plain use. Found by a tester of [the same fix for users](starting-broker-goes-by-old-users.md), which had missed strangers.
 
 **How it showed.** One broker asked for no login, in a cluster that had ACLs. It was restarted cleanly, and HTTP requests that reached it as it started were served as a super user's, in three runs of three.

@@ -1,5 +1,7 @@
 # `hawser status` advised a `remove-broker` without saying that another partition could hold it up
 
+Status: fixed, other
+
 Fixed. Misleading advice, and no loss. Found by a tester of [the fix that made removals stricter](removal-misses-a-gap-while-no-replica-runs.md).
 
 **How it showed.** After a restart of everything with three of six brokers dead, some twenty partitions each named a removal "with no known loss". All were refused, since one other partition had all its holders on those brokers.

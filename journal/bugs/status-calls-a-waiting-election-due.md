@@ -1,5 +1,7 @@
 # `hawser status` called an election due that waited for a dead disk
 
+Status: fixed, wrong answer
+
 Found by the simulator, once its operator acted only on the status's advice.
 
 **How it showed.** A replica had crashed, and the brokers of the other two had vouched for it as their disks failed. After a restart of everything, one of those disks was empty and the other dead.

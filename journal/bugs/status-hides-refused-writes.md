@@ -1,5 +1,7 @@
 # A partition that waited for absent holders took no writes, and raised no alert
 
+Status: fixed, other
+
 Fixed. A false report (P61). Found by a tester of the operator's tools.
 
 **How it showed.** After a restart of the controllers, a partition with two of its four brokers dead refused writes. The status was only "degraded", and both metrics for outages were 0.

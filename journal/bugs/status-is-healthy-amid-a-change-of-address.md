@@ -1,5 +1,7 @@
 # `hawser status` can say Healthy while a node still has a controller's old address
 
+Status: open
+
 Open. It breaks P48. Found by reading the manual against the promises, where it stands in [the runbook](../../docs/runbooks/controller.md#limits).
 
 **How it shows.** A dedicated controller moves, and only the controllers have been restarted. The status is healthy, although no broker can reach that one.

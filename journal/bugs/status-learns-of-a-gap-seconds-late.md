@@ -1,5 +1,7 @@
 # For a few seconds after a start, the status is healthy although a partition's only replica has a gap
 
+Status: fixed, wrong answer
+
 Fixed. A late answer (P48). Found by a tester of the migration.
 
 **How it shows.** `hawser migrate` has reported a gap in a partition of one replica. Just after the start, `hawser status --wait` succeeds. Within 4 s the status is degraded.

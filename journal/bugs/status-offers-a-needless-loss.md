@@ -1,5 +1,7 @@
 # The status offered a loss where removing a broker would have lost nothing
 
+Status: fixed, other
+
 Fixed. A stop, and bad advice. The review's faults 3.
 
 **How it showed.** One replica was out of sync, and then the other two brokers died, one of them for good. The partition stayed offline, and the status named only `elect-unclean`.

@@ -1,5 +1,7 @@
 # The status said "Healthy" beside a failed disk that had never been opened
 
+Status: fixed, other
+
 Fixed. A broken promise, found by the check of the promises (P48).
 
 **How it showed.** One of a new broker's two configured disks could not be opened. `hawser status` showed "1/1" disks, said "Healthy" and exited with 0.

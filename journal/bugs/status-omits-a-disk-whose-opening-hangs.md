@@ -1,5 +1,7 @@
 # The status said "Healthy" beside a new disk whose first opening hung
 
+Status: fixed, other
+
 Fixed. A false report. What [an earlier fix](status-omits-a-disk-that-never-opened.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a story, one of a new broker's two disks hung from the start. The status listed only the other.

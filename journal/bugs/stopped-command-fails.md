@@ -1,5 +1,7 @@
 # A command that was stopped and continued failed
 
+Status: fixed, other
+
 Fixed. A stop. Found by pausing `hawser verify`.
 
 **How it showed.** After `SIGSTOP` and `SIGCONT` it said that a broker "did not answer: Interrupted system call".

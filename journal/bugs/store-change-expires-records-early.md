@@ -1,5 +1,7 @@
 # A deletion amid a change of stores made later records expire early
 
+Status: fixed, lost data
+
 Fixed by reading. It was a tester's lead (P28), and is not known to have been reproduced.
 
 **Cause.** A manifest that was written while objects were missing counted the deleted ones in its size, and `retention.bytes` went by that.

@@ -1,5 +1,7 @@
 # An odd answer to a bulk delete aborted the broker, and Amazon's Object Lock would refuse every put
 
+Status: fixed, other
+
 **Found by.** A review of `object_store` 0.14.3, by reading.
 
 **Cause.** The library unwraps its search for the key of each error in the answer. And it sends no checksum by default.

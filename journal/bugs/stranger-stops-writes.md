@@ -1,5 +1,7 @@
 # A stranger without a password stopped a broker's writes
 
+Status: fixed, other
+
 Fixed. A stall. The review's shell 4.
 
 **How it showed.** 3,000 connections pipelined ApiVersions and never logged in. A producer waited up to 18 s.

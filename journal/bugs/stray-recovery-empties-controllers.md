@@ -1,5 +1,7 @@
 # One stray `Recover` request made healthy controllers drop their logs
 
+Status: fixed, lost data
+
 Fixed. An outage, and lost decisions. Found by a reviewer, and reproduced by a tester.
 
 **How it showed.** `POST /admin` got a `Recover` whose `from` was no history that any node had. All three controllers dropped their logs.

@@ -1,5 +1,7 @@
 # Restored controllers used offsets again if their first leader was replaced before its first decision
 
+Status: fixed, lost data
+
 Fixed. Lost data, and a stop that needed an operator. Found by the simulator's runs that spare no controller.
 
 **How it showed.** In two seeds, restored controllers ended a change of voters that was in their backup, with one broker back, and then refused the other brokers' disks.

@@ -1,5 +1,7 @@
 # A part of a certificate's subject became a super user
 
+Status: fixed, security
+
 Fixed. Security (P58). Found by a tester who copied a value from Kafka.
 
 **How it showed.** With `security.super_users="User:CN=ops,O=Depot"`, the holder of `CN=ops` had all rights, and the user that was meant had none.

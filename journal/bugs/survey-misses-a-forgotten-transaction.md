@@ -1,5 +1,7 @@
 # A commit was acknowledged and aborted, if its coordinator had lost a part of its transaction and no leader showed that in time
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P21). Found by the fixer of [the wider bug](commit-is-granted-for-a-forgotten-transaction.md), by reading.
 
 **How it showed.** Every copy of the tail of `__transaction_state` was lost, and its leader skipped offsets. A producer was told that it had committed, but its records were aborted, in two cases:

@@ -1,5 +1,7 @@
 # What a broker wrote on waking from a suspension expired early, if it died before a controller answered it
 
+Status: fixed, lost data
+
 Fixed. Lost data. What was left of [the review's faults 5](suspended-broker-stamps-early.md).
 
 **How it showed.** A broker's monotonic clock stood still for 15 s, and no other replica took over its partition. It woke, took a write, and was killed before

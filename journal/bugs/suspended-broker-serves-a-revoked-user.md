@@ -1,5 +1,7 @@
 # A broker whose machine had been suspended served a revoked user
 
+Status: fixed, security
+
 Fixed. Security. What was left of [a revocation that was acknowledged too soon](revocation-acknowledged-too-soon.md). Found by reading.
 
 **Cause.** The lease on users and ACLs was counted on the monotonic clock, which stands still while a machine is suspended. A controller that woke on the same machine still took itself for the active one, and renewed it.

@@ -1,5 +1,7 @@
 # What a broker wrote on waking from a suspension expired early
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's faults 5.
 
 **How it showed.** In the simulator, a record with a retention of 2.1 s went after 0.5 s. Its leader had been suspended for 2.9 s, and still led.

@@ -1,5 +1,7 @@
 # A follower that woke from a suspension and died purged tombstones early
 
+Status: fixed, lost data
+
 Fixed. A wrong answer: a slow reader of that replica could miss a deletion. Found in the review of [the leader gaps](suspended-broker-dies-unheard.md).
 
 **How it showed.** In a unit test, a replica's clock missed 15 s just before it learned that every replica was compacted. After a restart it purged tombstones after 5 s, under a `delete.retention.ms` of 20 s.

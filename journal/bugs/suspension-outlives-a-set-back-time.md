@@ -1,5 +1,7 @@
 # Nothing expired after the cluster time had leapt ahead and then gone back
 
+Status: fixed, other
+
 Fixed. Late expiry (P54), which lost nothing. The simulator found it as seed 1000001100005203.
 
 **Cause.** After a salvage under clocks that are ahead, brokers take the leap of the time for a suspension, which postpones all stamps before its end. A second salvage set the time back.

@@ -1,5 +1,7 @@
 # A disk counted as gone when its broker's mounts were swapped
 
+Status: fixed, lost data
+
 Found by a tester of the core.
 
 **How it showed.** All nodes were killed, and two holders came back with old images. The third's two disks had changed paths, and the intact one opened 4 s late. A leader was elected without it, an

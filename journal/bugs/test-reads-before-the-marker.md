@@ -1,5 +1,7 @@
 # A test read a transaction before its marker was written
 
+Status: fixed, other
+
 Fixed. A fault of a test. Found by a failed run of that test.
 
 **How it showed.** `sarama::transactions_go_on_after_it_has_expired` failed once on a busy disk, and called the last transaction's 100 records lost.

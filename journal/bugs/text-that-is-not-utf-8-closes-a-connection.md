@@ -1,5 +1,7 @@
 # A client id or offset metadata that is not UTF-8 got its connection closed
 
+Status: fixed, other
+
 Found by a tester of the clients. Nothing was lost.
 
 **How it showed.** kcat could not connect with a client id in Latin-1. Kafka takes it, and such metadata too.

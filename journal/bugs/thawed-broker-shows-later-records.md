@@ -1,5 +1,7 @@
 # A broker whose clocks had all stood still showed a revoked user records that were written after the revocation
 
+Status: fixed, security
+
 Fixed. Security. Part of what [the fix for a suspended machine](suspended-broker-serves-a-revoked-user.md) had left. [The rest is open.](frozen-broker-serves-a-revoked-user.md) Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a follower was frozen with all its clocks, a user lost her rights, and a record was written. The follower thawed, heard no controller, took the record from its leader, and showed it to her.

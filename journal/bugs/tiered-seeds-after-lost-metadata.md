@@ -1,5 +1,7 @@
 # After the cluster time went back, one object stopped a tiered partition's expiry
 
+Status: fixed, other
+
 **How it showed.** In seeds 1900000000006272, 1900000000006274 and 1900000000006389 the controllers lost decisions, and objects outlived their retention. No record was lost.
 
 **Cause.** An object was dated by its greatest stamp. When the time goes back, a leader dates its log anew, but that covers only objects that end within the log as it was.

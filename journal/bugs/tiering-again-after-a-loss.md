@@ -1,5 +1,7 @@
 # After an unclean election, turning tiering off and on set the earliest offset back
 
+Status: fixed, wrong answer
+
 **Found by.** A tester of tiering.
 
 **How it showed.** It went from 11,000,000,000 to 1,000, where no consumer got anything, and uploads stopped.

@@ -1,5 +1,7 @@
 # A cluster that tiers by default could not mirror compacted or short-lived topics
 
+Status: fixed, other
+
 Fixed. A tester found that such topics were never created.
 
 **Cause.** The controller refused the mixture of the source's policy and retention with this cluster's tiering.

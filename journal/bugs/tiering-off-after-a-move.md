@@ -1,5 +1,7 @@
 # Turning tiering off after a move deleted records that the disks were told to keep
 
+Status: fixed, lost data
+
 **Found by.** A tester of tiering.
 
 **How it showed.** A topic without any limit had one replica moved. Tiering was turned off, and none of its 1,000 records was left.

@@ -1,5 +1,7 @@
 # An admin request that the network had held up on an open connection undid later changes
 
+Status: fixed, lost data
+
 Found by the tester of [the probe](../abandoned-requests.md).
 
 **How it showed.** sarama's admin client was cut off from a broker, and its DeleteTopics timed out. It kept the connection. The topic was deleted and created again by others. When the link healed, the new topic was deleted, with 100 acknowledged records.

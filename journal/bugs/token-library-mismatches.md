@@ -1,5 +1,7 @@
 # Three wrong assumptions about tokens and their keys
 
+Status: fixed, security
+
 Fixed. Broken promise P111. Found by a tester of the guards, and by a review of what we assume of `jsonwebtoken`.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # A transaction of which a batch was given up was shown if its commit had no marker yet, or if lost headers left doubt
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What [hiding torn transactions](given-up-batch-tears-a-transaction.md) has left within their partition. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** An operator gives up a batch of a transaction whose commit is decided, or is decided before its coordinator hears of the election, and whose marker is not in the log yet. Or the header of a committed transaction's batch is lost with it.

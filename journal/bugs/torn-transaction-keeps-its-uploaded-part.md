@@ -1,5 +1,7 @@
 # A transaction that an unclean election tore kept its uploaded part
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, after an operator had accepted a loss in a tiered topic. Found by reading, and then staged.
 
 **How it showed.** A committed transaction had records that only the object store had, and a later one that was corrupt on every replica, or lost with them.

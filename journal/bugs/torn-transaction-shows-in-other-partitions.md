@@ -1,5 +1,7 @@
 # A transaction of which a batch was given up can still be shown in part
 
+Status: open
+
 Open in part. Fixed at feature level 5 where a header survives, except in some compacted partitions. The rest is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
 What [hiding it in one partition](given-up-batch-tears-a-transaction.md) had left. Found by a developer or a reviewer, and shown on processes by a tester.
 

@@ -1,5 +1,7 @@
 # Torture stopped a cluster in the middle of a move, and called the unfinished replicas broken
 
+Status: fixed, other
+
 Fixed. A fault of the test. Found by a failed run of that test.
 
 **How it showed.** `seeds::seed_2` failed once, on a machine with a load of 190. Three replicas on one disk lacked their last 2,000 records. The leaders served every record.

@@ -1,5 +1,7 @@
 # After an outage, a transaction outlived its timeout for as long as its coordinator kept moving
 
+Status: fixed, other
+
 Fixed. A broken promise, and a stop for `read_committed` consumers. The review's K23.
 
 **How it showed.** A day's outage, a timeout of 10 s, and a new coordinator every 6 s: the transaction was still open after a minute.

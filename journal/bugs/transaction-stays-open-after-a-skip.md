@@ -1,5 +1,7 @@
 # A transaction stayed open for good after its coordinator's log had skipped offsets
 
+Status: fixed, other
+
 Fixed. A stall. Found by a reviewer of the fix for the review's K21.
 
 **How it showed.** In a story: after a blackout, the lone survivor of `__transaction_state` led from an older disk. A transaction whose record it had lost held up the readers of an unharmed topic for good.

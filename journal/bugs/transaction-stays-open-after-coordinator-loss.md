@@ -1,5 +1,7 @@
 # A transaction stayed open for good after its coordinator's log was lost
 
+Status: fixed, other
+
 Fixed. A stall, and a broken promise. The review's K21.
 
 **How it showed.** After an unclean election in `__transaction_state`, a transaction with a timeout of 5 s held up the `read_committed` readers of an unharmed topic for good.

@@ -1,5 +1,7 @@
 # A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large
 
+Status: not fixed
+
 A client's fault that Kafka shares. Writes stop. Found by reading.
 
 **How it shows.** A topic refuses a batch, and the leader changes before the producer's next send. Every later transaction is refused as out of order, until the producer is created anew. aiokafka itself has shown it on real processes.

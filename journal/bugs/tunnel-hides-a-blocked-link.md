@@ -1,5 +1,7 @@
 # The status was healthy while a controller carried a blocked link
 
+Status: fixed, other
+
 Fixed. It broke P48 and P74. A side effect of [tunnels](../tunnels.md). Their developer noted it for brokers, and a tester of the core found it for controllers.
 
 **How it showed.** A broker could not connect to the active controller, and reached it through another. Only a line in its log said so, and `hawser status --wait` let an operator go on to stop that controller.

@@ -1,5 +1,7 @@
 # A user with many connections got most turns, and could take all fetch sessions
 
+Status: fixed, other
+
 Fixed. A stall. A part of the review's R21.
 
 **How it showed.** In one test, a user's admin request waited behind those of another user's 40 connections. In another, one user's fetch sessions took all the memory for sessions, and a newcomer was served without one.

@@ -1,5 +1,7 @@
 # One flipped bit in each checkpoint lost a whole disk
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's K9.
 
 **How it showed.** With the other two disks lost, 200 of 200 records were gone although all their bytes were intact. `hawser disk dump` could not read them either.

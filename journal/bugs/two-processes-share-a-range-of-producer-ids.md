@@ -1,5 +1,7 @@
 # Two processes shared a range of producer ids after the controllers had forgotten a broker's start
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P71). Found by reading, in the review of [a second salvage](second-salvage-disowns-the-first.md).
 
 **How it showed.** The controllers were backed up, and then a broker restarted and issued producer ids. All the controllers were restored, and registered a broker before any witness had told them that they had gone back.

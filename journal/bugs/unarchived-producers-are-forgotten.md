@@ -1,5 +1,7 @@
 # A partition forgot transactional producers, once 147,456 had expired there
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What was left of the review's R14 and R15.
 
 **How it showed.** It had only been read. A marker that was delayed for longer than `broker.producer_expiry` could end such a producer's next transaction.

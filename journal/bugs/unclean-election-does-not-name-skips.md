@@ -1,5 +1,7 @@
 # `hawser elect-unclean` did not name the skipped offsets
 
+Status: fixed, other
+
 Fixed. A broken promise: the command is to name all that is lost. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** An election had skipped acknowledged records, which an absent or returning replica kept. A later unclean election deleted that replica, and named only a loss after the skip.

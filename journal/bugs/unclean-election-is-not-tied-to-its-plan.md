@@ -1,5 +1,7 @@
 # `elect-unclean --accept-loss` accepted whatever the loss was by then, not the one that was shown
 
+Status: fixed, lost data
+
 Fixed at feature level 5. Found by a tester.
 
 **How it showed.** The plan named a small loss. The survivor then stopped for a moment, and the same command with `--accept-loss` gave up all records. They were set aside when it returned.

@@ -1,5 +1,7 @@
 # `hawser elect-unclean` named only the torn transactions that it hid
 
+Status: fixed, other
+
 Fixed. A misleading answer. Found by a review of [the hiding of torn transactions](given-up-batch-tears-a-transaction.md).
 
 **How it showed.** An operator gave up a batch of a transaction that was open, or that may have been whole. The rest [was shown](torn-transaction-is-not-always-hidden.md), and the command did not say whose it was.

@@ -1,5 +1,7 @@
 # An unclean election chose a log that corruption had cut short over one that had the acknowledged record
 
+Status: fixed, lost data
+
 Fixed. Lost data (P40). Found by a reader who had seen no reports.
 
 **How it showed.** A leader acknowledged a record and stopped. Its followers adopted the next epoch, released it, and crashed before their disks had noted the commit. One disk

@@ -1,5 +1,7 @@
 # An unclean election took the earliest offset below an acknowledged DeleteRecords
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a tester of the operator's tools.
 
 **How it showed.** A follower stopped at offset 100, and the records before 200 were deleted. The other disks were lost, and that follower was elected. The earliest offset was then 100. No deleted record came back.

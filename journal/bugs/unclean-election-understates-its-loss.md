@@ -1,5 +1,7 @@
 # An unclean election lost records that it did not name
 
+Status: fixed, other
+
 Fixed. A broken promise. The review's controller 7.
 
 **How it showed.** The survivor was an old leader whose log ended in 500 records that were never committed. The command said that records from offset 510 on were lost.

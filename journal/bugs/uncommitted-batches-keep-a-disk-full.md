@@ -1,5 +1,7 @@
 # Deleting a topic did not free a full disk whose journal files held uncommitted batches
 
+Status: fixed, other
+
 Fixed. A stop. What [the emergency file](full-disk-has-no-room-to-sort.md) had left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, each journal file of a full disk held an uncommitted batch of a tiny log. A quarter of the data was deleted, and the disk stayed full. On a cluster it takes several partitions that cannot commit, each since another time.

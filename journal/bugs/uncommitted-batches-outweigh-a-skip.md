@@ -1,5 +1,7 @@
 # `elect-unclean` gave up an acknowledged record for a later leader's unacknowledged ones
 
+Status: fixed, lost data
+
 Fixed. Lost data (P40), in no release. It came with [the election of records before a skip](salvage-forgets-a-skip.md). Found by a tester of that fix.
 
 **How it showed.** A skip committed a leader's last batch, and its producer's retry was acknowledged. Nothing more was written, and the holders crashed. An unclean election then chose a released replica that had

@@ -1,5 +1,7 @@
 # An uncommitted change in a controller's backup passed for a second history
 
+Status: fixed, other
+
 Fixed. A stop, which needed an operator. Found by the simulator.
 
 **How it showed.** The active controller was backed up with a structural change at the end of its log, which its successor then replaced. Later all controllers were restored.

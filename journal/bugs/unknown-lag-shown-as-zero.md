@@ -1,5 +1,7 @@
 # `hawser group list` showed a lag of 0 that it did not know
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review's shell 11.
 
 **How it showed.** A group was 49 records behind in a partition that had no leader. The list gave its lag as 0.

@@ -1,5 +1,7 @@
 # A replica could serve an aborted record that its leader's list of aborted transactions left out
 
+Status: fixed, wrong answer
+
 Fixed, from feature level 3 on. A wrong answer. Found by reading [the fix that shortens that list](aborted-transactions-pile-up.md).
 
 **How it showed.** In two stories, a follower has an aborted record that its leader has compacted away. It jumps and takes the leader's list. The record is in no gap, so a `read_committed` reader would take it for committed.

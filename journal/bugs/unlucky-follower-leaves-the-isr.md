@@ -1,5 +1,7 @@
 # When every disk was slow, a follower that had a run of bad luck left the ISR
 
+Status: fixed, other
+
 Fixed. A needless change of the ISR. No leader moved, and the follower caught up again. Found by the story `every_disk_crawls`.
 
 **How it showed.** When this was found, `every_disk_crawls` failed with `SIM_SEED` 226, 438 and 736, and with no other of 1 to 1,200.

@@ -1,5 +1,7 @@
 # A batch that was too large to decompress counted as empty
 
+Status: fixed, wrong answer
+
 Found by a tester of storage.
 
 **How it showed.** A batch with 66 MiB of records came through a mirror, or was compressed for its topic. A key that was deleted later had its old value again once the tombstone was purged, and a search by time passed over the batch.

@@ -1,5 +1,7 @@
 # Batches were stored that stock consumers cannot read
 
+Status: fixed, other
+
 Fixed. A stop, and records skipped. The review's shell 7.
 
 **How it showed.** One LZ4 batch stopped librdkafka's and Java's consumers for good. Of a gzip batch with two members, librdkafka silently skipped the second.

@@ -1,5 +1,7 @@
 # A coordinator that met a record which it could not read stopped for good
 
+Status: fixed, other
+
 Fixed. A stop. The review's R28.
 
 **How it showed.** Its groups or transactional ids got `COORDINATOR_LOAD_IN_PROGRESS` on every broker, and no command helped. It was found by reading, and takes a bug in whatever wrote the record.

@@ -1,5 +1,7 @@
 # One sector that could not be read failed its whole disk at every opening
 
+Status: fixed, lost data
+
 Fixed. Lost data. The review's devices 2.
 
 **How it showed.** With one such sector on each of three disks, no partition was served, although every record was intact twice. `hawser disk dump` stopped at it too.

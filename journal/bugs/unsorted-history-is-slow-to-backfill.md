@@ -1,5 +1,7 @@
 # One quiet replica's unsorted history is slow to read
 
+Status: not fixed
+
 No bug, but the cost of [writing a batch only once](../log-structured.md) on a busy disk. The rest of the review's R2, whose other part [is fixed](backfill-crawls-through-removed-offsets.md).
 
 Replicas that are read together [share one pass](../sweeps.md). This is what remains for one that is read alone.

@@ -1,5 +1,7 @@
 # The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong
 
+Status: not fixed
+
 Beyond any cure but an upgrade step. Found by a tester of [the fix that causes it](replaced-password-works-over-http.md).
 
 **How it showed.** A password had last been set with `kafka-configs.sh` for SCRAM-SHA-256, which no listener offered. `f8a60b92` checked PLAIN against that one. An upgraded broker refused it.

@@ -1,5 +1,7 @@
 # A transaction that the store had whole was listed as in doubt, and still showed once it was aborted
 
+Status: fixed, wrong answer
+
 **Found by.** A tester of tiering.
 
 **How it showed.** After an unclean election of a stale replica, `hawser transaction abort` succeeded, and readers still got the records.

@@ -1,5 +1,7 @@
 # Records left all disks for a copy of the store that only one broker had, and a purge there counted as done
 
+Status: fixed, lost data
+
 **Found by.** A tester of tiering.
 
 **How it showed.** One broker of three was pointed at a copy of the store, and 900 records went only there. With a mistyped prefix on the first broker, deleted topics stayed in the store.

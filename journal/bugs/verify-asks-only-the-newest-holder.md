@@ -1,5 +1,7 @@
 # `hawser verify` could miss a replica's deleted value, if the others purged its tombstone during the run
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer, for one run. Caused by [a fix](verify-blames-compaction.md), and found by its reviewer.
 
 **How it showed.** A replica had lost a key's newer value and its tombstone, and so kept an older value. The command read the newer value from another replica, which then removed that and the tombstone before the command came to it.

@@ -1,5 +1,7 @@
 # `hawser verify` said that replicas differed which had only compacted while it read them
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. Found by a reviewer of [the comparison of latest records](verify-misses-a-lost-latest-record.md).
 
 **How it showed.** Brokers compacted eagerly under load, and each of the command's fetches was delayed by 1.5 s, as if the partition were large. All of 24 runs said that a healthy replica lacked a key's latest record.

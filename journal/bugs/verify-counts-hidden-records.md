@@ -1,5 +1,7 @@
 # `hawser verify` fails after a torn transaction in a compacted topic is aborted and a replica is added
 
+Status: open
+
 Open. Broken promise P48. A side effect of [hiding such transactions](torn-transaction-shows-in-other-partitions.md), whose bug was worse. Found by a tester of that fix.
 
 **How it showed.** The operator aborted the transaction, and moved the partition. `verify` then said that the new replica lacks a key's latest record, in two runs of two. Consumers got the same records from every leader. After a commit it passes.

@@ -1,5 +1,7 @@
 # `hawser verify` did not end under load, and took a namesake for its topic
 
+Status: fixed, other
+
 Fixed. Broken promise P48. The first was K30, from the outside checker's `wide-steps`. The second was found by reading.
 
 **How it showed.** 660 partitions were not verified in 90 s. And if a topic was deleted and created again meanwhile, "All agree" was said of the new one's records.

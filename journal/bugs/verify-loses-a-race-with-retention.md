@@ -1,5 +1,7 @@
 # `hawser verify` came to no conclusion while retention deleted quickly
 
+Status: fixed, other
+
 Fixed. A stall of a command (P48). Found by a tester of the promises.
 
 **How it showed.** For 80 s, no run of `hawser verify` compared every partition of a topic with a retention of 20 s. It called two of them "not compared", and none different. The load average was about 300 on 32 cores.

@@ -1,5 +1,7 @@
 # `hawser verify` said that all agree although a replica of a compacted topic lacked a key's latest record
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. The review found it by reading.
 
 **Cause.** On a topic that was ever compacted, any record could be missing from any replica.

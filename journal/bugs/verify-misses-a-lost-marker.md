@@ -1,5 +1,7 @@
 # `hawser verify` overlooked a lost marker, or another producer or leader epoch, on a compacted topic
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer. What two reviewers of [an earlier fix](verify-misses-a-lost-latest-record.md) had found by reading.
 
 **How it showed.** In a unit test, two batches with the same record and different producers agreed. By reading, so did a replica that had a transaction's records and lacked its marker.

@@ -1,5 +1,7 @@
 # `hawser verify` passed a copy whose configs, groups or rights differed from its source's
 
+Status: fixed, wrong answer
+
 Fixed. Found in a review of [what a mirror compares](../mirror-difference.md). It also passed a mirror that lacked a whole topic, or, as a tester found, partitions.
 
 **Cause.** It had a comparison of its own, of records and log starts.

@@ -1,5 +1,7 @@
 # `hawser verify` passed although the committed manifest was missing
 
+Status: fixed, wrong answer
+
 Fixed. Found by a tester (P107).
 
 **Cause.** It checked the object of each offset, and the manifest that DeleteRecords makes has no records.

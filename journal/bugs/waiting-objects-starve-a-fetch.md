@@ -1,5 +1,7 @@
 # While the store was away, 16 waiting partitions starved a fetch's others
 
+Status: fixed, other
+
 **Found by.** A tester of tiering.
 
 **How it showed.** A fetch without a session got nothing of an untiered topic in 30 s.

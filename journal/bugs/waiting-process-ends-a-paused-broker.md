@@ -1,5 +1,7 @@
 # A second process that was kept waiting still made the paused broker exit
 
+Status: fixed, other
+
 Fixed. A stall. The rest of the review's R25. Found by a reviewer of [the first fix](second-process-displaces-a-paused-broker.md), and reproduced with real processes.
 
 **How it showed.** The second process was not registered, but the rightful broker still exited when it woke. The controller also repeated its warning dozens of times.

@@ -1,5 +1,7 @@
 # A request that waited was answered under the rights that it came with
 
+Status: fixed, security
+
 Fixed. Security. Part of the review's R27.
 
 **How it showed.** A Fetch that was waiting when its user lost the right to read was given records that were written after that, for up to a minute.

@@ -1,5 +1,7 @@
 # A full disk compacts nothing while a large write waits for space
 
+Status: fixed, other
+
 Fixed. A stop of one disk, which loses nothing. What the fixes for [records after a gap](full-follower-compacts-nothing-after-its-gap.md) and [a disk without a free byte](disk-without-a-free-byte-is-not-compacted.md) have left. Found by a tester of those fixes, on real processes.
 
 **How it shows.** It takes no fault and no other program. A follower with a disk of 200 to 300 MB filled with replaced records under load. In 5 of 8 runs it was still full a minute after the last write.

@@ -1,5 +1,7 @@
 # KafkaJS's next write crossed the closure at an abort, and its retry lost records
 
+Status: fixed, lost data
+
 Found by a tester of the clients.
 
 **How it showed.** The link to one broker was 5 to 20 ms slower than that to the coordinator, or dropped 3% of its packets. Up to 16 of 160 committed records were lost, and others doubled. Every call succeeded.

@@ -1,5 +1,7 @@
 # A transactional write was appended after its abort marker, if its search of the log took that long
 
+Status: fixed, wrong answer
+
 Fixed. A wrong answer (P21, P23). Found by a reader who had seen no reports.
 
 **How it showed.** A transactional client of Produce version 7 gave a failed batch's sequence to its next batch, as KafkaJS does. While the leader searched a slow disk for an original of that batch,

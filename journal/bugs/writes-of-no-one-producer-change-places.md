@@ -1,5 +1,7 @@
 # Writes that belong to no one producer can change places
 
+Status: not fixed
+
 No bug, since no order is promised there. Two cases that were found by reading.
 
 **A write without idempotence whose connection has closed** keeps its place in the admission queue, and may be appended after writes from a new connection. It was never acknowledged, so its client knows only that it may be written.

@@ -1,5 +1,7 @@
 # Writes were acknowledged in a journal file that had been deleted
 
+Status: fixed, lost data
+
 Fixed. Lost data. Found by the review by reading (storage, "Seen, and admitted").
 
 **How it showed.** If the open journal file, or a controller's `metadata.log`, was deleted under a running node, writes went on into a file that no start would find.

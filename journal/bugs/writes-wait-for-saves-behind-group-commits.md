@@ -1,5 +1,7 @@
 # On slow disks, a write waits for three group commits while the metadata changes
 
+Status: fixed, other
+
 Fixed. A stall, which came with [the file of the metadata](../metadata-on-two-disks.md). Found by torture, in seeds 7310002 (`crowded`) and 7310020 (`careless`).
 
 **How it showed.** Every read, write and fsync takes 100 ms, while replicas move. Writes outlasted their clients' 2 s, and were repeated.

@@ -1,5 +1,6 @@
 //! The project's own chores. Run them with `cargo xtask`.
 
+mod bugs;
 mod package;
 mod tally;
 mod tidy;
@@ -28,6 +29,8 @@ enum Chore {
     Lint,
     /// Only the repository's own conventions: file sizes, import circles, and the documents' links.
     Tidy,
+    /// Generates the index of journal/bugs from its entries.
+    Bugs,
     /// Installs Apache Kafka and the stock clients, under target/clients.
     Install,
     /// Builds a static binary, a Debian package and a container image, under target/package.
@@ -46,6 +49,7 @@ fn main() -> Result<()> {
     match Chore::parse() {
         Chore::Lint => lint()?,
         Chore::Tidy => step("tidy", tidy::check)?,
+        Chore::Bugs => step("bugs", bugs::write_index)?,
         Chore::Install => install()?,
         Chore::Package => step("package", package::build)?,
         Chore::Quick => {

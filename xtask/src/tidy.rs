@@ -20,6 +20,7 @@ pub fn check() -> Result<()> {
     }
     complaints.extend(documents::broken_references(hawser_stock::root())?);
     complaints.extend(circles::in_workspace(hawser_stock::root())?);
+    complaints.extend(crate::bugs::check_entries().err().map(|it| it.to_string()));
     complaints.extend(hawser_harness::check_next_release_patch().err().map(|it| format!("{it:#}")));
     ensure!(complaints.is_empty(), "{}", complaints.join("\n"));
     Ok(())
