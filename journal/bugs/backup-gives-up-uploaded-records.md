@@ -1,5 +1,7 @@
 # An unclean election gave up what was uploaded after the controllers' backup
 
+Status: fixed, lost data
+
 Fixed. Lost data (P105), after the loss of every disk. Found by a tester.
 
 **Cause.** The election went by the backup's pointer into the store, and a controller cannot read the store.
