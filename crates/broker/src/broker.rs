@@ -8,29 +8,25 @@
 //! leave as one write for each disk and one message for each peer. So the cost of a step is
 //! proportional to what changed, and batches grow by themselves as the load does.
 
+mod controller_side;
+mod observation;
+
 use std::mem::take;
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, Witness};
-use hawser_model::{Instant, LeaderEpoch, NodeId, Now, Offset, PartitionId};
+use hawser_model::{Instant, NodeId, Now};
 use hawser_protocol::kafka::Response;
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::control::{FromBroker, FromController};
-use hawser_protocol::peer::status_query::Extent;
 
 use crate::changes;
 use crate::config::Config;
 use crate::coordinators::Coordinators;
 use crate::env::Shared;
 use crate::event::Effect;
-use crate::group_lag::{self, GroupOffsets};
 use crate::input::{DiskEvent, Event};
 use crate::lease::Lease;
 use crate::lifecycle::Phase;
 use crate::links::{self, Links};
-use crate::metadata::{self, Affected};
-use crate::metadata_copy;
-use crate::metrics::BrokerMetrics;
 use crate::mirrors::Mirrors;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
@@ -365,229 +361,5 @@ impl Broker {
         if std::mem::replace(&mut self.phase, Phase::Stopped) != Phase::Stopped {
             self.shared.out.push(Effect::Exit(result));
         }
-    }
-}
-
-/// The controller's side of the step.
-impl Broker {
-    fn hear_from_controller(&mut self, from: NodeId, message: FromController) {
-        if matches!(message, FromController::Changes { .. }) && !self.replicas.is_settled() {
-            // A leader that is about to step down first sends its last batches.
-            self.settle();
-        }
-        let Shared { view, out, controller } = &mut self.shared;
-        let (own, own_boot) = (view.config.id, view.config.boot);
-        let logs = view.cluster.metadata_log_id().zip(message.metadata_log_id());
-        if logs.is_some_and(|(ours, theirs)| ours != theirs) {
-            return tracing::debug!(%from, "ignoring a controller of another cluster");
-        }
-        if !controller.terms.admit(&message, own_boot, view.cluster.position.term) {
-            return tracing::debug!(%from, "ignoring late metadata");
-        }
-        match message {
-            FromController::Alive { committed, time, .. } if committed >= view.cluster.position => {
-                if let Some(time) = time.filter(|it| it.asked.boot == own_boot) {
-                    self.lease.hear_from_controller(committed, time.asked);
-                    view.clock.hear(time);
-                }
-                if controller.hear_from_active(view, out, from) {
-                    self.replicas.report_everything();
-                }
-            }
-            // The active controller sends metadata changes before it answers a heartbeat. So a
-            // controller that has committed less than this broker has applied is a deposed one.
-            FromController::Alive { .. } => {}
-            FromController::Waiting(wait) => controller.take_wait(view, out, wait),
-            FromController::Question(question) => controller.take_question(from, question),
-            FromController::Standby => controller.hear_from_standby(from),
-            FromController::Referral(controllers) => controller.take_referral(out, controllers),
-            FromController::Challenge { boot, latest } if boot == own_boot => {
-                controller.take_challenge(latest)
-            }
-            FromController::Refused { boot, reason } if boot == own_boot => self.exit(Err(reason)),
-            FromController::Challenge { .. } | FromController::Refused { .. } => {}
-            // With metadata the broker could become a leader, and it would have no cluster time
-            // with which to stamp what it appends.
-            FromController::Snapshot(_) if !view.clock.knows_cluster_time() => {}
-            FromController::Snapshot(snapshot) => {
-                if let Some(affected) = metadata::apply_snapshot(own, &mut view.cluster, snapshot) {
-                    self.replicas.copy_metadata(None);
-                    self.act_on(affected);
-                }
-            }
-            FromController::Changes { after, .. } if after > view.cluster.position.index => {
-                controller.request_heartbeat();
-            }
-            FromController::Changes { changes, .. } => {
-                let before = view.cluster.position;
-                controller.note_records(view, changes.iter().map(|it| it.records.len()).sum());
-                let affected = metadata::apply_changes(own, &mut view.cluster, &changes);
-                if let Some(delta) = metadata_copy::encode_delta(before, &changes, &view.cluster) {
-                    self.replicas.copy_metadata(Some(&delta));
-                }
-                self.act_on(affected);
-            }
-            FromController::Answer { id, position, reply, .. } => {
-                controller.take_answer(view, out, id, (position, reply))
-            }
-            FromController::Relayed { from, message, .. } => {
-                self.receive(from, Message::Transaction(*message))
-            }
-            FromController::RequestMetadata => {
-                let copy = self.replicas.disks().metadata_beyond(&view.cluster);
-                let copy = copy.and_then(|it| it.decode());
-                // They may be of different branches, and only the one in memory lists this process.
-                let in_memory = view.cluster.witness().map(|_| view.cluster.clone().into());
-                for version in copy.into_iter().chain(in_memory) {
-                    out.send(from, Message::ToController(FromBroker::Metadata(version)));
-                }
-            }
-        }
-    }
-
-    fn act_on(&mut self, affected: Affected) {
-        let Shared { view, out, controller } = &mut self.shared;
-        if affected.access || affected.deletion {
-            controller.request_heartbeat();
-        }
-        let holds_writes = affected.writes || !affected.replicas.is_empty();
-        // The log start offsets of other brokers' partitions wait for the next periodic heartbeat.
-        if holds_writes || affected.metadata_answers || affected.term {
-            self.replicas.save_metadata(view, holds_writes);
-        }
-        if affected.metadata_answers {
-            self.requests.forget_metadata_responses(view);
-            self.mirrors.note_metadata();
-        }
-        if affected.controllers {
-            controller.forget_referrals();
-            out.push(Effect::Controllers(view.cluster.controllers().to_vec()));
-            // While a broker's id is listed, the list's address stands in for the broker's own.
-            for broker in view.cluster.brokers() {
-                out.push(Effect::Locate { node: broker.id, address: broker.peer.clone() });
-            }
-        }
-        if affected.intakes {
-            out.push(Effect::Intakes(crate::intakes::of(&view.cluster)));
-        }
-        if affected.configs {
-            view.follow_configs();
-        }
-        if affected.quotas {
-            out.push(Effect::Limit(view.cluster.quotas().clone()));
-        }
-        for node in affected.brokers {
-            if let Some(broker) = view.cluster.broker(node) {
-                out.push(Effect::Locate { node, address: broker.peer.clone() });
-            }
-            if !view.cluster.is_up(node) {
-                self.coordinators.end_ping(out, node);
-            }
-            self.replicas.reconsider_followers_on(view, node);
-        }
-        match controller.check_registration(view) {
-            Ok(true) if self.phase.holds_replicas() => {
-                if !self.replicas.has_more_to_attach {
-                    self.attach_disks();
-                }
-                self.replicas.take_metadata(&mut self.shared.env(), affected.replicas);
-                self.shared.controller.release_answers(&self.shared.view, &mut self.shared.out);
-            }
-            Ok(_) => {}
-            Err(reason) => self.exit(Err(reason)),
-        }
-    }
-
-    fn attach_disks(&mut self) {
-        if let Err(reason) = self.replicas.attach_disks(&mut self.shared.env()) {
-            self.exit(Err(reason));
-        }
-    }
-
-    fn report_to_controller(&mut self) {
-        let env = &mut self.shared.env();
-        let occasion = env.controller.take_occasion(env.view);
-        let Some(occasion) = occasion.filter(|_| self.phase != Phase::Stopped) else { return };
-        let disks = self.replicas.disks();
-        let copy = disks.metadata_beyond(&env.view.cluster).map(|it| it.witness());
-        let on_disks = (disks.witness_report(), copy);
-        let mut report = env.controller.begin_report(env.view, on_disks, self.phase.is_stopping());
-        if let FromBroker::Register(registration) = &mut report {
-            registration.disks = disks.all().filter_map(|it| Some(it.found()?.disk)).collect();
-            registration.unreadable_disks = disks.all().filter(|it| it.has_failed()).count() as u32;
-        } else if let FromBroker::Heartbeat(heartbeat) = &mut report {
-            self.replicas.add_to_heartbeat(env.view, occasion, heartbeat);
-            heartbeat.stored =
-                self.replicas.disks().stored_metadata().map(|it| it.position).unwrap_or_default();
-            heartbeat.transactions = self.coordinators.report_doubts(env, &mut self.replicas);
-            heartbeat.unreachable = self.links.unreachable();
-            heartbeat.rights_age = self.lease.rights_age(env.view);
-            heartbeat.upload_lag = self.replicas.upload_lag(env.view);
-        }
-        env.controller.send(env.view, env.out, report);
-    }
-}
-
-/// What the I/O layer may read between two steps.
-impl Broker {
-    /// The metadata, by which the I/O layer authenticates clients.
-    pub fn cluster(&self) -> &Cluster {
-        &self.shared.view.cluster
-    }
-
-    /// The latest metadata that has been fsynced in each of the broker's copies that works.
-    pub fn stored_metadata(&self) -> Option<Witness> {
-        self.replicas.disks().stored_metadata()
-    }
-
-    /// Whether its users, ACLs and topics can be relied on. The first lease runs from the process's start, so
-    /// it says nothing of metadata that is older than the process's registration.
-    pub fn has_lease(&self) -> bool {
-        !self.lease.is_in_doubt() && self.shared.view.registered().is_some()
-    }
-
-    /// Whether the broker has its lease and a working disk, and is not fenced as far as it knows.
-    pub fn can_serve(&self) -> bool {
-        self.has_lease()
-            && self.replicas.disks().all().any(|disk| disk.is_serving())
-            && self.shared.view.registered().is_some_and(|own| own.is_up())
-    }
-
-    /// The metrics without the counts of replicas and requests, which makes this call cheap.
-    pub fn traffic(&self) -> BrokerMetrics {
-        let disks = self.replicas.disks().all().map(|disk| disk.metrics(self.shared.view.now()));
-        BrokerMetrics {
-            counters: self.requests.counters().clone(),
-            commit_waits: self.replicas.commit_latency().clone(),
-            disks: disks.collect(),
-            set_aside: self.replicas.count_set_aside() as u64,
-            ..BrokerMetrics::default()
-        }
-    }
-
-    /// All the metrics. This walks every replica and waiting request, so call it only on demand.
-    pub fn metrics(&self) -> BrokerMetrics {
-        let mut metrics = BrokerMetrics { waiting: self.requests.waiting(), ..self.traffic() };
-        metrics.upload_lag = self.replicas.upload_lag(&self.shared.view).unwrap_or_default();
-        self.replicas.replicas().all().for_each(|it| metrics.count(&self.shared.view.cluster, it));
-        metrics
-    }
-
-    /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
-    /// work is left to [`GroupOffsets`], so that it can run on another thread.
-    pub fn group_offsets(&self) -> GroupOffsets {
-        GroupOffsets::of(self.coordinators.groups(), &self.shared.view.cluster)
-    }
-
-    /// The leader epoch and log end offset of each partition that this broker leads. This walks every replica.
-    pub fn led_ends(&self) -> impl Iterator<Item = (PartitionId, LeaderEpoch, Offset)> {
-        let replicas = self.replicas.replicas().all();
-        replicas.filter_map(|it| Some((it.partition, it.leader()?.epoch(), it.log.end())))
-    }
-
-    /// The log start offset and high watermark of each of these partitions that this broker leads.
-    pub fn extents(&self, partitions: &[PartitionId]) -> Vec<Extent> {
-        let (view, replicas) = (&self.shared.view, self.replicas.replicas());
-        partitions.iter().filter_map(|&it| group_lag::extent(view, replicas, it)).collect()
     }
 }

@@ -13,10 +13,11 @@
 //! skipped silently: a walk that meets corruption notes it, and stops there. Each walk makes
 //! progress, if only in its search for the first batch, and none takes long.
 
+mod in_journal;
+
 use std::io;
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::{Offset, ReplicaId, Timestamp};
@@ -26,8 +27,7 @@ use crate::catalog::{Catalog, Corruption, Log, Lost, Site, Source};
 use crate::files::Files;
 use crate::frame::{Frame, Scanner, Step, Stretch};
 use crate::fs::Access;
-use crate::journal::Run;
-use crate::name::{FileId, JournalId, JournalPosition, Name};
+use crate::name::{FileId, JournalId, JournalPosition};
 use crate::record::Entry;
 use crate::segment::{BEFORE_ALL_TIME, Segment, Unsorted};
 use crate::segment_file::greatest_time_through;
@@ -281,166 +281,6 @@ impl Walker<'_> {
         Ok(())
     }
 
-    fn walk_journal(
-        &mut self,
-        segment: &Segment,
-        unsorted: Unsorted,
-        end: Offset,
-    ) -> io::Result<Flow> {
-        let mut cursor = self.cursor_in_journal(segment, unsorted);
-        let flow = match self.find_journal_file(unsorted, &mut cursor)? {
-            Flow::Continue(()) => self.walk_journal_files(unsorted, &mut cursor, end)?,
-            over => over,
-        };
-        self.walk.cursor = Some(cursor);
-        Ok(flow)
-    }
-
-    /// Bisects the journal's files, some of which may have no batch of this replica.
-    fn find_journal_file(&mut self, unsorted: Unsorted, cursor: &mut Cursor) -> io::Result<Flow> {
-        while cursor.low < cursor.high {
-            let (middle, mut found) = ((cursor.low + cursor.high).div_ceil(2), None);
-            for file in middle..=cursor.high {
-                let Some(runs) = self.runs(JournalId(file))? else { return Ok(Flow::Break(())) };
-                let runs = Run::within(&runs, JournalId(file), unsorted);
-                found = runs.first().map(|first| (file, first.stretch.offsets.start));
-                if found.is_some() {
-                    break;
-                }
-            }
-            match found.filter(|&(_, base)| base <= self.next()) {
-                Some((file, base)) => {
-                    (cursor.low, cursor.offset, cursor.earliest_file) =
-                        (file, base, JournalId(file))
-                }
-                None => cursor.high = middle - 1,
-            }
-            if self.is_turn_over() {
-                return Ok(Flow::Break(()));
-            }
-        }
-        Ok(Flow::Continue(()))
-    }
-
-    fn walk_journal_files(
-        &mut self,
-        unsorted: Unsorted,
-        cursor: &mut Cursor,
-        end: Offset,
-    ) -> io::Result<Flow> {
-        while cursor.low <= unsorted.last.file.0 {
-            let file = JournalId(cursor.low);
-            if matches!(self.walk.purpose, Purpose::Sorting(before) if file >= before) {
-                return Ok(Flow::Break(()));
-            }
-            let Some(runs) = self.runs(file)? else { return Ok(Flow::Break(())) };
-            let runs = Run::within(&runs, file, unsorted);
-            let flow = self.walk_runs(file, runs, *cursor, end)?;
-            if flow.is_break() || self.next() >= end {
-                return Ok(flow);
-            }
-            if let Some(last) = runs.last() {
-                (cursor.offset, cursor.earliest_file) = (last.stretch.offsets.end, file);
-            }
-            (cursor.low, cursor.high) = (file.0 + 1, file.0 + 1);
-            if self.is_turn_over() && file < unsorted.last.file {
-                return Ok(Flow::Break(()));
-            }
-        }
-        Ok(self.note_unlisted(cursor.earliest_file, unsorted.last.file, cursor.offset..end))
-    }
-
-    /// Goes through the runs in one journal file. The cursor is behind those in earlier files.
-    fn walk_runs(
-        &mut self,
-        file: JournalId,
-        runs: &[Run],
-        Cursor { offset: mut reached, mut earliest_file, .. }: Cursor,
-        end: Offset,
-    ) -> io::Result<Flow> {
-        let (behind, ahead) =
-            runs.split_at(runs.partition_point(|it| it.stretch.offsets.end <= self.next()));
-        if let Some(last) = behind.last() {
-            (reached, earliest_file) = (last.stretch.offsets.end, file);
-        }
-        let (salt, mut on_file) = (self.files.folder.salt(Name::Journal(file)), None);
-        for run @ Run { stretch, greatest_time } in ahead {
-            if self.next() >= end {
-                break;
-            } else if stretch.offsets.start > self.next() {
-                return Ok(self.note_unlisted(earliest_file, file, reached..stretch.offsets.start));
-            }
-            (reached, earliest_file) = (stretch.offsets.end, file);
-            if *greatest_time < self.walk.earliest || self.walk.purpose == Purpose::FindingGaps {
-                self.pass(reached.min(end));
-                continue;
-            }
-            let mut in_memory;
-            let scanner = match (self.gathered(file, run), &mut on_file) {
-                (Some(bytes), _) => {
-                    in_memory = Scanner::over(salt, stretch.bytes.start, bytes);
-                    &mut in_memory
-                }
-                _ if !self.walk.gathered.is_empty() && self.walk.bytes > 0 => {
-                    self.walk.has_outrun_gathered = true;
-                    return Ok(Flow::Break(()));
-                }
-                (_, Some(scanner)) => scanner,
-                (_, none) => none.insert(self.open_journal(file, ahead, end)?),
-            };
-            (scanner.end, scanner.read_ahead_bytes) = (stretch.bytes.end, run.bytes());
-            let site = Site::Journal(file.at(stretch.bytes.start), file.at(stretch.bytes.end - 1));
-            if self.walk_stretch(scanner, &mut stretch.clone(), end, site)?.is_break() {
-                return Ok(Flow::Break(()));
-            }
-        }
-        Ok(Flow::Continue(()))
-    }
-
-    fn gathered(&self, file: JournalId, run: &Run) -> Option<Bytes> {
-        let (gathered, position) = (&self.walk.gathered, file.at(run.stretch.bytes.start));
-        let bytes =
-            &gathered[gathered.binary_search_by_key(&position, |it| it.position).ok()?].bytes;
-        (bytes.len() as u64 == run.bytes()).then(|| bytes.clone())
-    }
-
-    /// Each run may be a read of its own from the device, so they are all asked for at once. Large ones
-    /// are first looked for in the page cache, and otherwise read as a segment's file would be.
-    fn open_journal(&self, id: JournalId, runs: &[Run], end: Offset) -> io::Result<Scanner> {
-        const MOST_PREFETCHED_RUNS: usize = 64;
-        let open = |access| Scanner::open(&self.files.folder, Name::Journal(id), access, 0);
-        let (scanner, mut bytes) = (open(Access::Buffered)?, 0);
-        let is_plain_read =
-            self.walk.purpose == Purpose::Reading && self.walk.earliest == BEFORE_ALL_TIME;
-        let Some(file) = scanner.file.as_ref().filter(|_| is_plain_read) else {
-            return Ok(scanner);
-        };
-        let is_large = |run: &Run| run.bytes() >= self.files.options.large_run_bytes;
-        // A page that is looked for is then read, so one says too little.
-        let is_cached = |run: &Run| {
-            (1..4).all(|n| file.is_cached(run.stretch.bytes.start + n * run.bytes() / 4))
-        };
-        if let Some(first) = runs.first().filter(|it| is_large(it))
-            && self.walk.access == Access::Direct
-        {
-            return if is_cached(first) { Ok(scanner) } else { open(Access::Direct) };
-        }
-        for run @ Run { stretch, .. } in runs.iter().take(MOST_PREFETCHED_RUNS) {
-            if bytes >= self.walk.bytes_left() || stretch.offsets.start >= end {
-                break;
-            } else if !(is_large(run) && is_cached(run)) {
-                file.prefetch(stretch.bytes.clone());
-            }
-            bytes += run.bytes();
-        }
-        Ok(scanner)
-    }
-
-    /// The replica's runs in one journal file. `None` while the file's index is being rebuilt.
-    fn runs(&self, file: JournalId) -> io::Result<Option<Arc<[Run]>>> {
-        self.files.indexes.runs(&self.files.folder, file, self.walk.replica_id)
-    }
-
     /// Goes through the batches that begin before `end`. What it does not take stays in `rest`.
     fn walk_stretch(
         &mut self,
@@ -479,11 +319,6 @@ impl Walker<'_> {
             }
         }
         Ok(Flow::Continue(()))
-    }
-
-    fn cursor_in_journal(&self, segment: &Segment, unsorted: Unsorted) -> Cursor {
-        let files = unsorted.first.file.0..unsorted.last.file.0;
-        self.cursor_in(segment, true, files, segment.sorted.end)
     }
 
     /// The walk's cursor if that is in this part of the segment, and otherwise all of the part.
@@ -534,13 +369,6 @@ impl Walker<'_> {
     fn hand_over(&mut self, batch: Batch) -> Flow {
         self.walk.range.start = batch.header.end();
         (self.visit)(batch)
-    }
-
-    /// The catalog has these offsets in the journal, but no index lists them. They lie in the files
-    /// from `first` to `last`.
-    fn note_unlisted(&mut self, first: JournalId, last: JournalId, offsets: Range<Offset>) -> Flow {
-        self.walk.has_met_unlisted = true;
-        self.note_corruption(Site::Journal(first.at(0), last.at(u64::MAX)), offsets, None)
     }
 
     /// Breaks unless the corrupt batches all lie before those that are wanted.

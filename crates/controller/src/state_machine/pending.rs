@@ -10,20 +10,20 @@
 //! before the decision reaches the log.
 
 mod backlog;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::Timestamp;
 use hawser_model::dynamic::Dynamic;
 use hawser_model::metadata::{Broker, BrokerState, Cluster, DiskState, Partition, Record, Replica};
-use hawser_model::{
-    Instant, LeaderEpoch, LogPosition, Map, NodeId, Nonce, Offset, PartitionId, ReplicaId,
-};
+use hawser_model::{Instant, LeaderEpoch, Map, NodeId, Nonce, PartitionId, ReplicaId};
 use hawser_protocol::peer::admin::Place;
 use hawser_protocol::peer::control::Candidate;
 use hawser_storage::fs::Space;
 
 use self::backlog::Backlog;
+pub use self::view::View;
 use super::confirmed_times::ConfirmedTimes;
 use super::index::{Index, Size, is_displaced, place};
 use super::racks::{Racks, most_in_one_rack};
@@ -31,7 +31,7 @@ use super::reporter::{ChangeKind, EventReporter, EventText};
 use crate::Settings;
 use crate::image::{Decisions, MetadataImage};
 use crate::notes::{Note, Notes};
-use crate::rules::{self, Environment, Health, Report};
+use crate::rules::{self, Environment, Health};
 
 /// A plan is made on a clone, so that it leaves no trace.
 #[derive(Clone)]
@@ -74,12 +74,6 @@ pub struct Election {
     /// The replicas that stopped being holders during this election only because their producer
     /// state was corrupt. Nothing has been committed without them.
     pub up_to_date: BTreeSet<ReplicaId>,
-}
-
-/// What the [`rules`] see of the pending image for one partition.
-pub struct View<'a> {
-    pending: &'a PendingImage,
-    election: Option<&'a Election>,
 }
 
 impl PendingImage {
@@ -502,89 +496,4 @@ fn assert_sound(old: Option<&Partition>, new: &Partition) {
         new.version > old.version && new.epoch >= least_epoch,
         "an epoch did not rise: {old:?} {new:?}"
     );
-}
-
-impl<'a> View<'a> {
-    /// The replica's candidate report, if it has made one in its current disk session since the
-    /// partition lost its leader.
-    pub fn candidate(&self, replica: &Replica) -> Option<&'a Candidate> {
-        let (disk_session, candidate) = self.election?.reports.get(&replica.id)?;
-        (self.pending.disk_session(replica) == Some(*disk_session)).then_some(candidate)
-    }
-}
-
-impl Environment for View<'_> {
-    fn health(&self, replica: &Replica) -> Health {
-        // A disk that has failed, cannot be opened or is not mounted may come back with every record.
-        let state = self.pending.cluster.disk_state(replica);
-        if matches!(state, Some(DiskState::Failed | DiskState::Replaced)) {
-            return Health::Away;
-        }
-        self.pending.health(place(replica))
-    }
-
-    fn report(&self, replica: &Replica) -> Option<Report> {
-        let &Candidate {
-            position,
-            committed,
-            complete,
-            is_fsynced,
-            last_batch,
-            commit_bound,
-            reaches_commit_bound,
-            ref severed,
-            ..
-        } = self.candidate(replica)?;
-        Some(Report {
-            position,
-            committed,
-            complete,
-            is_fsynced,
-            last_batch,
-            commit_bound,
-            reaches_commit_bound,
-            severed: severed.as_ref().map(|it| it.position),
-        })
-    }
-
-    /// Logs of one epoch are parts of one leader's, so a complete one that is long enough has the same
-    /// batches, unless they have been deleted or compacted.
-    fn will_be_mended(&self, replica: &Replica) -> bool {
-        let Some(own) = self.candidate(replica) else { return false };
-        let Some(tail) = &own.severed else { return false };
-        let partition = self.pending.partition(own.partition);
-        let topic = self.pending.cluster.topic(own.partition.topic);
-        let may_be_compacted = topic.is_some_and(|it| it.ever_compacted);
-        let is_reached = |it: &&Replica| {
-            self.health(it) == Health::Healthy && self.are_linked(it.node, replica.node)
-        };
-        let sources = partition.replicas.iter().filter(is_reached);
-        let sources = sources.filter_map(|it| self.candidate(it));
-        tail.gaps.iter().all(|gap| {
-            sources.clone().any(|it| {
-                it.complete
-                    && it.position.epoch == tail.position.epoch
-                    && it.position.end >= gap.end
-                    && partition.start.offset <= gap.start
-                    && !(may_be_compacted && it.committed.end > gap.start)
-            })
-        })
-    }
-
-    fn has_gone_past(&self, replica: &Replica, batch: LogPosition) -> bool {
-        let mut ends = self.candidate(replica).into_iter().flat_map(|it| &it.epoch_ends);
-        ends.any(|it| batch.end == Offset::ZERO || (it.epoch == batch.epoch && it.end >= batch.end))
-    }
-
-    fn leader_count(&self, replica: &Replica) -> u32 {
-        self.pending.index.broker(replica.node).leaders
-    }
-
-    fn lacks_token_keys(&self, replica: &Replica) -> bool {
-        self.pending.lacks_token_keys(replica.node)
-    }
-
-    fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
-        self.pending.are_linked(one, other)
-    }
 }

@@ -1,0 +1,69 @@
+//! What a broker's heartbeat says about its disks.
+
+use hawser_model::metadata::{DiskState, SeveredLog, Witness};
+use hawser_model::{BrokerEpoch, DiskId, LogPosition, Nonce, ReplicaId};
+
+/// A disk that a broker has opened and asks the controller to attach, with what recovery found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenedDisk {
+    pub disk: DiskId,
+    pub path: String,
+    pub disk_session: Nonce,
+    /// The disk's write counter. A lower value than was reported before shows that the disk was
+    /// restored from an older image.
+    pub position: u64,
+    /// The broker epoch in which the disk was closed cleanly, if nothing was written since.
+    pub closed_by: Option<BrokerEpoch>,
+    /// The disk's journal was corrupt, so any of its replicas may have lost durable records.
+    pub lossy: bool,
+    /// Replicas that have lost durable records that may have been committed.
+    pub corrupt: Vec<ReplicaId>,
+    /// Those of them that have lost only the records of batches whose headers they still have.
+    pub severed: Vec<SeveredLog>,
+    /// Replicas whose saved producer state is corrupt.
+    pub without_state: Vec<ReplicaId>,
+    /// The journal's end was damaged, so any of the replicas may have been longer than it is.
+    pub damaged_end: bool,
+    /// The metadata that the disk was last written under. The disk is attached only if the
+    /// controllers' history accounts for it.
+    pub witness: Option<Witness>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskReport {
+    pub disk: DiskId,
+    pub disk_session: Nonce,
+    /// Online, stalled, starved, full or failed.
+    pub state: DiskState,
+    pub position: u64,
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// A final commit report: the position that a replica knew to be committed when its disk failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FinalCommit {
+    pub replica_id: ReplicaId,
+    pub committed: LogPosition,
+    /// The epoch and the end of the last batch that can have been committed with this replica's
+    /// help.
+    pub bound: Option<LogPosition>,
+}
+
+hawser_format::schema! {
+    struct OpenedDisk {
+        0 disk: DiskId, 1 path: String, 2 disk_session: Nonce, 3 position: u64,
+        4 closed_by: Option<BrokerEpoch>, 5 lossy: bool, 6 corrupt: Vec<ReplicaId>,
+        7 without_state: Vec<ReplicaId>, 8 damaged_end: bool [optional],
+        9 witness: Option<Witness> [optional],
+        15 severed: Vec<SeveredLog> [optional],
+    }
+    struct DiskReport {
+        0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
+        4 total_bytes: u64, 5 free_bytes: u64,
+    }
+    struct FinalCommit {
+        0 replica_id: ReplicaId, 1 committed: LogPosition,
+        2 bound: Option<LogPosition> [optional],
+    }
+}
