@@ -173,6 +173,15 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has a lag of {{ $value | humanize }} in {{ $labels.topic }}, and it is growing"
           action: "`hawser group describe` shows which partitions, and who reads them."
+      - alert: HawserGroupLagUnknown
+        expr: >
+          max by (job, group, topic) (hawser_group_partitions_unmeasured) > 0
+          and on (job, group) max by (job, group) (hawser_group_members) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The lag of {{ $labels.group }} is unknown in {{ $value }} partitions of {{ $labels.topic }}"
+          action: "`hawser group describe` shows where it has committed nothing. Its consumer may be stuck."
       - alert: HawserMirrorInTrouble
         expr: max by (job, mirror) (hawser_mirror_troubles) > 0
         for: 5m

@@ -15,11 +15,18 @@ use hawser_protocol::peer::status_query::{Extent, GroupLag, TopicLag};
 use crate::replicas::Replicas;
 use crate::view::View;
 
-/// A snapshot of the committed offsets of the groups that one broker coordinates.
-pub struct GroupOffsets {
+/// A copy of the progress of the groups that one broker coordinates, which is quick to make.
+pub struct GroupSnapshot {
     groups: Vec<Progress>,
+    cluster: Cluster,
+    unloaded: Vec<u32>,
+}
+
+/// The groups' committed offsets, and the topics that they read.
+pub struct GroupOffsets {
+    groups: Vec<(Progress, BTreeSet<TopicId>)>,
     topics: BTreeMap<TopicId, ReadTopic>,
-    /// The partitions of `__consumer_offsets` that it does not lead, or has yet to load.
+    /// The partitions of `__consumer_offsets` that the broker does not lead, or has yet to load.
     pub unloaded: Vec<u32>,
 }
 
@@ -27,6 +34,14 @@ struct ReadTopic {
     name: String,
     /// The leader of each partition, by index.
     leaders: Vec<Option<NodeId>>,
+}
+
+/// What the leaders have said.
+#[derive(Default)]
+struct Ends {
+    extents: Map<PartitionId, Extent>,
+    /// How many of each topic's partitions hold no record. There the lag is 0 without a commit, too.
+    empty: Map<TopicId, usize>,
 }
 
 /// The log start offset and high watermark of a partition, if this broker leads it and knows them.
@@ -37,7 +52,7 @@ pub fn extent(view: &View, replicas: &Replicas, partition: PartitionId) -> Optio
     leading.leader.knows_high_watermark(leading.log).then_some(extent)
 }
 
-impl GroupOffsets {
+impl GroupSnapshot {
     pub(crate) fn of<'a>(
         shards: impl Iterator<Item = (u32, &'a Groups)>,
         cluster: &Cluster,
@@ -45,85 +60,114 @@ impl GroupOffsets {
         let shards = BTreeMap::from_iter(shards);
         let count = cluster.topic_named(Topic::GROUPS).map_or(0, |it| it.partitions.len() as u32);
         let unloaded = (0..count).filter(|index| !shards.contains_key(index)).collect();
-        let groups: Vec<_> = shards.into_values().flat_map(Groups::progress).collect();
-        let ids: BTreeSet<_> = groups.iter().flat_map(by_topic).map(|it| it[0].0.topic).collect();
-        let topics = ids.into_iter().filter_map(|id| cluster.topic(id)).map(|topic| {
+        let groups = shards.into_values().flat_map(Groups::progress).collect();
+        Self { groups, cluster: cluster.clone(), unloaded }
+    }
+
+    pub fn resolve(self) -> GroupOffsets {
+        let Self { groups, cluster, unloaded } = self;
+        let read = Vec::from_iter(groups.iter().map(|group| group.topics(&cluster)));
+        let ids = BTreeSet::from_iter(read.iter().flatten());
+        let topics = ids.into_iter().filter_map(|id| cluster.topic(*id)).map(|topic| {
             let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });
-        Self { topics: topics.collect(), groups, unloaded }
+        let topics = topics.collect();
+        GroupOffsets { groups: groups.into_iter().zip(read).collect(), topics, unloaded }
     }
+}
 
-    /// The partitions that the groups read, by the broker that leads them.
-    pub fn leaders(&self) -> BTreeMap<NodeId, BTreeSet<PartitionId>> {
-        let mut led = BTreeMap::<_, BTreeSet<_>>::new();
-        for &(id, _) in self.groups.iter().flat_map(|group| &group.offsets) {
-            let topic = self.topics.get(&id.topic);
-            if let Some(leader) = topic.and_then(|it| *it.leaders.get(id.index as usize)?) {
-                led.entry(leader).or_default().insert(id);
+impl GroupOffsets {
+    /// The partitions of the topics that the groups read, by the broker that leads them.
+    pub fn leaders(&self) -> BTreeMap<NodeId, Vec<PartitionId>> {
+        let mut led = BTreeMap::<_, Vec<_>>::new();
+        for (&topic, ReadTopic { leaders, .. }) in &self.topics {
+            for (index, leader) in (0..).zip(leaders).filter_map(|(at, it)| Some((at, (*it)?))) {
+                led.entry(leader).or_default().push(PartitionId { topic, index });
             }
         }
         led
     }
 
     pub fn lags(&self, extents: impl IntoIterator<Item = Extent>) -> Vec<GroupLag> {
-        let extents = extents.into_iter().map(|extent| (extent.partition, extent)).collect();
-        let lag = |progress: &Progress| GroupLag {
+        let mut ends = Ends::default();
+        for extent in extents {
+            let is_new = ends.extents.insert(extent.partition, extent).is_none();
+            let empty = ends.empty.entry(extent.partition.topic).or_default();
+            *empty += usize::from(is_new && extent.start == extent.end);
+        }
+        let lag = |(progress, topics): &(Progress, BTreeSet<TopicId>)| GroupLag {
             group: progress.group.to_string(),
             state: progress.state.to_owned(),
             members: progress.members as u32,
-            topics: by_topic(progress)
-                .filter_map(|offsets| self.topic_lag(offsets, &extents))
-                .collect(),
+            topics: topics.iter().filter_map(|&it| self.topic_lag(progress, it, &ends)).collect(),
         };
         self.groups.iter().map(lag).collect()
     }
 
     /// `None` if the topic has been deleted.
-    fn topic_lag(
-        &self,
-        offsets: &[(PartitionId, i64)],
-        extents: &Map<PartitionId, Extent>,
-    ) -> Option<TopicLag> {
-        let measured = offsets.iter().filter_map(|(partition, offset)| {
-            let Extent { start, end, .. } = *extents.get(partition)?;
+    fn topic_lag(&self, progress: &Progress, topic: TopicId, ends: &Ends) -> Option<TopicLag> {
+        let ReadTopic { name, leaders } = self.topics.get(&topic)?;
+        let first = progress.offsets.partition_point(|(id, _)| id.topic < topic);
+        let offsets = progress.offsets[first..].iter().take_while(|(id, _)| id.topic == topic);
+        let mut lag = TopicLag { topic: name.clone(), ..TopicLag::default() };
+        let mut measured = ends.empty.get(&topic).copied().unwrap_or(0);
+        for (partition, offset) in offsets {
+            let Some(&Extent { start, end, .. }) = ends.extents.get(partition) else { continue };
             let committed = Offset::from_wire(*offset).unwrap_or(start).min(end);
-            Some((end - committed, start - committed.min(start)))
-        });
-        let behind = measured.clone().map(|(lag, _)| lag);
-        Some(TopicLag {
-            topic: self.topics.get(&offsets[0].0.topic)?.name.clone(),
-            partitions: offsets.len() as u32,
-            unmeasured: (offsets.len() - behind.clone().count()) as u32,
-            records: behind.clone().sum(),
-            worst_records: behind.max().unwrap_or(0),
-            expired: measured.map(|(_, expired)| expired).sum(),
-        })
+            measured += usize::from(start < end);
+            lag.records += end - committed;
+            lag.worst_records = lag.worst_records.max(end - committed);
+            lag.expired += start - committed.min(start);
+        }
+        lag.partitions = leaders.len() as u32;
+        lag.unmeasured = leaders.len().saturating_sub(measured) as u32;
+        Some(lag)
     }
-}
-
-fn by_topic(progress: &Progress) -> impl Iterator<Item = &[(PartitionId, i64)]> {
-    progress.offsets.chunk_by(|a, b| a.0.topic == b.0.topic)
 }
 
 #[cfg(test)]
 mod tests {
+    use hawser_coordinator::groups::Assigned;
+
     use super::*;
+
+    /// Each partition's committed offset, and its extent as its leader reports it.
+    fn lag_of(partitions: &[(Option<i64>, Option<[u64; 2]>)]) -> TopicLag {
+        let topic = TopicId::new(1);
+        let rows = || (0..).map(|index| PartitionId { topic, index }).zip(partitions);
+        let offsets = rows().filter_map(|(id, it)| Some((id, it.0?))).collect();
+        let assigned = Assigned::Topics([topic].into());
+        let group =
+            Progress { group: "billing".into(), state: "Stable", members: 1, offsets, assigned };
+        let read = ReadTopic { name: "scans".to_owned(), leaders: vec![None; partitions.len()] };
+        let (groups, topics) = (vec![(group, [topic].into())], [(topic, read)].into());
+        let extents = rows().filter_map(|(partition, it)| {
+            let [start, end] = it.1?.map(Offset::new);
+            Some(Extent { partition, start, end })
+        });
+        GroupOffsets { groups, topics, unloaded: Vec::new() }.lags(extents)[0].topics[0].clone()
+    }
 
     #[test]
     fn lag_counts_records_that_expired_unread_and_reports_unmeasured_partitions() {
-        let topic = TopicId::new(1);
-        let partition = |index| PartitionId { topic, index };
+        let held = Some([100, 150]);
         // The four offsets are: lagging, below the log start, past the end, and without a leader.
-        let offsets = (0..).map(partition).zip([130, 5, 900, 0]).collect();
-        let group = Progress { group: "billing".into(), state: "Stable", members: 1, offsets };
-        let topics = [(topic, ReadTopic { name: "scans".to_owned(), leaders: Vec::new() })].into();
-        let group_offsets = GroupOffsets { groups: vec![group], topics, unloaded: Vec::new() };
-        let (start, end) = (Offset::new(100), Offset::new(150));
-        let extents = (0..3).map(|index| Extent { partition: partition(index), start, end });
-
         let TopicLag { records, worst_records, unmeasured, expired, .. } =
-            group_offsets.lags(extents)[0].topics[0];
+            lag_of(&[(Some(130), held), (Some(5), held), (Some(900), held), (Some(0), None)]);
         assert_eq!((records, worst_records, unmeasured, expired), (20 + 145, 145, 1, 95));
+    }
+
+    #[test]
+    fn a_partition_without_a_commit_is_unmeasured_unless_it_is_empty() {
+        let (held, empty) = (Some([0, 50]), Some([7, 7]));
+        let TopicLag { partitions, records, unmeasured, .. } = lag_of(&[
+            (None, held),
+            (None, empty),
+            (Some(4), empty),
+            (Some(40), held),
+            (None, None),
+        ]);
+        assert_eq!((partitions, records, unmeasured), (5, 3 + 10, 2));
     }
 }

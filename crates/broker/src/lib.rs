@@ -65,7 +65,7 @@ mod workers;
 pub use broker::Broker;
 pub use config::{Config, ListenerId, Security, Settings};
 pub use event::{Caller, ConnectionId, DiskSlot, Effect, Greeting, Proof, RequestId};
-pub use group_lag::GroupOffsets;
+pub use group_lag::{GroupOffsets, GroupSnapshot};
 pub use hawser_coordinator::partition_for;
 pub use input::{DiskEvent, Event};
 pub use intakes::Intakes;

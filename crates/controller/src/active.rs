@@ -17,7 +17,7 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Nonce, Now, TopicId};
 use hawser_protocol::peer::admin::{ActiveController, Reply, Request, Status};
 use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbeat};
 use hawser_protocol::peer::control::{ClockReading, Registration, TimeReply, WitnessReport};
-use hawser_protocol::peer::status_query::{Overview, PartitionView};
+use hawser_protocol::peer::status_query::{Overview, PartitionView, TopicSearch, TopicSummary};
 
 use crate::counting::{Counting, Storing, can_count, can_store, last_structural, must_count};
 use crate::creation_queue::{Ask, CreationQueue};
@@ -279,10 +279,14 @@ impl Active {
         Overview {
             status,
             peers: running.map(|broker| (broker.id, broker.peer.clone())).collect(),
-            topics: overview::topic_summaries(self.state_machine.pending()),
+            topics: overview::topic_summaries(self.state_machine.pending(), None).0,
             event_log: image.event_log.entries(),
             leader_changes: self.state_machine.pending().leader_changes(),
         }
+    }
+
+    pub fn topics(&self, search: &TopicSearch) -> (Vec<TopicSummary>, usize) {
+        overview::topic_summaries(self.state_machine.pending(), Some(search))
     }
 
     pub fn partitions(&self, topic: TopicId, first: u32) -> Vec<PartitionView> {

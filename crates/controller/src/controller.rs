@@ -9,7 +9,7 @@ use hawser_model::{Instant, MetadataLogId, NodeId, Now, TopicId};
 use hawser_protocol::peer::Message;
 use hawser_protocol::peer::admin::MetadataWait;
 use hawser_protocol::peer::control::{FromBroker, FromController, WitnessReport};
-use hawser_protocol::peer::status_query::{Overview, PartitionView};
+use hawser_protocol::peer::status_query::{Overview, PartitionView, TopicSearch, TopicSummary};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -125,6 +125,11 @@ impl Controller {
     /// The cluster's overview as of the last step. `None` unless this controller is the active one.
     pub fn overview(&self) -> Option<Overview> {
         Some(self.active.as_ref()?.overview(self.clock.last_read(), &self.quorum))
+    }
+
+    /// The topics that match, and how many more do. `None` unless this controller is the active one.
+    pub fn topics(&self, search: &TopicSearch) -> Option<(Vec<TopicSummary>, usize)> {
+        Some(self.active.as_ref()?.topics(search))
     }
 
     /// A page of a topic's partitions. `None` unless this controller is the active one.

@@ -25,7 +25,7 @@ mod scope;
 mod silence;
 mod unsubscribed;
 
-pub use admin::Progress;
+pub use admin::{Assigned, Progress};
 pub use client::Client;
 pub use commit::Position;
 pub use consumer::Rejection;

@@ -12,11 +12,14 @@ import * as groups from "./pages/groups.js";
 import * as mirrors from "./pages/mirrors.js";
 import * as overview from "./pages/overview.js";
 import * as events from "./pages/events.js";
+import * as record from "./pages/record.js";
 import * as records from "./pages/records.js";
 import * as topic from "./pages/topic.js";
 import * as topics from "./pages/topics.js";
 
-const PAGES = { overview, broker, topics, topic, records, groups, group, clients, mirrors, events };
+const PAGES = {
+  overview, broker, topics, topic, records, record, groups, group, clients, mirrors, events,
+};
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 8000;
 const GRACE_MS = 200;
@@ -33,6 +36,7 @@ const state = {
   filter: "",
   change(changes) {
     Object.assign(state, changes);
+    if ("filter" in changes) refresh();
     draw();
   },
 };
@@ -102,10 +106,7 @@ function refresh() {
   paths.forEach(ask);
 }
 
-addEventListener("hashchange", () => {
-  state.change({ filter: "" });
-  refresh();
-});
+addEventListener("hashchange", () => state.change({ filter: "" }));
 addEventListener("resize", draw);
 document.addEventListener("visibilitychange", refresh);
 setInterval(refresh, INTERVAL_MS);

@@ -22,12 +22,18 @@ pub const CLUSTER: &str = "/api/cluster";
 pub const GROUPS: &str = "/api/groups";
 /// GET, for the console: every broker's share of each mirror's lag.
 pub const MIRROR_LAGS: &str = "/api/mirror-lags";
+/// GET, for the console: the topic with this id, in a list.
+pub const TOPIC: &str = "/api/topic/{topic}";
+/// GET, for the console: the topics whose names contain the text.
+pub const TOPIC_SEARCH: &str = "/api/topics/with-{text}";
 /// GET, for the console: a page of a topic's partitions.
 pub const PARTITIONS: &str = "/api/partitions/{topic}/{first}";
 /// GET, for the console: a topic's configs, from any broker.
 pub const CONFIGS: &str = "/api/configs/{broker}/{topic}";
 /// GET, for the console: a page of committed records, from their partition's leader.
 pub const RECORDS: &str = "/api/records/{broker}/{topic}/{partition}/{from}";
+/// GET, for the console: a page of one committed record, uncut, from its partition's leader.
+pub const RECORD: &str = "/api/record/{broker}/{topic}/{partition}/{offset}";
 /// GET, for the console: a group's members, from its coordinator. Without the prefix, a browser
 /// would take the name `..` for a step up.
 pub const MEMBERS: &str = "/api/members/{broker}/of-{group}";

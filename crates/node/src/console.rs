@@ -8,6 +8,7 @@ mod assets;
 mod details;
 mod mirrors;
 mod packed;
+mod topics;
 mod traffic;
 mod usage;
 
@@ -119,6 +120,7 @@ impl Console {
             .route(api::MIRROR_LAGS, get(mirror_lags))
             .route(api::PARTITIONS, get(partitions))
             .merge(details::routes())
+            .merge(topics::routes())
             .with_state(self)
     }
 

@@ -200,8 +200,9 @@ impl StatusCollector {
     async fn own_groups(self: &Arc<Self>) -> Option<(Vec<GroupLag>, Vec<u32>)> {
         let measure = async {
             let readers = self.machines.broker.as_ref()?.inspect(Broker::group_offsets).await?;
+            let readers = readers.resolve();
             let questions = readers.leaders().into_iter();
-            let questions = questions.map(|(id, led)| (id, Question::Extents(Vec::from_iter(led))));
+            let questions = questions.map(|(id, led)| (id, Question::Extents(led)));
             let answers = self.ask(questions).join_all().await.into_iter();
             let lags = readers.lags(answers.flat_map(|(_, answer)| match answer {
                 Some(Answer::Extents(extents)) => extents,
@@ -243,6 +244,11 @@ impl StatusCollector {
             Question::Partitions { topic, first } => {
                 let page = controller.as_ref()?.inspect(move |it| it.partitions(topic, first));
                 Answer::Partitions(page.await??)
+            }
+            Question::Topics(search) => {
+                let found = controller.as_ref()?.inspect(move |it| it.topics(&search));
+                let (topics, left_out) = found.await??;
+                Answer::Topics { topics, left_out }
             }
             Question::BrokerStats { seconds } => Answer::BrokerStats(self.recorder.stats(seconds)),
             Question::Groups => within_one_answer(self.own_groups().await?),

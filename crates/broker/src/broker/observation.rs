@@ -1,7 +1,7 @@
 //! What the I/O layer may read of a broker between two steps.
 
 use super::Broker;
-use crate::group_lag::{self, GroupOffsets};
+use crate::group_lag::{self, GroupSnapshot};
 use crate::metrics::BrokerMetrics;
 use hawser_model::metadata::{Cluster, Witness};
 use hawser_model::{LeaderEpoch, Offset, PartitionId};
@@ -52,9 +52,9 @@ impl Broker {
     }
 
     /// Copies the offsets of every group on this broker, so call it only on demand. The rest of the
-    /// work is left to [`GroupOffsets`], so that it can run on another thread.
-    pub fn group_offsets(&self) -> GroupOffsets {
-        GroupOffsets::of(self.coordinators.groups(), &self.shared.view.cluster)
+    /// work is left to [`GroupSnapshot`], so that it can run on another thread.
+    pub fn group_offsets(&self) -> GroupSnapshot {
+        GroupSnapshot::of(self.coordinators.groups(), &self.shared.view.cluster)
     }
 
     /// The leader epoch and log end offset of each partition that this broker leads. This walks every replica.

@@ -1,10 +1,11 @@
 //! What the console shows of topics and their partitions.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use hawser_model::metadata::{Partition, Replica, Topic};
 use hawser_model::{PartitionId, TopicId};
-use hawser_protocol::peer::status_query::{PartitionView, ReplicaView, TopicSummary};
+use hawser_protocol::peer::status_query::{PartitionView, ReplicaView, TopicSearch, TopicSummary};
 
 use super::index::place;
 use super::pending::PendingImage;
@@ -13,17 +14,40 @@ use crate::rules::brokers_in_sync;
 const MOST_TOPICS: usize = 500;
 const PARTITIONS_PER_PAGE: usize = 100;
 
-pub fn topic_summaries(pending: &PendingImage) -> Vec<TopicSummary> {
-    let mut topics: Vec<_> = pending.cluster().topics().collect();
-    topics.sort_by_cached_key(|topic| Reverse(pending.index().topic_size(topic.id).bytes));
-    topics.into_iter().take(MOST_TOPICS).map(|topic| summary(pending, topic)).collect()
+/// The largest first, with how many more there are. `None` asks for all.
+pub fn topic_summaries(
+    pending: &PendingImage,
+    search: Option<&TopicSearch>,
+) -> (Vec<TopicSummary>, usize) {
+    let (cluster, index) = (pending.cluster(), pending.index());
+    let mut topics: Vec<_> = match search {
+        None => cluster.topics().collect(),
+        Some(TopicSearch::Id(id)) => cluster.topic(*id).into_iter().collect(),
+        Some(TopicSearch::Text(text)) => {
+            let text = text.to_lowercase();
+            cluster.topics().filter(|it| it.name.to_lowercase().contains(&text)).collect()
+        }
+    };
+    topics.sort_by_cached_key(|topic| {
+        let is_named = matches!(search, Some(TopicSearch::Text(text)) if *text == topic.name);
+        let is_troubled = index.under_replicated.range(all_of(topic)).next().is_some();
+        Reverse((is_named, is_troubled, index.topic_size(topic.id).bytes))
+    });
+    let left_out = topics.len().saturating_sub(MOST_TOPICS);
+    let mut kept = Vec::from_iter(topics.iter().take(MOST_TOPICS).map(|it| summary(pending, it)));
+    kept.sort_by_key(|it| Reverse(it.bytes));
+    (kept, left_out)
+}
+
+fn all_of(topic: &Topic) -> RangeInclusive<PartitionId> {
+    let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
+    first..=last
 }
 
 fn summary(pending: &PendingImage, topic: &Topic) -> TopicSummary {
-    let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic: topic.id, index });
     let size = pending.index().topic_size(topic.id);
     let troubled =
-        pending.index().under_replicated.range(first..=last).map(|&id| pending.partition(id));
+        pending.index().under_replicated.range(all_of(topic)).map(|&id| pending.partition(id));
     let count = |is: fn(&Partition) -> bool| troubled.clone().filter(|it| is(it)).count() as u32;
     TopicSummary {
         id: topic.id,
@@ -35,6 +59,7 @@ fn summary(pending: &PendingImage, topic: &Topic) -> TopicSummary {
         under_min_isr: count(|it| {
             it.leader.is_some() && brokers_in_sync(it.replicas.iter()) < it.min_isr.into()
         }),
+        moving: pending.index().moving.range(all_of(topic)).count() as u32,
         compacted: topic.settings.cleanup.compact,
         bytes: size.bytes,
         bytes_per_second: size.bytes_per_second,

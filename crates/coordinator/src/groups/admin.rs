@@ -1,8 +1,12 @@
 //! Listing, describing and deleting groups.
 
-use hawser_model::PartitionId;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use hawser_model::metadata::Cluster;
+use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::consumer::{Assignment, decode};
 use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
 use hawser_protocol::kafka::messages::{
     consumer_group_describe_response as consumer, describe_groups_response as classic,
@@ -21,6 +25,30 @@ pub struct Progress {
     pub state: &'static str,
     pub members: usize,
     pub offsets: Vec<(PartitionId, i64)>,
+    pub assigned: Assigned,
+}
+
+/// What a group's members have been given to read.
+pub enum Assigned {
+    Topics(BTreeSet<TopicId>),
+    /// As the classic group's leader encoded it, so that another thread can decode it.
+    Encoded(Vec<Bytes>),
+}
+
+impl Progress {
+    /// The topics in which the group has an offset or an assignment. Some may have been deleted.
+    pub fn topics(&self, cluster: &Cluster) -> BTreeSet<TopicId> {
+        let mut topics = BTreeSet::from_iter(self.offsets.iter().map(|(id, _)| id.topic));
+        match &self.assigned {
+            Assigned::Topics(assigned) => topics.extend(assigned),
+            Assigned::Encoded(assignments) => {
+                let decoded = assignments.iter().filter_map(decode::<Assignment>);
+                let given = decoded.flat_map(|it| it.assigned_partitions);
+                topics.extend(given.filter_map(|it| Some(cluster.topic_named(&it.topic)?.id)));
+            }
+        }
+        topics
+    }
 }
 
 impl Groups {
@@ -50,7 +78,11 @@ impl Groups {
         self.groups.iter().filter(|(_, group)| group.exists()).map(|(id, group)| {
             let (state, members) = (group.membership().state(), group.membership().count());
             let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
-            Progress { group: id.clone(), state, members, offsets }
+            let assigned = match group.membership() {
+                Membership::Classic(it) => Assigned::Encoded(it.assignments()),
+                Membership::Consumer(it) => Assigned::Topics(it.assigned_topics()),
+            };
+            Progress { group: id.clone(), state, members, offsets, assigned }
         })
     }
 

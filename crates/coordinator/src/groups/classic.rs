@@ -286,6 +286,12 @@ impl Classic {
         Some(topics)
     }
 
+    /// Only those of consumers, since other members' have another format.
+    pub fn assignments(&self) -> Vec<bytes::Bytes> {
+        let members = self.members.values().filter(|_| self.is_of_consumers());
+        members.map(|member| member.profile.assignment.clone()).collect()
+    }
+
     pub fn state(&self) -> &'static str {
         match self.generation.phase {
             Phase::Empty => "Empty",

@@ -340,6 +340,10 @@ impl Consumer {
         self.resolve(scope).then(|| self.resolver.all_topics())
     }
 
+    pub fn assigned_topics(&self) -> BTreeSet<TopicId> {
+        self.members.values().flat_map(|it| it.profile.assigned()).map(|id| id.topic).collect()
+    }
+
     pub fn state(&self) -> &'static str {
         let mut profiles = self.members.values().map(|member| &member.profile);
         if !self.has_members() {

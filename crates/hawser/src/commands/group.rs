@@ -10,7 +10,7 @@ use hawser_protocol::kafka::messages::ListGroupsRequest;
 use serde::Serialize;
 use serde_json::json;
 
-use self::lag::{Report, show_total};
+use self::lag::{Report, Total};
 use crate::remote::{self, Brokers, Group, Isolation, Position, Target};
 use crate::show;
 
@@ -58,7 +58,8 @@ struct Listed {
     group: String,
     state: String,
     members: usize,
-    lag: Option<i64>,
+    #[serde(flatten)]
+    total: Total,
 }
 
 #[derive(Serialize)]
@@ -76,7 +77,12 @@ pub fn run(Arguments { target, command }: &Arguments) -> Result<()> {
             let (names, offline) = brokers.retry(list_names)?;
             target.print(&summarise(brokers, &names)?, |groups| {
                 let rows = groups.iter().map(|it| {
-                    [it.group.clone(), it.state.clone(), it.members.to_string(), show_total(it.lag)]
+                    [
+                        it.group.clone(),
+                        it.state.clone(),
+                        it.members.to_string(),
+                        it.total.to_string(),
+                    ]
                 });
                 show::table(["GROUP", "STATE", "MEMBERS", "LAG"], rows)
             });
@@ -124,11 +130,11 @@ fn list_names(brokers: &mut Brokers) -> Result<(BTreeSet<String>, usize)> {
 
 fn summarise(brokers: &mut Brokers, names: &BTreeSet<String>) -> Result<Vec<Listed>> {
     let reports = names.iter().filter_map(|name| Report::of(brokers, &Group(name)).transpose());
-    let listed = |Report { group, state, members, lag, .. }| Listed {
+    let listed = |Report { group, state, members, total, .. }| Listed {
         group,
         state,
         members: members.len(),
-        lag,
+        total,
     };
     reports.map(|report| report.map(listed)).collect()
 }

@@ -50,6 +50,10 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserTokenKeysUnavailable", &[("hawser_jwks_fetches_failed_total{}", "0+1x60")]),
     ("HawserConnectionsRefused", &[("hawser_client_connections_refused_total{}", "0+1x60")]),
     ("HawserGroupFallingBehind", &[("hawser_group_lag_records{}", "200000+1000x60")]),
+    (
+        "HawserGroupLagUnknown",
+        &[("hawser_group_partitions_unmeasured{}", "1x60"), ("hawser_group_members{}", "1x60")],
+    ),
 ];
 
 /// One test for `promtool`: after an hour of these series, exactly these alerts fire.

@@ -81,6 +81,12 @@ impl Browser {
         wait_until(selector, || self.evaluate(&script).is_ok_and(|clicked| clicked == true))
     }
 
+    pub fn search(&mut self, text: &str) -> Result<()> {
+        let typing = format!("it.value = {}, it.dispatchEvent(new Event('input'))", json!(text));
+        let script = format!("{}.some((it) => ({typing}))", all("[type=search]"));
+        wait_until("a search box", || self.evaluate(&script).is_ok_and(|typed| typed == true))
+    }
+
     fn evaluate(&mut self, expression: &str) -> Result<Value> {
         let mut outcome = self.call("Runtime.evaluate", json!({ "expression": expression }))?;
         Ok(outcome["result"]["value"].take())

@@ -90,13 +90,16 @@ fn the_console_shows_a_topics_configs_offsets_and_committed_records_as_text() ->
     browser.expect("[data-card=partitions] td.number", &["0 36"])?;
     browser.click("[href='#/records/1/0']")?;
     let values = "[data-card=records] td:nth-child(4)";
-    browser.expect(values, &[&format!(r"28 29 {MARKUP} \xff\x00 éé"), "é… (100000 bytes)"])?;
+    browser.expect(values, &[&format!(r"28 29 {MARKUP} \xff\u0000 éé"), "é… (100000 bytes)"])?;
     browser.expect_count(values, 20)?;
+    browser.expect(".escape", &[r"\xff\u0000"])?;
     browser.expect("[data-card=records]", &["open transaction at offset 35"])?;
     browser.expect_count("main img", 0)?;
     browser.click("[href='#/records/1/0/0']")?;
     browser.expect(values, &[numbers(0..20).replace('\n', " ").trim()])?;
     browser.expect_count("[href='#/records/1/0/20']", 1)?;
+    browser.open(&format!("http://{}/#/record/1/0/34", cluster.node(1001).http))?;
+    browser.expect("[data-card=value]", &[&"é".repeat(50_000)])?;
     assert_eq!(browser.crashes, [Value::Null; 0]);
     cluster.finish()
 }

@@ -29,12 +29,15 @@ export function view(state, name) {
   if (!group) return answered(state, "groups", absence);
   const [tone, words] = standing(group);
   const isMeasured = group.topics.every((it) => it.unmeasured === 0);
+  const lag = sum(group.topics, (it) => it.records);
+  const total = isMeasured || lag > 0 ? [number(lag), !isMeasured && "or more"] : ["unknown"];
+  const doubt = !isMeasured && "; some partitions have no committed offset, or no leader";
   return [
     h(
       "section.summary",
-      h("div.verdict", { class: tone }, h("h1", name), h("p", words)),
+      h("div.verdict", { class: doubt ? "warn" : tone }, h("h1", name), h("p", words, doubt)),
       stat("Members", number(group.members)),
-      stat("Lag", number(sum(group.topics, (it) => it.records)), !isMeasured && "or more"),
+      stat("Lag", ...total),
       stat("Coordinator", `broker ${group.coordinator}`),
     ),
     card({ title: "Lag", name: "lag" }, groupTable([group])),

@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { most, number } from "../format.js";
-import { badge, bar, card, empty, filterBox, table } from "../parts/common.js";
+import { badge, bar, card, empty, filterBox, matches, table } from "../parts/common.js";
 
 const MAX_ROWS = 500;
 
@@ -10,7 +10,7 @@ export const needs = () => ["groups"];
 
 export function view(state) {
   const groups = state.answers.groups?.groups;
-  const chosen = groups?.filter(({ group }) => group.includes(state.filter));
+  const chosen = groups?.filter(({ group }) => matches(group, state.filter));
   return card(
     { title: "Consumer groups", aside: filterBox(state, "Find a group"), name: "groups" },
     groupTable(chosen),
@@ -41,7 +41,7 @@ export function groupTable(groups, brief) {
   const lag = (row) => [
     row.unmeasured > 0 && badge("warn", `${row.unmeasured} not measured`),
     row.expired > 0 && badge("bad", `${number(row.expired)} expired unread`),
-    figure("records")(row),
+    row.unmeasured >= row.partitions ? "unknown" : figure("records")(row),
   ];
   const [before, after] = [
     [

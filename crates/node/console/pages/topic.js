@@ -4,9 +4,10 @@ import { placeKey } from "../cluster.js";
 import { h } from "../dom.js";
 import { bytes, number, rate } from "../format.js";
 import { answered, card, empty, stat, table } from "../parts/common.js";
+import { moves } from "../parts/moves.js";
 import { usageTable } from "../parts/usage.js";
 import { groupTable, whatIsMissing } from "./groups.js";
-import { trouble } from "./topics.js";
+import { lookUp, movement, trouble } from "./topics.js";
 
 /** The partitions on one page, which is as many as the controller returns at once. */
 const PAGE = 100;
@@ -22,15 +23,16 @@ function paths({ brokers }, { id, name }, first) {
   return [`partitions/${id}/${first}`, `topic-usage/${name}`, `configs/${broker.id}/${name}`];
 }
 
-export function needs({ cluster }, id, first = 0) {
-  const topic = cluster?.topics?.find((it) => it.id === id);
-  return topic ? [...paths(cluster, topic, first), "groups"] : [];
+export function needs(state, id, first = 0) {
+  const { topic, paths: own } = lookUp(state, id);
+  return topic ? [...own, ...paths(state.cluster, topic, first), "groups"] : own;
 }
 
 export function view(state, id, first = 0) {
-  const { topics, places } = state.cluster;
-  const topic = topics.find((it) => it.id === id);
-  if (!topic) return empty("There is no such topic.");
+  const { places } = state.cluster;
+  const { topic, absence } = lookUp(state, id);
+  if (!topic) return absence();
+  const listedMoves = state.cluster.moves.filter(({ plan }) => plan.topic === topic.name);
   const turn = (to, words) =>
     to >= 0 && to < topic.partitions && h("a", { href: `#/topic/${id}/${to}` }, words);
   const replicas = (leads) => (partition) =>
@@ -55,6 +57,7 @@ export function view(state, id, first = 0) {
   ]);
   return [
     summary(topic, state.answers[usage]),
+    listedMoves.length > 0 && moves({ moves: listedMoves, totals: topic, places }),
     h(
       "div.pair",
       card({ title: "Busiest clients", name: "clients" }, clients),
@@ -82,7 +85,7 @@ function configList(configs) {
 function summary(topic, usage) {
   const { name, partitions, replicas, bytes: size } = topic;
   const traffic = (way) => (usage ? rate((usage.topics[0]?.[way] ?? 0) / usage.seconds) : "–");
-  const [tone, words] = trouble(topic) ?? ["good", "Every replica is in sync"];
+  const [tone, words] = trouble(topic) ?? movement(topic) ?? ["good", "Every replica is in sync"];
   return h(
     "section.summary",
     h("div.verdict", { class: tone }, h("h1", name), h("p", words)),

@@ -42,3 +42,5 @@ export function filterBox(state, label) {
     oninput,
   });
 }
+
+export const matches = (name, filter) => name.toLowerCase().includes(filter.toLowerCase());

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str)] = embed![
     "pages/groups.js",
     "pages/mirrors.js",
     "pages/overview.js",
+    "pages/record.js",
     "pages/records.js",
     "pages/topic.js",
     "pages/topics.js",

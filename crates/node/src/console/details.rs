@@ -27,17 +27,23 @@ pub fn routes() -> Router<Arc<Console>> {
         let before = uri.query().and_then(|it| it.strip_prefix("before=")?.parse().ok());
         ask(asker, broker, Subject::Records { topic, partition, from, before })
     };
+    let record = |asker, Path((broker, topic, partition, offset))| {
+        ask(asker, broker, Subject::Record { topic, partition, offset })
+    };
     Router::new()
         .route(api::CONFIGS, get(configs))
         .route(api::MEMBERS, get(members))
         .route(api::RECORDS, get(records))
+        .route(api::RECORD, get(record))
 }
 
 async fn ask((console, rights): Asker, broker: NodeId, subject: Subject) -> Response {
     let (operation, resource) = match &subject {
         Subject::Configs { topic } => (Operation::DescribeConfigs, Resource::Topic(topic)),
         Subject::Members { group } => (Operation::Describe, Resource::Group(group)),
-        Subject::Records { topic, .. } => (Operation::Read, Resource::Topic(topic)),
+        Subject::Records { topic, .. } | Subject::Record { topic, .. } => {
+            (Operation::Read, Resource::Topic(topic))
+        }
     };
     if let Err(why) = rights.demand(operation, resource) {
         return (StatusCode::FORBIDDEN, why.message).into_response();

@@ -35,7 +35,7 @@ pub fn lease(route: Option<&str>, body: &[u8]) -> bool {
             !it.is_harmless_to_repeat() && !matches!(it, Request::Operate { .. })
         }),
         Need::SuperUser(_) => true,
-        Need::OnCluster(_) | Need::Nothing => route == Some(RECORDS),
+        Need::OnCluster(_) | Need::Nothing => matches!(route, Some(RECORDS | RECORD)),
     }
 }
 
@@ -43,10 +43,12 @@ fn stated(route: &str) -> Option<Need> {
     Some(match route {
         HEALTH | READY => Need::Nothing,
         ADMIN => Need::AsInKafka,
-        "/" | "/console/{*file}" | METRICS | CLUSTER | GROUPS | PARTITIONS | USAGE
-        | TOPIC_USAGE | MIRROR_LAGS | CHECKED_OBJECTS => Need::OnCluster(Describe),
+        "/" | "/console/{*file}" | METRICS | CLUSTER | GROUPS | TOPIC | TOPIC_SEARCH
+        | PARTITIONS | USAGE | TOPIC_USAGE | MIRROR_LAGS | CHECKED_OBJECTS => {
+            Need::OnCluster(Describe)
+        }
         // Their handlers also take Kafka's right on each topic or group that they would show.
-        CONFIGS | RECORDS | MEMBERS | MIRRORS | MIRROR_SOURCE | MIRROR_SOURCE_IN_FULL => {
+        CONFIGS | RECORDS | RECORD | MEMBERS | MIRRORS | MIRROR_SOURCE | MIRROR_SOURCE_IN_FULL => {
             Need::OnCluster(Describe)
         }
         DISKS | LATER_UPLOADS | MIRROR_COMPARISON | FAULT | POWER_CUT => Need::OnCluster(Alter),

@@ -66,34 +66,35 @@ impl Collector for Reading {
         for GroupLag { group, members, .. } in &self.groups {
             family.encode_family(&[("group", group.as_str())])?.encode_gauge(members)?;
         }
-        type Value = fn(&TopicLag) -> u64;
+        type Value = fn(&TopicLag) -> Option<u64>;
         let gauges: [(_, _, Value); 3] = [
             (
                 "group_lag_records",
                 "The group's lag in the topic, in offsets: the high watermark minus the committed \
                  offset, summed over partitions. If it keeps growing, the consumers cannot keep \
                  up.",
-                |it| it.records,
+                |it| (it.unmeasured < it.partitions).then_some(it.records),
             ),
             (
                 "group_max_lag_records",
                 "The group's greatest lag in any one partition of the topic, in offsets. If it is \
                  most of the total lag, one consumer is stuck or one partition is hot.",
-                |it| it.worst_records,
+                |it| (it.unmeasured < it.partitions).then_some(it.worst_records),
             ),
             (
                 "group_partitions_unmeasured",
-                "Partitions of the topic that are left out of the group's lag because no leader \
-                 reported their high watermark. Above 0, the true lag may be greater than shown.",
-                |it| it.unmeasured.into(),
+                "Partitions of the topic that are left out of the group's lag because it has committed no offset there, \
+                 or no leader reported their high watermark. Above 0, the true lag may be greater than shown.",
+                |it| Some(it.unmeasured.into()),
             ),
         ];
         for (name, help, value) in gauges {
             let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
             for GroupLag { group, topics, .. } in &self.groups {
                 for lag in topics {
+                    let Some(value) = value(lag) else { continue };
                     let labels = [("group", group.clone()), ("topic", escape(&lag.topic))];
-                    family.encode_family(&labels)?.encode_gauge(&value(lag))?;
+                    family.encode_family(&labels)?.encode_gauge(&value)?;
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! Looks up what the console shows of one topic or group, with the requests that a client would use.
 
+mod fields;
 mod records;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use hawser_protocol::kafka::messages::{
 use hawser_protocol::peer::status_query::Subject;
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::records::Pager;
 use crate::client::{Membership, Resource, check};
@@ -30,15 +31,24 @@ pub async fn look_up(broker: &Clients, helpers: &Handle, subject: Subject) -> Re
         Subject::Configs { topic } => configs(broker, topic).await,
         Subject::Members { group } => members(broker, GroupId(group.into())).await,
         Subject::Records { topic, partition, from, before } => {
-            let turn = tokio::time::timeout(TURN_TIMEOUT, READING.acquire()).await;
-            let _turn = turn.context("the broker is reading for somebody else")?;
+            let _turn = turn_to_read().await?;
             let pager = Pager::new(broker, helpers, (topic, partition.try_into()?));
             match before {
                 Some(next) => pager.ending_at(next.try_into()?).await,
                 None => pager.starting_at(from.try_into()?).await,
             }
         }
+        Subject::Record { topic, partition, offset } => {
+            let _turn = turn_to_read().await?;
+            let pager = Pager::new(broker, helpers, (topic, partition.try_into()?));
+            pager.whole_record_at(offset.try_into()?).await
+        }
     }
+}
+
+async fn turn_to_read() -> Result<SemaphorePermit<'static>> {
+    let turn = tokio::time::timeout(TURN_TIMEOUT, READING.acquire()).await;
+    Ok(turn.context("the broker is reading for somebody else")??)
 }
 
 async fn configs(broker: &Clients, topic: String) -> Result<Value> {

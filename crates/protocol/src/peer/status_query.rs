@@ -36,6 +36,8 @@ pub enum Question {
     Overview,
     /// For the active controller: a page of a topic's partitions.
     Partitions { topic: TopicId, first: u32 },
+    /// For the active controller: topics that its overview may leave out.
+    Topics(TopicSearch),
     /// For a broker: its traffic in each of the last `seconds` seconds.
     BrokerStats { seconds: u32 },
     /// For a broker: the groups that it coordinates.
@@ -53,6 +55,13 @@ pub enum Question {
 }
 
 #[derive(Clone, Debug)]
+pub enum TopicSearch {
+    Id(TopicId),
+    /// Those whose names contain this, in either case.
+    Text(String),
+}
+
+#[derive(Clone, Debug)]
 pub enum Subject {
     Configs {
         topic: String,
@@ -67,12 +76,23 @@ pub enum Subject {
         from: u64,
         before: Option<u64>,
     },
+    /// One record, with its fields uncut.
+    Record {
+        topic: String,
+        partition: u32,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub enum Answer {
     Overview(Arc<Overview>),
     Partitions(Vec<PartitionView>),
+    /// `left_out` counts the further topics that match.
+    Topics {
+        topics: Vec<TopicSummary>,
+        left_out: usize,
+    },
     BrokerStats(BrokerStats),
     /// `left_out` counts the groups that did not fit.
     Groups {
@@ -104,13 +124,13 @@ pub struct GroupLag {
     pub topics: Vec<TopicLag>,
 }
 
-/// A group's consumer lag, summed over the partitions of one topic in which it has committed an
-/// offset.
+/// A group's consumer lag, summed over one topic in which it has an offset or an assignment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicLag {
     pub topic: String,
     pub partitions: u32,
-    /// How many partitions' leaders did not report an end offset. They add nothing to the lag.
+    /// How many partitions have records but no committed offset, or a leader that did not report an
+    /// end offset. They add nothing to the lag.
     pub unmeasured: u32,
     pub records: u64,
     /// The lag in records of the partition that is furthest behind.
@@ -134,11 +154,14 @@ hawser_format::schema! {
         6 Details(subject: Subject),
         7 Mirrors,
         20 FetchedExtents { 0 partitions: Vec<PartitionId>, 1 within_ms: u64 } [since 5],
+        21 Topics(search: TopicSearch) [since 6],
     }
+    enum TopicSearch { 0 Id(topic: TopicId), 1 Text(text: String) }
     enum Subject {
         0 Configs { 0 topic: String },
         1 Members { 0 group: String },
         2 Records { 0 topic: String, 1 partition: u32, 2 from: u64, 3 before: Option<u64> [since 5, ignorable] },
+        3 Record { 0 topic: String, 1 partition: u32, 2 offset: u64 } [since 6],
     }
     enum Answer {
         0 Overview(overview: Arc<Overview>),
@@ -149,6 +172,7 @@ hawser_format::schema! {
         5 Usage(usage: Usage),
         6 Details(json: String),
         7 Failed(why: String),
+        8 Topics { 0 topics: Vec<TopicSummary>, 1 left_out: usize } [since 6],
     }
     struct Extent { 0 partition: PartitionId, 1 start: Offset, 2 end: Offset }
     struct GroupLag { 0 group: String, 1 state: String, 2 members: u32, 3 topics: Vec<TopicLag> }

@@ -40,6 +40,8 @@ struct Tally {
     times: usize,
     first: Option<PartitionId>,
     brokers: BTreeSet<NodeId>,
+    /// The brokers from which replicas have moved away.
+    left: BTreeSet<NodeId>,
 }
 
 impl ChangeCounts {
@@ -79,6 +81,13 @@ impl ChangeCounts {
         {
             self.note(kind, Some(id), None);
         }
+        if let (Some(moving), Some(ChangeKind::MoveEnded)) = (&old.moving, move_change(old, new)) {
+            let tally = self.0.entry(ChangeKind::MoveEnded).or_default();
+            let added = new.replicas.iter().filter(|it| !moving.original.contains(&it.id));
+            tally.brokers.extend(added.map(|it| it.node));
+            let dropped = old.replicas.iter().filter(|it| new.replica(it.id).is_none());
+            tally.left.extend(dropped.map(|it| it.node));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,11 +95,12 @@ impl ChangeCounts {
     }
 
     pub fn add(&mut self, other: Self) {
-        for (kind, Tally { times, first, brokers }) in other.0 {
+        for (kind, Tally { times, first, brokers, left }) in other.0 {
             let tally = self.0.entry(kind).or_default();
             tally.times += times;
             tally.first = tally.first.or(first);
             tally.brokers.extend(brokers);
+            tally.left.extend(left);
         }
     }
 
@@ -108,7 +118,7 @@ impl ChangeCounts {
     }
 
     pub fn describe(self, cluster: &Cluster) -> impl Iterator<Item = EventText> {
-        self.0.into_iter().map(|(kind, Tally { times, first, brokers })| {
+        self.0.into_iter().map(|(kind, Tally { times, first, brokers, left })| {
             let brokers = Vec::from_iter(brokers);
             let (severity, title) = kind.words(times, &brokers);
             let which = first.map(|first| {
@@ -117,7 +127,7 @@ impl ChangeCounts {
                     if times > 1 { format!(" and {} more", times - 1) } else { String::new() };
                 format!("{topic}-{}{more}", first.index)
             });
-            let cause = kind.cause(&brokers);
+            let cause = kind.cause(&brokers, &Vec::from_iter(left));
             EventText::new(severity, title, "").about(&brokers).with(which).with(cause)
         })
     }
@@ -196,7 +206,7 @@ impl ChangeKind {
     }
 
     /// The cause to report for a change that no event accounts for.
-    fn cause(self, brokers: &[NodeId]) -> Option<String> {
+    fn cause(self, brokers: &[NodeId], left: &[NodeId]) -> Option<String> {
         match self {
             Self::FellBehind => {
                 Some(format!("{} lagged or could not be reached", name_brokers(brokers)))
@@ -205,6 +215,12 @@ impl ChangeKind {
                 "the leader may lack acknowledged records, so it resumes beyond their offsets"
                     .to_owned(),
             ),
+            Self::MoveEnded => {
+                let ends = [("from", left), ("to", brokers)].into_iter();
+                let ends = ends.filter(|(_, brokers)| !brokers.is_empty());
+                let words = ends.map(|(way, brokers)| format!("{way} {}", name_brokers(brokers)));
+                Some(Vec::from_iter(words).join(" ")).filter(|it| !it.is_empty())
+            }
             Self::ChangedLeader => Some("by a hand-over".to_owned()),
             _ => None,
         }

@@ -1,6 +1,7 @@
 //! How far behind a group is, partition by partition.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -12,10 +13,30 @@ use crate::show;
 pub struct Report {
     pub group: String,
     pub state: String,
-    /// The sum over the partitions with a committed offset. `None` if the lag of any is unknown.
-    pub lag: Option<i64>,
+    #[serde(flatten)]
+    pub total: Total,
     pub members: Vec<Member>,
     partitions: Vec<Row>,
+}
+
+/// The lag over all partitions of the topics in which the group has an offset or an assignment.
+#[derive(Clone, Copy, Serialize)]
+pub struct Total {
+    /// `None` if the lag of any is unknown.
+    lag: Option<i64>,
+    /// The sum over those whose lag is known, if that is not all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    least_lag: Option<i64>,
+}
+
+impl fmt::Display for Total {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.lag, self.least_lag) {
+            (Some(lag), _) => write!(f, "{lag}"),
+            (None, Some(least @ 1..)) => write!(f, "unknown, at least {least}"),
+            (None, _) => f.write_str("unknown"),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -25,6 +46,7 @@ struct Row {
     committed: Option<i64>,
     /// The high watermark. Unknown while the partition has no leader.
     end: Option<i64>,
+    /// Without a commit it is known only if the partition is empty.
     lag: Option<i64>,
     member: Option<String>,
 }
@@ -42,16 +64,16 @@ impl Report {
         }
         let mut partitions = Vec::new();
         for (topic, offsets) in &committed {
-            let ends = brokers.locate_available(topic, Position::END).unwrap_or_default();
-            partitions.extend(rows(topic, offsets, &ends, &members));
+            partitions.extend(rows(brokers, topic, offsets, &members));
         }
-        let lag = partitions.iter().filter(|row| row.committed.is_some()).map(|row| row.lag).sum();
-        Ok(Some(Self { group: group.0.to_owned(), state, lag, members, partitions }))
+        let lag = partitions.iter().map(|row| row.lag).sum::<Option<i64>>();
+        let least_lag = lag.is_none().then(|| partitions.iter().filter_map(|row| row.lag).sum());
+        let (group, total) = (group.0.to_owned(), Total { lag, least_lag });
+        Ok(Some(Self { group, state, total, members, partitions }))
     }
 
     pub fn describe(&self) -> String {
-        let Self { group, state, lag, members, .. } = self;
-        let lag = show_total(*lag);
+        let Self { group, state, total, members, .. } = self;
         let readers: BTreeMap<_, _> =
             members.iter().map(|it| (&it.id, format!("{} at {}", it.client_id, it.host))).collect();
         let rows = self.partitions.iter().map(|row| {
@@ -62,25 +84,28 @@ impl Report {
         let table =
             show::table(["TOPIC", "PARTITION", "COMMITTED", "END", "LAG", "CONSUMER"], rows);
         format!(
-            "{group}: {state}, {}, total lag {lag}\n\n{table}",
+            "{group}: {state}, {}, total lag {total}\n\n{table}",
             show::count(members.len(), "member")
         )
     }
 }
 
-pub fn show_total(lag: Option<i64>) -> String {
-    lag.map_or("unknown".to_owned(), |lag| lag.to_string())
-}
-
-fn rows(topic: &str, committed: &Offsets, ends: &Offsets, members: &[Member]) -> Vec<Row> {
+fn rows(brokers: &mut Brokers, topic: &str, committed: &Offsets, members: &[Member]) -> Vec<Row> {
     let assigned = members.iter().flat_map(|member| {
         member.partitions.get(topic).into_iter().flatten().map(|index| (*index, &member.id))
     });
     let assigned: BTreeMap<_, _> = assigned.collect();
-    let partitions: BTreeSet<_> = committed.keys().chain(assigned.keys()).copied().collect();
-    let rows = partitions.into_iter().map(|partition| {
-        let (committed, end) = (committed.get(&partition).copied(), ends.get(&partition).copied());
-        let lag = end.zip(committed).map(|(end, committed)| (end - committed).max(0));
+    let existing = brokers.choose(topic, &[]).unwrap_or_default();
+    let partitions = BTreeSet::from_iter(committed.keys().chain(assigned.keys()).chain(&existing));
+    let mut locate = |position| brokers.locate_available(topic, position).unwrap_or_default();
+    let lacks_commits = partitions.len() > committed.len();
+    let starts = if lacks_commits { locate(Position::START) } else { Offsets::default() };
+    let ends = locate(Position::END);
+    let rows = partitions.into_iter().map(|&partition| {
+        let [committed, start, end] =
+            [committed, &starts, &ends].map(|offsets| offsets.get(&partition).copied());
+        let next = committed.or(start.filter(|_| start == end));
+        let lag = end.zip(next).map(|(end, next)| (end - next).max(0));
         let member = assigned.get(&partition).copied().cloned();
         Row { topic: topic.to_owned(), partition, committed, end, lag, member }
     });

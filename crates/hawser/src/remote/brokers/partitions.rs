@@ -43,6 +43,7 @@ pub enum Position {
 }
 
 impl Position {
+    pub const START: Self = Self::Start;
     pub const END: Self = Self::Last(0);
     pub const HELP: &str = "start, end, an offset, -10 (ten before the end), 90m (that long ago) \
                             or 2027-01-31T12:00:00Z";

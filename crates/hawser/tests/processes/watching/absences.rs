@@ -85,7 +85,7 @@ fn the_console_says_what_does_not_exist_or_was_cancelled() -> Result<()> {
 }
 
 /// A cluster that takes no disk for failed.
-fn with_disks_that_may_hang() -> Builder {
+pub fn with_disks_that_may_hang() -> Builder {
     let shape = Cluster::builder().controllers(1).set("testing.fault_injection", true);
     shape.set("broker.stall_timeout", "10m")
 }

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hawser_protocol::batch::{Batch, Record};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
 use hawser_protocol::kafka::messages::fetch_response::PartitionData;
 use hawser_protocol::kafka::messages::{FetchRequest, TopicName};
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
 
+use super::fields::Room;
 use crate::client::{Aborted, check};
 use crate::clients::Clients;
 
@@ -23,8 +24,6 @@ const FETCH_VERSION: i16 = 12;
 const FETCH_BYTES: i32 = 256 << 10;
 const READ_COMMITTED: i8 = 1;
 const PAGE_RECORDS: usize = 20;
-const MOST_FIELD_BYTES: usize = 2048;
-const MOST_HEADERS: usize = 16;
 /// A page that is not full by then ends early.
 const PAGE_TIME: Duration = Duration::from_millis(700);
 
@@ -35,6 +34,7 @@ pub struct Pager<'a> {
     deadline: Instant,
     /// The log start offset, the last stable offset and the high watermark, as of the last fetch.
     bounds: [i64; 3],
+    room: Room,
 }
 
 /// Records, each with its offset.
@@ -42,7 +42,15 @@ type Shown = Vec<(i64, Value)>;
 
 impl<'a> Pager<'a> {
     pub fn new(broker: &'a Clients, helpers: &'a Handle, partition: (String, i32)) -> Self {
-        Self { broker, helpers, partition, deadline: Instant::now() + PAGE_TIME, bounds: [0; 3] }
+        let deadline = Instant::now() + PAGE_TIME;
+        Self { broker, helpers, partition, deadline, bounds: [0; 3], room: Room::IN_A_LIST }
+    }
+
+    pub async fn whole_record_at(mut self, offset: i64) -> Result<Value> {
+        self.room = Room::ALONE;
+        let wanted = offset..offset.saturating_add(1);
+        let (shown, _) = self.read(wanted.clone(), false).await?.unwrap_or_default();
+        Ok(self.page(shown, wanted))
     }
 
     pub async fn starting_at(mut self, first: i64) -> Result<Value> {
@@ -85,7 +93,8 @@ impl<'a> Pager<'a> {
         check(fetched.error_code)?;
         self.bounds =
             [fetched.log_start_offset, fetched.last_stable_offset, fetched.high_watermark];
-        self.helpers.spawn_blocking(move || sift(fetched, wanted, keeps_last)).await?
+        let room = self.room;
+        self.helpers.spawn_blocking(move || sift(fetched, wanted, keeps_last, room)).await?
     }
 
     fn page(&self, shown: Shown, Range { start, end }: Range<i64>) -> Value {
@@ -117,6 +126,7 @@ fn sift(
     fetched: PartitionData,
     wanted: Range<i64>,
     keeps_last: bool,
+    room: Room,
 ) -> Result<Option<(Shown, i64)>> {
     let mut aborted = Aborted::new(fetched.aborted_transactions.unwrap_or_default());
     let (mut shown, mut end) = (Shown::new(), wanted.start);
@@ -130,34 +140,10 @@ fn sift(
             let passed =
                 if keeps_last { records().count().saturating_sub(PAGE_RECORDS) } else { 0 };
             let kept = records().skip(passed).take(PAGE_RECORDS + 1);
-            shown.extend(kept.map(|it| (it.offset.to_wire(), show(&it))));
+            shown.extend(kept.map(|it| (it.offset.to_wire(), room.show(&it))));
         }
         end = batch.header.end().to_wire();
     }
     Ok((end > wanted.start)
         .then(|| (if keeps_last { last(PAGE_RECORDS, shown) } else { shown }, end)))
-}
-
-fn show(record: &Record) -> Value {
-    let mut all = record.headers().into_iter();
-    let headers = all.by_ref().take(MOST_HEADERS);
-    let headers = Vec::from_iter(headers.map(|(name, value)| [Some(text(name)), value.map(text)]));
-    let (key, value) = (record.key.map(text), record.value.map(text));
-    let Record { offset, timestamp, .. } = record;
-    json!({
-        "offset": offset, "timestamp": timestamp, "key": key, "value": value,
-        "headers": headers, "more_headers": all.count(),
-    })
-}
-
-/// Bytes that are not text are escaped, and a long field is cut.
-fn text(bytes: &[u8]) -> String {
-    let mut text = match str::from_utf8(bytes) {
-        Ok(text) => text[..text.floor_char_boundary(MOST_FIELD_BYTES)].to_owned(),
-        Err(_) => bytes[..bytes.len().min(MOST_FIELD_BYTES)].escape_ascii().to_string(),
-    };
-    if bytes.len() > MOST_FIELD_BYTES {
-        text += &format!("… ({} bytes)", bytes.len());
-    }
-    hawser_model::text::escape_lines(&text)
 }

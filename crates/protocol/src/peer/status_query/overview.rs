@@ -11,7 +11,7 @@ pub struct Overview {
     pub status: Status,
     /// Where each broker that is not down listens for its peers.
     pub peers: Vec<(NodeId, Address)>,
-    /// The topics, largest first. A long list is cut short.
+    /// The topics, largest first. A long list keeps those in trouble, and then the largest.
     pub topics: Vec<TopicSummary>,
     /// The event log, oldest first.
     pub event_log: Vec<ClusterEvent>,
@@ -30,6 +30,8 @@ pub struct TopicSummary {
     /// These two are among the under-replicated.
     pub offline: u32,
     pub under_min_isr: u32,
+    /// How many of its partitions are being moved or rebuilt.
+    pub moving: u32,
     pub compacted: bool,
     /// The topic's size, counting one replica of each partition. This and the rate below are only
     /// as exact as replica placement needs them to be.
@@ -85,6 +87,7 @@ hawser_format::schema! {
         0 id: TopicId, 1 name: String, 2 partitions: u32, 3 replicas: u32, 4 under_replicated: u32,
         5 compacted: bool, 6 bytes: u64, 7 bytes_per_second: u64,
         8 offline: u32 [since 5, ignorable], 9 under_min_isr: u32 [since 5, ignorable],
+        10 moving: u32 [since 6, ignorable],
     }
     struct PartitionView { 0 index: u32, 1 bytes: u64, 2 replicas: Vec<ReplicaView> }
     struct ReplicaView { 0 place: Place, 1 state: ReplicaState, 2 leads: bool }
