@@ -13,8 +13,9 @@ use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
 use super::namesake::resumes_at_once;
+use super::origin::Origin;
 use super::ownership::rename;
-use super::refusals::{Origin, Refusals};
+use super::refusals::Refusals;
 use super::retries::{Found, look_up};
 use super::state::{Attempt, Decision, Event, Facts, Missing};
 use crate::replicas::Leading;

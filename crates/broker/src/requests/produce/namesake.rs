@@ -7,7 +7,7 @@
 use hawser_coordinator::transactions::Source;
 use hawser_model::Sequence;
 
-use super::refusals::Origin;
+use super::origin::Origin;
 use crate::replicas::Leading;
 use crate::requests::context::Context;
 

@@ -2,36 +2,16 @@
 //! belongs to connections and to searches of the log.
 
 use hawser_model::{Instant, PartitionId, Sequence};
-use hawser_protocol::batch::{Keyless, Stamp};
-use hawser_protocol::kafka::{ErrorCode, TopicRef};
+use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::ErrorCode;
 
 use super::newcomers::Newcomers;
-use super::ownership::Aliases;
+use super::origin::Origin;
 use super::retriable_errors::{RetriableErrors, Writer};
 use super::searches::Searches;
 use super::state::{Attempt, Decision, Event, State};
-use crate::config::ListenerId;
 use crate::event::ConnectionId;
 use crate::generations::Generations;
-
-/// Who sent a batch, and to which partition.
-#[derive(Debug)]
-pub struct Origin {
-    pub connection: ConnectionId,
-    pub listener: ListenerId,
-    pub topic: TopicRef,
-    pub index: i32,
-    /// With the id under which the partition knows the producer.
-    pub stamp: Option<Stamp>,
-    pub aliases: Option<Aliases>,
-    /// Present if `stamp` is.
-    pub attempt: Option<Attempt>,
-    pub version: i16,
-    pub writes_one_at_a_time: bool,
-    pub keyless: Keyless,
-    /// False once a probe has shown that its client waits, and if that expects no answer.
-    pub can_be_probed: bool,
-}
 
 #[derive(Default)]
 pub struct Refusals {
@@ -44,11 +24,9 @@ pub struct Refusals {
     pub strangers_epochs: Generations<hawser_model::ProducerEpoch>,
 }
 
-impl Origin {
-    fn writer(&self) -> Option<(Writer, Sequence)> {
-        let stamp = self.stamp?;
-        Some((Writer::new(self.connection, &self.topic, self.index, stamp.id), stamp.sequence?))
-    }
+fn writer(origin: &Origin) -> Option<(Writer, Sequence)> {
+    let stamp = origin.stamp?;
+    Some((Writer::new(origin.connection, &origin.topic, origin.index, stamp.id), stamp.sequence?))
 }
 
 impl Refusals {
@@ -70,12 +48,17 @@ impl Refusals {
         now: Instant,
     ) {
         let Some(stamp) = origin.stamp.filter(|_| code.is_retriable()) else { return };
-        if let Some((writer, sequence)) = origin.writer() {
+        if let Some((writer, sequence)) = writer(origin) {
             self.errors.record(writer, sequence, code, now);
         }
         if let Some((partition, attempt)) = partition.zip(origin.attempt.as_ref()) {
             self.step(partition, (stamp, attempt), &Event::Refused(code));
         }
+    }
+
+    /// The batch has to wait. Those behind it inherit a retriable error, and so cannot pass it.
+    pub fn hold_back_later_batches(&mut self, origin: &Origin, now: Instant) {
+        self.record(origin, None, ErrorCode::NotLeaderOrFollower, now);
     }
 
     pub fn step(
@@ -99,13 +82,13 @@ impl Refusals {
     }
 
     pub fn inherited(&self, origin: &Origin, now: Instant) -> Option<ErrorCode> {
-        let (writer, sequence) = origin.writer()?;
+        let (writer, sequence) = writer(origin)?;
         self.errors.inherited(writer, sequence, now)
     }
 
     /// Notes that the batch is refused with the error that it has inherited.
     pub fn record_inherited(&mut self, origin: &Origin) {
-        if let Some((writer, sequence)) = origin.writer() {
+        if let Some((writer, sequence)) = writer(origin) {
             self.errors.record_inherited(writer, sequence);
         }
     }

@@ -16,7 +16,7 @@ use hawser_protocol::batch::{Batch, Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
-use super::refusals::Origin;
+use super::origin::Origin;
 use super::searches::Searches;
 use crate::requests::context::Context;
 use crate::view::Named;

@@ -1,0 +1,87 @@
+//! What is known of a batch from its request alone. It outlives the batch, which an append consumes.
+
+use hawser_access::{Rights, User};
+use hawser_coordinator::transactions::Source;
+use hawser_model::metadata::Cluster;
+use hawser_protocol::batch::{Keyless, Stamp, Submitted};
+use hawser_protocol::kafka::produce::{self, PartitionData, Refusal};
+use hawser_protocol::kafka::{StrBytes, TopicRef};
+
+use super::ownership::{self, Aliases};
+use super::state::{Attempt, Records};
+use crate::config::ListenerId;
+use crate::event::ConnectionId;
+use crate::requests::profile::Profile;
+
+/// What all the batches of one request have in common.
+pub struct Sender<'a> {
+    pub source: Source,
+    pub profile: Profile,
+    pub listener: ListenerId,
+    pub user: &'a User,
+    pub rights: &'a Rights,
+    pub version: i16,
+    pub acks: i16,
+    pub transactional_id: Option<&'a StrBytes>,
+}
+
+/// Who sent a batch, and to which partition.
+#[derive(Debug)]
+pub struct Origin {
+    pub connection: ConnectionId,
+    pub listener: ListenerId,
+    pub topic: TopicRef,
+    pub index: i32,
+    /// With the id under which the partition knows the producer.
+    pub stamp: Option<Stamp>,
+    pub aliases: Option<Aliases>,
+    /// Present if `stamp` is.
+    pub attempt: Option<Attempt>,
+    pub version: i16,
+    pub writes_one_at_a_time: bool,
+    pub keyless: Keyless,
+    /// False once a probe has shown that its client waits, and if that expects no answer.
+    pub can_be_probed: bool,
+}
+
+impl Origin {
+    /// Also returns the batch, [sealed](ownership::seal) for its user, or why it could not be decoded.
+    pub fn of(
+        cluster: &Cluster,
+        sender: &Sender,
+        PartitionData { topic, index, mut batch }: PartitionData,
+    ) -> (Self, Result<Submitted, Refusal>) {
+        let connection = ConnectionId(sender.source.connection);
+        let aliases = batch.as_mut().ok().and_then(|it| ownership::seal(cluster, it, sender.user));
+        let sealed = batch.as_ref().ok();
+        let origin = Self {
+            connection,
+            listener: sender.listener,
+            topic,
+            index,
+            stamp: sealed.and_then(|it| it.contents.producer),
+            aliases,
+            attempt: sealed.and_then(|it| attempt(it, connection, sender.version)),
+            version: sender.version,
+            writes_one_at_a_time: sender.profile.writes_one_at_a_time,
+            keyless: sealed.map(|it| it.keyless.clone()).unwrap_or_default(),
+            can_be_probed: sender.acks != 0,
+        };
+        (origin, batch)
+    }
+}
+
+fn attempt(batch: &Submitted, connection: ConnectionId, version: i16) -> Option<Attempt> {
+    let Submitted { contents, fingerprints, .. } = batch;
+    Some(Attempt {
+        connection,
+        sequence: contents.producer?.sequence.unwrap_or_default(),
+        span: contents.span,
+        records: Records {
+            fingerprint: fingerprints.stored(),
+            max_timestamp: contents.max_timestamp,
+            first: fingerprints.first_record(),
+        },
+        may_reuse: version < produce::UNCHANGED_RETRIES_VERSION,
+    })
+}

@@ -1,0 +1,170 @@
+use hawser_access::Rights;
+use hawser_coordinator::transactions::Source;
+use hawser_model::metadata::{ClusterSecret, Record};
+use hawser_model::{Offset, Sequence, Timestamp};
+use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::TopicRef;
+use hawser_protocol::kafka::produce::{PartitionData, Request};
+
+use super::super::{Producers, Progress, Stage};
+use super::*;
+use crate::coordinators::Coordinators;
+use crate::fixtures::{SECOND, fsync, manager, shared, submit};
+use crate::requests::Context;
+use crate::waiter::Outcome;
+
+/// A row at which all batches leave memory.
+const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
+
+/// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
+/// only for the thief. The feature level rises to 5 before the row `upgrade`. A user whose name ends in
+/// `?` has closed its connection.
+#[track_caller]
+fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
+    let mut shared = shared();
+    shared.view.cluster.apply(&Record::Secret(ClusterSecret::new([7; 16])));
+    let (mut manager, mut producers) = (manager(&mut shared), Producers::default());
+    let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
+    let (anonymous, opened_at) = (User::anonymous(), shared.view.now());
+    let rights = Rights::of(&anonymous, [127, 0, 0, 1].into(), shared.view.cluster.access());
+    for (row, &(name, epoch, sequence, due)) in rows.iter().enumerate() {
+        if row == upgrade {
+            shared.view.cluster.apply(&Record::FeatureLevel(FAMILIES));
+        }
+        if name == EVICTION.0 {
+            let effects = submit(&mut shared, &mut manager);
+            fsync(&mut shared, &mut manager, &effects);
+            shared.view.config.settings.tail_bytes = 0;
+            manager.shorten_tails(&shared.view);
+            manager.settle_replicas(&mut shared.env());
+            continue;
+        }
+        let (waits, name) = (!name.ends_with('?'), name.trim_end_matches('?'));
+        let user = User { name: name.into(), proof: Proof::Certificate, is_super: true };
+        let user = if name.is_empty() { &anonymous } else { &user };
+        let value: &[u8] = if name == "thief" { b"forged" } else { b"scan" };
+        let (epoch, sequence) = (ProducerEpoch::new(epoch), Some(Sequence::new(sequence)));
+        let batch = Builder::new().producer(Stamp { id: ProducerId::new(7), epoch, sequence });
+        let batch = Ok(batch.record(Timestamp::new(0), None, Some(value)).finish());
+        let topic = TopicRef::Name("scans".into());
+        let partitions = vec![PartitionData { topic, index: 0, batch }];
+        let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
+        let source = Source { connection: 1, opened_at, ..Source::default() };
+        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+        let sender = (user, rights.as_ref().unwrap());
+        let connection = (source, Default::default(), Default::default());
+        let progress = match producers.handle(cx, connection, sender, 9, request) {
+            Progress::Wait(it) if matches!(it.batches[0].1, Stage::Probing(..)) => {
+                producers.resume(cx, it, 0, Outcome::Probed(waits))
+            }
+            progress => progress,
+        };
+        let answer = match progress {
+            Progress::Wait(it) if let Stage::Committing { base, .. } = it.batches[0].1 => {
+                Some(base)
+            }
+            _ => None,
+        };
+        assert_eq!(answer, due.map(Offset::new), "in row {row}");
+    }
+}
+
+#[test]
+fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() {
+    let mut rows = vec![("", 0, 0, Some(0)), ("", 0, 1, Some(1)), ("thief", 32_000, 0, Some(2))];
+    let answers = [(1, 1), (2, 3), (0, 0), (2, 3), (3, 4)];
+    rows.extend(answers.map(|(sequence, offset)| ("truck", 0, sequence, Some(offset))));
+    rows.push(("truck", 0, 5, None));
+    (0..=rows.len()).for_each(|upgrade| check(upgrade, &rows));
+}
+
+#[test]
+fn a_producer_is_the_same_under_a_new_login_and_back_under_the_old() {
+    for (blue, green) in [("blue", "green"), ("blue", ""), ("", "green")] {
+        check(
+            0,
+            &[
+                (blue, 0, 0, Some(0)),
+                (green, 0, 0, Some(0)),
+                (green, 0, 2, None),
+                (green, 0, 1, Some(1)),
+                (blue, 0, 1, Some(1)),
+                (blue, 0, 2, None),
+                (blue, 0, 2, Some(2)),
+                (green, 0, 2, Some(2)),
+                (blue, 0, 3, Some(3)),
+                (blue, 0, 0, Some(0)),
+            ],
+        );
+    }
+}
+
+#[test]
+fn a_thief_that_comes_first_or_runs_ahead_changes_nothing_for_the_producer() {
+    let writes = [("thief", 0, 0), ("truck", 0, 0), ("thief", 0, 1), ("truck", 0, 1)];
+    let writes = writes.into_iter().chain([("thief", 9, 0), ("truck", 0, 2), ("new", 0, 3)]);
+    check(0, &Vec::from_iter(writes.zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
+}
+
+#[test]
+fn retries_are_known_and_fenced_epochs_refused_across_the_upgrade() {
+    let rows = [(2, 0, Some(0)), (1, 0, None), (2, 0, Some(0)), (2, 1, Some(1)), (2, 0, Some(0))];
+    check(1, &rows.map(|(epoch, sequence, due)| ("truck", epoch, sequence, due)));
+}
+
+#[test]
+fn a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login() {
+    check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue?", 0, 1, None)]);
+}
+
+#[test]
+fn a_delayed_copy_is_dropped_although_its_original_came_long_ago_under_a_new_login() {
+    for delayed in [0, 1] {
+        let login = |sequence| if sequence < delayed { "blue" } else { "green" };
+        let mut rows = Vec::from_iter((0..7).map(|it| (login(it), 0, it, Some(it.into()))));
+        rows.extend([EVICTION, ("blue?", 0, delayed, None), ("green", 0, 7, Some(7))]);
+        check(0, &rows);
+    }
+}
+
+#[test]
+fn anothers_lead_in_sequences_costs_a_producer_only_one_probe() {
+    let writes = [("thief", 0), ("thief", 1), ("truck", 0), ("thief", 2), ("truck?", 1)];
+    check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, 0, it.1, Some(at)))));
+}
+
+#[test]
+fn a_newcomer_waits_for_no_search_through_a_strangers_batches() {
+    let mut rows = Vec::from_iter((0..6).map(|it| ("thief", 0, it, Some(it.into()))));
+    rows.extend([EVICTION, ("truck", 0, 0, Some(6))]);
+    check(0, &rows);
+}
+
+#[test]
+fn anothers_later_epoch_costs_a_producer_only_one_probe() {
+    let writes = [("thief", 1, 0), ("truck", 0, 0), ("thief", 1, 1), ("truck?", 0, 1)];
+    check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
+}
+
+// A known bug: journal/bugs/no-login-fences-another.md
+#[test]
+#[should_panic = "in row 2\n  left: Some("]
+fn a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure() {
+    check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
+}
+
+// The same bug. It should wait for a search of the log.
+#[test]
+#[should_panic = "in row 7\n  left: Some(Offset(6))"]
+fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
+    let mut rows = Vec::from_iter((0..6).map(|it| ("blue", 0, it, Some(it.into()))));
+    rows.extend([EVICTION, ("green", 0, 0, None)]);
+    check(0, &rows);
+}
+
+// The same bug. The other state may also be an unrelated producer's, of the same family.
+#[test]
+#[should_panic = "in row 1\n  left: Some("]
+fn anothers_due_sequence_lets_no_later_batch_in_first() {
+    check(0, &[("thief", 0, 0, Some(0)), ("truck", 0, 1, None)]);
+}
