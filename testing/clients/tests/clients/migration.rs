@@ -27,3 +27,8 @@ fn a_killed_cluster_of_either_earlier_release_is_migrated_whole() -> Result<()> 
 fn a_killed_cluster_of_level_4_opens_whole() -> Result<()> {
     check("level-4-killed")
 }
+
+#[test]
+fn a_killed_cluster_of_level_5_opens_whole() -> Result<()> {
+    check("level-5-killed")
+}
