@@ -183,6 +183,10 @@ impl Checks {
         self.disks.get(&disk).map_or(&[], |shadow| &shadow.openings)
     }
 
+    pub(super) fn is_tampered_with(&self, disk: DiskId) -> bool {
+        self.disks.get(&disk).is_some_and(|shadow| shadow.is_tampered_with)
+    }
+
     /// The end of what a replica's disk has reported durable.
     pub fn durable_end(&self, disk: DiskId, replica_id: ReplicaId) -> Option<Offset> {
         self.durable_log(disk, replica_id).map(Log::end)

@@ -70,11 +70,13 @@ impl Checks {
         let vouches = |it: &&Replica| !is_gone(it) && has_kept_running(it);
         let (running, stopped): (Vec<&Replica>, Vec<_>) = partition.holders().partition(vouches);
         // After a salvage, the others may have released them and acknowledged more.
-        // So may one that was demoted since, for a disk that had gone back.
+        // So may one that was demoted since, for a disk that had gone back or was damaged.
         let has_gone_back = |it: &Replica| {
             let log = self.durable_log(it.disk, it.id);
-            log.zip(self.reaches.get(&it.id))
-                .is_some_and(|(log, reach)| log.end() < reach.committed)
+            log.zip(self.reaches.get(&it.id)).is_some_and(|(log, reach)| {
+                let had = if self.is_tampered_with(it.disk) { reach.whole } else { Offset::ZERO };
+                log.end() < had.max(reach.committed)
+            })
         };
         let is_unheard = |it: &&Replica| {
             !it.state.is_holder() && (self.session_of(it).is_none() || has_gone_back(it))
