@@ -284,3 +284,37 @@ fn unmounted_disks_are_awaited_although_the_backup_is_from_before_they_were_atta
 
     assert_awaited(&mut sim, &[A, B]);
 }
+
+/// A new controller's first change has no records, so a broker need not store it.
+#[test]
+fn two_controllers_that_lose_an_empty_change_just_after_it_is_published_fork_nothing() {
+    let kinds = [[false, false], [false, true], [true, false], [true, true]];
+    for [is_restored, do_brokers_crash] in kinds {
+        for (delay, spared) in [0, 1, 5].into_iter().flat_map(|it| CONTROLLERS.map(|id| (it, id))) {
+            let mut sim = Sim::with_brokers(3);
+            let billing = create_billing(&mut sim);
+            let (backups, before) = (back_up_controllers(&mut sim), sim.cluster().position);
+            let deposed = sim.active_controller().unwrap();
+            sim.kill(deposed, Crash);
+            sim.run_until(|sim| sim.cluster().position.term > before.term);
+            sim.run_for(millis(delay));
+
+            sim.checks.allow_lost_decisions(true);
+            for (node, backup) in CONTROLLERS.into_iter().zip(&backups).filter(|it| it.0 != spared)
+            {
+                sim.kill(node, PowerLoss);
+                match is_restored {
+                    true => sim.restore_image(Bay::Store(node), backup),
+                    false => sim.wipe(Bay::Store(node)),
+                }
+            }
+            if do_brokers_crash {
+                black_out_brokers(&mut sim);
+            }
+            start_all(&mut sim);
+
+            assert_recovered(&mut sim, billing);
+            assert_whole(&mut sim, billing);
+        }
+    }
+}
