@@ -44,6 +44,8 @@ impl Chore for Expiry {
     fn begin(&mut self, work: &mut Work, led: Led, task: TierTask) -> Next {
         let (now, log) =
             (work.env.view.clock.cluster_now(), work.parts.replicas.log(led.replica_id));
+        // While a controller's time is provisional, only the lower bound goes back with it.
+        self.written_by.take_if(|(_, time)| *time > now.latest);
         self.written_by = self.written_by.or(log.map(|it| (it.end(), now.latest)));
         let Some(tiered) = &led.partition.tiered else { return Next::Rest(None) };
         let owed = tiered.owed(led.partition.start.offset);

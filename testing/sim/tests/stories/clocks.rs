@@ -564,7 +564,7 @@ fn records_expire_although_the_cluster_time_has_leapt_ahead_and_then_gone_back()
     expires_after(&mut sim, scans, seconds(9), seconds(4));
 }
 
-fn salvage_a_day_behind(sim: &mut Sim) {
+pub fn salvage_a_day_behind(sim: &mut Sim) {
     skew_all(sim, -DAY_MS);
     for node in controllers(sim) {
         sim.kill(node, Crash);

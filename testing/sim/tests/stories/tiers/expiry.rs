@@ -1,5 +1,8 @@
 //! Retention covers both tiers, and objects are deleted only by a recorded decision.
 
+use hawser_model::Timestamp;
+use hawser_protocol::batch::Builder;
+
 use super::*;
 
 fn is_delete(_: NodeId, request: &StoreRequest) -> bool {
@@ -114,4 +117,25 @@ fn a_deleted_topics_objects_go_even_if_they_land_late_and_its_namesakes_stay() {
     assert!(sim.run_at_most(seconds(310), |sim| sim.cluster().dropped_folders().is_empty()));
     assert_eq!(objects(&sim), 1);
     assert_eq!(sim.consume(new), ["new"]);
+}
+
+/// The simulator found this as seed 1000011000013309.
+#[test]
+fn objects_expire_although_a_leader_dated_them_just_as_the_cluster_time_went_back() {
+    for phase in 0..10 {
+        let mut setup = Setup { controllers: 1, ..Setup::default() };
+        setup.broker.heartbeat_interval = millis(200);
+        let mut sim = Sim::with(with_store(setup));
+        let settings = [&TIERED[..], &[("retention.ms", "20000")]].concat();
+        let scans = sim.create_partition_with([A, B, C], &settings);
+        let batch = Builder::new().record(Timestamp::new(-1), None, Some(b"parcel-17")).finish();
+        sim.write(&Parcel::of(scans, batch));
+        offload(&mut sim, scans, 1);
+        sim.run_for(millis(20) * phase);
+
+        crate::clocks::salvage_a_day_behind(&mut sim);
+
+        sim.run_for(seconds(120));
+        assert_eq!(sim.start_offset(scans), 1, "in phase {phase}");
+    }
 }
