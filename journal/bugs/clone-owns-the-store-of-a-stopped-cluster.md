@@ -1,12 +1,12 @@
 # Clones of whole machines can delete the objects of their stopped original
 
-Status: open
+Status: fixed, lost data
 
-Open. Lost data. It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
+It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
 
 **How it shows.** A cluster is stopped, and its machines are cloned with their paths, addresses and the store's credentials. The clones start first, and a topic is deleted there. An original that still runs `f8a60b92` counts as stopped, since it renews no sign.
 
-**Why no cure is known.** The clones have the same disks, settings and store as the original would at its own start. Whatever stops them also stops deletions after every ordinary restart of a whole cluster, until an operator acts.
+**Why it was first left open.** The clones have the same disks, settings and store as the original would at its own start. Whatever stops them also stops deletions after every ordinary restart of a whole cluster, until an operator acts.
 
 **Tried.** [Binding each disk's last sign to the kernel's boot id](../results/boot-id-in-the-receipts.patch), which no clone shares. Three brokers were stopped, started again and told to delete a topic; a reboot was imitated by mounting another id.
 
@@ -16,6 +16,11 @@ Open. Lost data. It is what is left of [images of devices](image-of-a-device-own
 | as clones | yes | no |
 | on the original disks, after a reboot | yes | **no** |
 
-So every power cut, and every reboot of a standalone node, would stop the deletion of objects until an operator acted. It was not kept.
+So every power cut, and every reboot of a standalone node, would stop the deletion of objects until an operator acted. It was not kept at first. That traded the only copy of records for convenience.
 
-**Test.** `a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped` is expected to fail.
+**Fix.** Each disk's last sign names the kernel's boot. A broker whose machine has rebooted is *blank*: it votes neither way. The patch had it vote as a copy, so that the reboot of one machine in two, or of two in three, would have needed an operator.
+Now one broker that has not rebooted vouches for the rest. Otherwise `hawser claim-store` ends the wait, with no restart. A file of level 5 names no boot, so its age is compared with the machine's uptime.
+
+**What is left.** A clone that keeps the kernel's memory, or a container on the original's own host with its paths and addresses, has the same boot id. It is found out only once both have run.
+
+**Tests.** `a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped`, `one_machine_that_has_not_rebooted_vouches_for_the_others`, `the_store_cannot_be_claimed_while_another_process_signs_as_the_broker`.

@@ -1,6 +1,7 @@
 //! The subcommands, a module to each. They reach a cluster through `remote`, and print with `show`.
 
 mod acl;
+mod claim_store;
 mod cluster;
 mod config;
 mod consume;
@@ -63,6 +64,8 @@ pub enum Command {
     Mirror(mirror::Arguments),
     /// Bring a topic back from the object store, at its offsets
     Restore(mirror::restore::Arguments),
+    /// Say that no copy of this cluster uses its object store, so that it deletes objects again
+    ClaimStore(claim_store::Arguments),
     /// List, set or delete users and their passwords
     User(user::Arguments),
     /// List, add or remove ACLs
@@ -111,6 +114,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Transaction(arguments) => transaction::run(arguments)?,
         Command::Mirror(arguments) => return mirror::run(arguments),
         Command::Restore(arguments) => mirror::restore::run(arguments)?,
+        Command::ClaimStore(arguments) => claim_store::run(&arguments)?,
         Command::User(arguments) => user::run(arguments)?,
         Command::Acl(arguments) => acl::run(arguments)?,
         Command::Quota(arguments) => quota::run(arguments)?,

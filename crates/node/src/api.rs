@@ -59,6 +59,8 @@ pub const NEW_MIRROR: &str = "/mirrors";
 pub const STORED_TOPICS: &str = "/api/stored-topics";
 /// GET from a broker: each [`Restore`] that has begun, and has not been ended.
 pub const RESTORES: &str = "/api/restores";
+/// POST to a broker: the operator's word that no copy of the cluster uses the object store. Answers whether it has one.
+pub const STORE_CLAIM: &str = "/api/store-claim";
 /// GET from a broker: the `Loss` by which a restore gets past an [`Obstacle`], unless that can be read.
 pub const RESTORE_LOSS: &str = "/api/restore-loss/{mirror}/{partition}/{offset}";
 /// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and the damaged manifests that

@@ -25,12 +25,12 @@ use hawser_tiering::{
     object_key, topic_folder,
 };
 use tokio::runtime::Handle;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::bucket::Bucket;
 use self::dropped::Dropped;
 use self::roll::{Roll, Signs, use_mark};
-use self::signer::{Begun, Signer};
+use self::signer::{Begun, Claim, Signer};
 use crate::config::{Config, Role, TieringSettings};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
@@ -63,6 +63,7 @@ struct Running {
     /// The checksum of `tiering.url`.
     url: u64,
     begun: Arc<OnceLock<Begun>>,
+    claims: mpsc::Sender<Claim>,
     roll: watch::Sender<Option<Roll>>,
     /// The index in the metadata log as of which `roll` is.
     learned: AtomicU64,
@@ -138,8 +139,8 @@ impl Tiering {
         let (signer, (roll, rolls)) =
             (Signer::new(config, boot, bucket.clone()), watch::channel(None));
         let (url, learned) = (signer.url(), AtomicU64::default());
-        let begun = signer.begun.clone();
-        thread.spawn(signer.run(rolls));
+        let (begun, (claims, claimed)) = (signer.begun.clone(), mpsc::channel(1));
+        thread.spawn(signer.run(rolls, claimed));
         let running = Running {
             inputs: inputs.clone(),
             bucket: bucket.clone(),
@@ -147,6 +148,7 @@ impl Tiering {
             boot,
             url,
             begun,
+            claims,
             roll,
             learned,
         };
@@ -235,6 +237,17 @@ impl Tiering {
         let Some(running) = self.0.clone() else { return Ok(()) };
         let call = running.thread.clone().spawn(async move { running.call_roll(false).await });
         call.await.expect("the store's threads never end").map(drop)
+    }
+
+    /// See [`Claim`]. Returns false if this broker has no store.
+    pub async fn claim(&self) -> Result<bool, Failure> {
+        let Some(running) = &self.0 else { return Ok(false) };
+        let (claim, outcome) = oneshot::channel();
+        _ = running.claims.send(claim).await;
+        outcome.await.unwrap_or_else(|_| {
+            Err(Failure::Unavailable("it shows no sign of this broker".into()))
+        })?;
+        Ok(true)
     }
 
     fn submit(&self, command: Command, then: Recipient) {

@@ -56,6 +56,7 @@ fn stated(route: &str) -> Option<Need> {
         MIRROR_DIGESTS => {
             Need::SuperUser("only a super user may make a broker read another cluster")
         }
+        STORE_CLAIM => Need::SuperUser("only a super user may claim the object store"),
         // The store may hold other clusters' topics, which no ACL covers.
         STORED_TOPICS | STORED_HISTORIES | RESTORES | RESTORE_LOSS => {
             Need::SuperUser("only a super user may restore topics")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::try_join_all;
 use hawser_model::metadata::{
@@ -29,6 +29,12 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::LATER_UPLOADS, "{boot}"), get(later_uploads))
         .route(&api::meant_for(api::RESTORES, "{boot}"), get(restores))
         .route(&api::meant_for(api::RESTORE_LOSS, "{boot}"), get(loss))
+        .route(&api::meant_for(api::STORE_CLAIM, "{boot}"), post(claim))
+}
+
+async fn claim(State(node): Node, Path(boot): Path<String>) -> Result<Json<bool>, Refusal> {
+    node.ensure_is(Some(Path(boot)))?;
+    node.tiering.claim().await.map(Json).map_err(refuse)
 }
 
 async fn metadata(node: &Http) -> Result<Cluster, Refusal> {

@@ -32,7 +32,8 @@ pub enum Standing {
     /// Its cluster is new to the store, or the operator has said that it is alone.
     #[default]
     New,
-    /// Its disks are empty, so it cannot tell whether its cluster is a copy.
+    /// Its disks are empty, or its machine has rebooted and may be a clone. So it cannot tell whether its cluster
+    /// is a copy.
     Blank,
     /// It goes on from that process, or its cluster does.
     Heir,
@@ -85,6 +86,8 @@ pub struct Remembered {
     pub last: Option<LastSign>,
     /// Whether they have neither file. An operator deletes only the receipt.
     pub is_blank: bool,
+    /// Whether no disk was last written to since this machine booted.
+    pub has_rebooted: bool,
     /// The [`LastSign::line`] that this process continues, if any.
     pub line: Option<Nonce>,
     /// When the oldest receipt was born, if an earlier release has left them.
@@ -96,6 +99,7 @@ struct Found {
     receipt: String,
     /// With whether its file is a copy of the one that it was written to.
     last: Option<(LastSign, bool)>,
+    has_rebooted: bool,
     /// The receipt's birth. `None` if that is unknown, or after its last change, as it is in a copy.
     born: Option<SystemTime>,
 }
@@ -146,6 +150,7 @@ impl Receipts {
         }
         Some(Remembered {
             is_blank,
+            has_rebooted: signs().count() > 0 && found.iter().all(|it| it.has_rebooted),
             line,
             has_signed: found.iter().any(|it| it.receipt == self.receipt),
             last: (!found.is_empty()).then_some(last),
@@ -198,7 +203,22 @@ impl Disk {
         let path = self.path.join(RECEIPT);
         let born = fs::metadata(&path).and_then(|it| Ok((it.created()?, it.modified()?)));
         let born = born.ok().and_then(|(born, changed)| (born <= changed).then_some(born));
-        Ok(Found { receipt: text_of(&path)?, last: self.read_last()?, born })
+        let (last, has_rebooted) = (self.read_last()?, self.has_rebooted()?);
+        Ok(Found { receipt: text_of(&path)?, last, has_rebooted, born })
+    }
+
+    fn has_rebooted(&self) -> io::Result<bool> {
+        let path = self.path.join(LAST_SIGN);
+        Ok(match text_of(&path)?.split_whitespace().nth(6) {
+            Some(boot) => boot != machine_boot()?,
+            // A file of feature level 5 has only its age to tell.
+            None => {
+                let age = fs::metadata(path).and_then(|it| it.modified()).map(|it| it.elapsed());
+                let uptime = fs::read_to_string("/proc/uptime")?;
+                let uptime = uptime.split('.').next().and_then(|it| it.parse().ok());
+                !matches!(age, Ok(Ok(age)) if Some(age.as_secs()) <= uptime)
+            }
+        })
     }
 
     fn read_last(&self) -> io::Result<Option<(LastSign, bool)>> {
@@ -226,8 +246,8 @@ impl Disk {
     fn note(&self, last: LastSign, may_create: bool) -> io::Result<()> {
         let LastSign { serial, boot, standing, line } = last;
         let (file, place) = (self.open(LAST_SIGN, may_create)?, &self.place);
-        let text =
-            format!("{serial:x} {boot} {standing} {} {place} {line}", identity(&file.metadata()?));
+        let (identity, machine) = (identity(&file.metadata()?), machine_boot()?);
+        let text = format!("{serial:x} {boot} {standing} {identity} {place} {line} {machine}");
         overwrite(file, &format!("{text:127}\n"))
     }
 
@@ -235,6 +255,11 @@ impl Disk {
         let path = self.path.join(name);
         fs::OpenOptions::new().write(true).create(may_create).truncate(false).open(path)
     }
+}
+
+/// The checksum of an id that the kernel draws at each boot, and which a clone of the machine therefore lacks.
+fn machine_boot() -> io::Result<String> {
+    Ok(format!("{:x}", long_checksum(&fs::read("/proc/sys/kernel/random/boot_id")?)))
 }
 
 /// Empty if there is no such file.

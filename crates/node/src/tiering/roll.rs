@@ -150,11 +150,12 @@ impl Roll {
 
     pub fn ensure_owner(&self, signs: &Signs) -> Result<(), Failure> {
         self.is_owner(signs)?.then_some(()).ok_or_else(|| {
-            Failure::Unavailable(format!(
-                "no object is deleted, since another cluster with this one's id may need them: the brokers' disks \
-                 were emptied, moved, copied or restored. If no such cluster uses this store, \
-                 delete the file `{RECEIPT}` from each broker's disks and restart it"
-            ))
+            Failure::Unavailable(
+                "no object is deleted, since another cluster with this one's id may need them: the brokers' machines \
+                 have all rebooted, as clones would have, or their disks were emptied, moved, copied or restored. \
+                 If no such cluster uses this store, run `hawser claim-store`"
+                    .into(),
+            )
         })
     }
 

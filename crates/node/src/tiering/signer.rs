@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_model::{NodeId, Nonce};
 use hawser_storage::checksum::long_checksum;
 use hawser_tiering::{Failure, Request, fork_mark};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use super::bucket::Bucket;
@@ -29,6 +29,9 @@ const BIRTH_SLACK: Duration = Duration::from_secs(3);
 const DRIFT_PARTS: u32 = 100;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// An operator's word that no other cluster with this one's id uses the store. It is answered once a sign says so.
+pub type Claim = oneshot::Sender<Result<(), Failure>>;
 
 pub struct Signer {
     own: NodeId,
@@ -54,8 +57,8 @@ struct State {
     /// The process that had the disks before, and the highest serial that they or the store had when this one started.
     before: (Nonce, u64),
     last: LastSign,
-    /// Whether another process has signed as this broker since.
-    has_double: bool,
+    /// The serial of the newest sign that another process has left as this broker since, and when that was first seen.
+    double: Option<(u64, Instant)>,
 }
 
 impl Signer {
@@ -70,14 +73,23 @@ impl Signer {
         long_checksum(self.url.as_bytes())
     }
 
-    pub async fn run(self, mut rolls: watch::Receiver<Option<Roll>>) {
-        let (mut state, mut undecided_pause) = (None, FIRST_PAUSE);
+    pub async fn run(
+        self,
+        mut rolls: watch::Receiver<Option<Roll>>,
+        mut claims: mpsc::Receiver<Claim>,
+    ) {
+        let (mut state, mut undecided_pause, mut claim) = (None, FIRST_PAUSE, None::<Claim>);
         loop {
             let roll = rolls.borrow_and_update().clone();
             let mut pause = RENEW_EVERY;
             if let Some(roll) = roll {
                 if state.is_none() {
                     state = self.begin(&roll).await;
+                }
+                if let Some(state) = &mut state
+                    && let Some(claim) = claim.take()
+                {
+                    _ = claim.send(self.claim(&roll, state).await);
                 }
                 let standing = match &mut state {
                     Some(state) => self.renew(&roll, state).await.ok(),
@@ -89,10 +101,14 @@ impl Signer {
                     None => RETRY_AFTER,
                 };
             }
-            undecided_pause = match timeout(pause, rolls.changed()).await {
-                Ok(Ok(())) => FIRST_PAUSE,
-                Ok(Err(_)) => return,
-                Err(_) => RENEW_EVERY.min(2 * pause),
+            // One that could not be carried out is dropped, which fails it.
+            (claim, undecided_pause) = tokio::select! {
+                Some(claim) = claims.recv() => (Some(claim), FIRST_PAUSE),
+                outcome = timeout(pause, rolls.changed()) => match outcome {
+                    Ok(Ok(())) => (None, FIRST_PAUSE),
+                    Ok(Err(_)) => return,
+                    Err(_) => (None, RENEW_EVERY.min(2 * pause)),
+                },
             };
         }
     }
@@ -100,7 +116,8 @@ impl Signer {
     /// Leaves the first sign if need be, and finds out how this broker stands.
     async fn begin(&self, roll: &Roll) -> Option<State> {
         let receipts = Receipts::new(&self.disks, self.host.clone(), roll.cluster, &self.url);
-        let Remembered { has_signed, last, is_blank, line, born } = receipts.read().await?;
+        let Remembered { has_signed, last, is_blank, has_rebooted, line, born } =
+            receipts.read().await?;
         let (first, signs) = (first_sign(roll.cluster, self.own), roll.call(&self.bucket).await);
         if has_signed {
             self.bucket.anchor.get_or_init(|| first.clone());
@@ -123,6 +140,9 @@ impl Signer {
             let went_on = newest.is_some_and(|it| it.boot == before.boot);
             standing = if went_on { Standing::Copy } else { Standing::Behind };
         }
+        if standing.is_original() && has_rebooted {
+            standing = Standing::Blank;
+        }
 
         if !was_here {
             if is_blank && standing == Standing::New {
@@ -140,7 +160,29 @@ impl Signer {
         let last = LastSign { boot: self.boot, standing, line, ..before };
         receipts.create(last).await;
         let before = (before.boot, before.serial.max(stored));
-        Some(State { receipts, before, last, has_double: false })
+        Some(State { receipts, before, last, double: None })
+    }
+
+    async fn claim(&self, roll: &Roll, state: &mut State) -> Result<(), Failure> {
+        if self.renew(roll, state).await? == Standing::Heir
+            && roll.is_owner(&self.signs(roll).await?) == Ok(true)
+        {
+            return Ok(());
+        }
+        if let Some((serial, seen_at)) = state.double {
+            if seen_at.elapsed() < WATCH_FOR_ORIGINAL {
+                return Err(Failure::Unavailable(format!(
+                    "another process has just signed there as broker {}. Stop its cluster, or give either one a \
+                     store of its own, and try again in {WATCH_FOR_ORIGINAL:?}",
+                    self.own
+                )));
+            }
+            (state.before.1, state.double) = (serial, None);
+        }
+        // The operator may have put backups back.
+        self.bucket.mark(fork_mark(roll.cluster)).await?;
+        state.last.standing = Standing::New;
+        self.renew(roll, state).await.map(drop)
     }
 
     /// Whether the cluster was in this store before a new broker came.
@@ -151,11 +193,12 @@ impl Signer {
 
     async fn renew(&self, roll: &Roll, state: &mut State) -> Result<Standing, Failure> {
         let signs = self.signs(roll).await?;
-        let State { receipts, before: (former, known), last, has_double } = state;
+        let State { receipts, before: (former, known), last, double: seen } = state;
         let newest = self.of_originals(&signs).max_by_key(|it| it.serial);
         let mut stale = Vec::new();
         if let Some(double) = newest.filter(|it| it.serial > *known) {
-            *has_double = true;
+            *seen =
+                seen.filter(|it| it.0 == double.serial).or(Some((double.serial, Instant::now())));
             if last.standing.is_original() {
                 // A process cannot be copied, so one that goes on is the original.
                 last.standing =
@@ -163,7 +206,7 @@ impl Signer {
             }
         }
         match roll.is_owner(&signs).ok().filter(|_| signs.standing_of(self.boot).is_some()) {
-            Some(true) if !*has_double => {
+            Some(true) if seen.is_none() => {
                 last.standing = Standing::Heir;
                 // What was written from these disks in the meantime was the original's doing after all.
                 let (mark, line) = (fork_mark(roll.cluster), format!(".{}", last.line));

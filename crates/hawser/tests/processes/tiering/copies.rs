@@ -38,6 +38,15 @@ fn put_image(cluster: &Cluster, image: &Path) -> Result<()> {
     copy(image, cluster.dir()).map(drop)
 }
 
+/// Leaves a stopped broker's disks as if they had been written to in another boot of its machine.
+fn reboot(cluster: &Cluster, broker: u32) -> Result<()> {
+    cluster.node(broker).disks.iter().map(|it| it.join(LAST_SIGN)).try_for_each(|path| {
+        let text = fs::read_to_string(&path)?;
+        let kept = Vec::from_iter(text.split_whitespace().take(6)).join(" ");
+        Ok(fs::write(path, format!("{kept} b007\n"))?)
+    })
+}
+
 fn move_to_copies(cluster: &mut Cluster) -> Result<()> {
     let backup = tempfile::tempdir()?;
     back_up(cluster, backup.path())?;
@@ -167,9 +176,7 @@ fn an_image_that_ran_first_deletes_no_object_once_its_original_has_started() -> 
     put_image(&cluster, image.path())?;
     cluster.up()?;
     assert!(!purges(&cluster, store.path())?);
-    cluster.down()?;
-    declare_alone(&cluster)?;
-    cluster.up()?;
+    retry_for(PATIENCE, || say(&cluster, "claim-store"))?;
     wait_until("the purge", || whole_objects(store.path()) == 1)?;
     cluster.finish()
 }
@@ -197,18 +204,54 @@ fn an_image_of_a_running_broker_waits_for_its_originals_next_sign() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "the image has deleted the original's objects")]
-fn a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped() {
-    let has_purged = || -> Result<bool> {
-        let (store, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        let mut cluster = with_two_objects(store.path())?;
-        back_up(&cluster, image.path())?;
-        put_image(&cluster, image.path())?;
-        cluster.up()?;
-        let has_purged = purges(&cluster, store.path())?;
-        cluster.finish().map(|()| has_purged)
-    };
-    assert!(!has_purged().unwrap(), "the image has deleted the original's objects");
+fn a_clone_of_a_whole_machine_deletes_no_object_while_its_original_is_stopped() -> Result<()> {
+    let (store, image) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = with_two_objects(store.path())?;
+    back_up(&cluster, image.path())?;
+    put_image(&cluster, image.path())?;
+    reboot(&cluster, 1)?;
+    cluster.up()?;
+    cluster.down().and_then(|()| cluster.up())?;
+
+    assert!(!purges(&cluster, store.path())?);
+
+    wait_until("the status to name the command", || {
+        let status = command(&cluster, "status").output();
+        status.is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains("`hawser claim-store`"))
+    })?;
+    say(&cluster, "claim-store")?;
+    wait_until("the purge", || objects(store.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn one_machine_that_has_not_rebooted_vouches_for_the_others() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let mut cluster = three_brokers(store.path())?;
+    upload_numbers(&cluster, "scans", 1)?;
+    wait_until("the signs", || signs(store.path(), "heir").len() >= 3)?;
+    cluster.down()?;
+    [1, 2].into_iter().try_for_each(|it| reboot(&cluster, it))?;
+    cluster.up()?;
+
+    say(&cluster, "topic delete scans")?;
+
+    wait_until("the objects to go", || objects(store.path()).is_empty())?;
+    cluster.finish()
+}
+
+#[test]
+fn the_store_cannot_be_claimed_while_another_process_signs_as_the_broker() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let cluster = with_two_objects(store.path())?;
+    let sign =
+        hawser_harness::wait_for("the sign", PATIENCE, || signs(store.path(), "heir").pop())?;
+    fs::write(sign.with_file_name("1.1000.abc.0.0.heir"), "")?;
+
+    let complaint = crate::complaint_of(&mut command(&cluster, "claim-store"));
+
+    assert!(complaint.contains("another process has just signed"), "{complaint}");
+    cluster.finish()
 }
 
 #[test]
