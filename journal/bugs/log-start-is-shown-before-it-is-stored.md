@@ -1,6 +1,6 @@
 # A log start offset was shown, and acted on, a moment before the brokers had stored it
 
-Status: not fixed
+Status: fixed, wrong answer
 
 Fixed at feature level 5. What [the fix of DeleteRecords](deleted-records-return-after-a-recovery.md) had left. Found by reading.
 
@@ -11,8 +11,9 @@ Fixed at feature level 5. What [the fix of DeleteRecords](deleted-records-return
 **Fix.** A start takes two entries. The first is an intent, which brokers only store. Once half of them have, the controller commits the start itself.
 A recovery, and a controller that takes over after a restart, carry out the intents that they find. A change of the topic's retention or of the leader epoch withdraws them.
 
-**Cost.** Records go up to two heartbeats later, and each advance is three small records where it was one. With fewer than half of the brokers running, retention waits until a replica's disk is full.
+**Cost.** Records go up to two heartbeats later, and each advance is three small records where it was one. With fewer than half of the brokers running, retention waits.
 
-**What no rule can cure.** A partition on a full disk waits only 2 s. If half of the brokers cannot store a byte, or are down, the choice is between that and a disk that stays full. Such a start is never acknowledged before it is stored.
+**A full disk** at first waited only 2 s, since the choice seemed to be between that and a disk that stays full. That let deleted records return. Now it waits like any other.
+The copy of the metadata has spare space and draws on the reserve, so full disks still store the intent. While half of the brokers are down, the disk stays full.
 
-**Tests.** `a_log_start_is_not_shown_before_it_is_stored`, `a_log_start_waits_for_half_of_the_brokers_through_a_failover_unless_its_disk_is_full`, `a_log_start_that_was_announced_before_a_change_of_retention_deletes_nothing`.
+**Tests.** `a_log_start_is_not_shown_before_it_is_stored`, `a_log_start_waits_for_half_of_the_brokers_through_a_failover_and_on_a_full_disk`, `a_log_start_that_was_announced_before_a_change_of_retention_deletes_nothing`.

@@ -301,6 +301,7 @@ impl Ruin {
                 .any(|it| it.contains("rebuilds it"));
         if is_needed {
             self.sim.coverage().count("ruin: unclean election");
+            self.sim.plan_unclean_election(A, self.id);
             let operations = vec![Operation::ElectUnclean(self.id)];
             self.sim.ask(A, Request::Operate { operations, dry_run: false });
             self.run_noting_losses(seconds(2));

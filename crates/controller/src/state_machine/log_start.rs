@@ -8,20 +8,17 @@
 //!
 //! A start is first *announced*, by an intent that brokers only store. It takes effect once half of them
 //! have, and a recovery carries out the announcements that it finds. So no client is shown a start that
-//! a recovery could take back. Only a full disk does not wait for longer than [`FULL_DISK_WAITS`].
+//! a recovery could take back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::metadata::{Cluster, DiskState, Intent, LogStart, Record};
+use hawser_model::metadata::{Cluster, Intent, LogStart, Record};
 use hawser_model::{Instant, PartitionId};
 use hawser_protocol::peer::admin::{DeletionReason, StartProposal};
 
 use super::pending::PendingImage;
 
-/// Several times what brokers take to store an announcement. Those that have not may lack the space
-/// that the deletion would free.
-const FULL_DISK_WAITS: Duration = Duration::from_secs(2);
 /// Every entry goes to every broker, so starts wait this long to share one with further announcements.
 const SHARING_WAIT: Duration = Duration::from_millis(100);
 /// For one partition. A further proposal is dropped, and its leader makes it again.
@@ -35,12 +32,10 @@ pub struct LogStarts {
     /// The entry that last announced each. One that was withdrawn and made again waits for that.
     last_entry: BTreeMap<(PartitionId, LogStart), u64>,
     next_entry_of_its_own: Instant,
-    next_look_at_disks: Instant,
 }
 
 struct Announcements {
     index: u64,
-    at: Instant,
     starts: Vec<(PartitionId, LogStart)>,
 }
 
@@ -79,7 +74,7 @@ impl LogStarts {
         let is_due = !starts.is_empty() || now >= self.next_entry_of_its_own;
         if !starts.is_empty() {
             self.last_entry.extend(starts.iter().map(|&it| (it, index)));
-            self.entries.push_back(Announcements { index, at: now, starts });
+            self.entries.push_back(Announcements { index, starts });
         }
         if self.entries.is_empty() || !is_due {
             return;
@@ -94,19 +89,6 @@ impl LogStarts {
                 }
             }
         }
-        if now >= self.next_look_at_disks {
-            self.next_look_at_disks = now + FULL_DISK_WAITS / 4;
-            for entry in self.entries.iter_mut().take_while(|it| now - it.at >= FULL_DISK_WAITS) {
-                entry.starts.retain(|&start| {
-                    if is_on_a_full_disk(pending.cluster(), start.0) {
-                        put_in_force(pending, start);
-                    }
-                    is_announced(pending.cluster(), start)
-                });
-            }
-            self.entries.retain(|it| !it.starts.is_empty());
-            self.last_entry.retain(|&start, _| is_announced(pending.cluster(), start));
-        }
     }
 }
 
@@ -118,11 +100,6 @@ fn put_in_force(pending: &mut PendingImage, (id, start): (PartitionId, LogStart)
     if is_announced(pending.cluster(), (id, start)) {
         pending.record(Record::LogStart(id, start));
     }
-}
-
-fn is_on_a_full_disk(cluster: &Cluster, id: PartitionId) -> bool {
-    let mut replicas = cluster.partition(id).into_iter().flat_map(|it| &it.replicas);
-    replicas.any(|it| cluster.disk_state(it) == Some(DiskState::Full))
 }
 
 fn is_justified(cluster: &Cluster, proposal: StartProposal) -> bool {

@@ -200,7 +200,7 @@ fn advise(
         ),
         Cause::Loss => format!(
             "no running replica is known to have every acknowledged record. Unless another comes \
-             back, accept the loss for each, beginning with {}",
+             back, see the loss of each and accept it, beginning with {}",
             unclean_election_command(pending, partitions[0])
         ),
         Cause::Comparing => "the running replicas are being compared, which needs no help".into(),

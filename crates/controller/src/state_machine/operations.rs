@@ -9,7 +9,7 @@ mod later_uploads;
 use std::mem::discriminant;
 
 use hawser_model::metadata::{MoveReason, ReplicaState};
-use hawser_model::{FeatureLevel, NodeId, PartitionId};
+use hawser_model::{FeatureLevel, NodeId, Offset, PartitionId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{Operation, Place, Plan};
 
@@ -64,11 +64,14 @@ impl Operator<'_> {
         let operations = as_many_as_fit(pending, operations);
         let mut plans = if self.dry_run {
             for operation in operations {
-                if let Operation::ElectUnclean(id)
-                | Operation::ElectUncleanWith { partition: id, .. } = *operation
-                {
-                    note_plan(pending, self.progress, id);
-                }
+                let (id, kept_end) = match *operation {
+                    Operation::ElectUnclean(id) => (id, Offset::ZERO),
+                    Operation::ElectUncleanWith { partition: id, ref later } => {
+                        (id, later_uploads::kept_end(pending, id, later))
+                    }
+                    _ => continue,
+                };
+                note_plan(pending, self.progress, id, kept_end);
             }
             let mut planner =
                 Operator { disks: &mut self.disks.clone(), clocks: self.clocks, ..*self };

@@ -17,7 +17,9 @@ use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
 use super::reporter::count;
-use super::unclean::{elect_survivor, further_offsets, skip_beyond, unclean_election_command};
+use super::unclean::{
+    elect_survivor, ensure_untiered, further_offsets, skip_beyond, unclean_election_command,
+};
 use crate::rules;
 
 /// The operator is told of this many partitions one by one.
@@ -50,6 +52,11 @@ pub fn resume(
             continue;
         }
         let outcome = match winner {
+            _ if asked.restored
+                && let Err(it) = ensure_untiered(pending, id) =>
+            {
+                Err(it.message)
+            }
             Ok(winner) => Ok(elect(pending, id, winner, asked.restored)),
             Err(_) if asked.restored => {
                 elect_survivor(pending, progress, id).map(Some).map_err(|it| it.message)

@@ -241,7 +241,10 @@ impl StatusSources<'_> {
                     .report(replica.id)
                     .is_some_and(|it| it.in_conflict && !it.is_passed_over) =>
             {
-                format!("{fault}; {} rebuilds it", unclean_election_command(self.pending, id))
+                format!(
+                    "{fault}; {}, and then the same with --accept-loss, rebuilds it",
+                    unclean_election_command(self.pending, id)
+                )
             }
             RepairAction::Stay => fault,
             RepairAction::Leave(_) if self.repair.is_unplaceable(id) => {

@@ -6,14 +6,16 @@
 //! No replica survives an unclean election that could hold what the leader has given up. Each such
 //! replica is replaced by a fresh one, and its broker copies its further records aside before it
 //! deletes it. The offsets that no remaining replica has are written off,
-//! or none could ever become complete, and they are exactly those that the operator is told of. If a plan
-//! has been shown, no more is given up than it said.
+//! or none could ever become complete, and they are exactly those that the operator is told of. A plan
+//! must have been shown, and no more is given up than it said.
 
 mod survivor;
 
 use std::ops::Range;
 
-use hawser_model::metadata::{OffsetSkip, Partition, Replica, ReplicaState, Truncation, WriteOff};
+use hawser_model::metadata::{
+    OffsetSkip, Partition, Replica, ReplicaState, Topic, Truncation, WriteOff,
+};
 use hawser_model::{
     LeaderEpoch, LogPosition, Offset, OffsetSet, PartitionId, ReplicaId, intersection,
 };
@@ -51,6 +53,7 @@ pub fn elect_survivor(
     if pending.partition(id).leader.is_some() {
         return reject_as_needless(pending, id);
     }
+    ensure_untiered(pending, id)?;
     let mut places = pending.partition(id).replicas.iter().map(place);
     if places.all(|it| pending.health(it) < Health::Degraded) {
         let why =
@@ -61,9 +64,27 @@ pub fn elect_survivor(
     elect_regardless(pending, progress, id)
 }
 
-/// Remembers what a plan that is made now says, or that there is nothing to give up.
-pub fn note_plan(pending: &mut PendingImage, progress: &ReplicaProgress, id: PartitionId) {
-    if let Some(loss) = foresee(pending, progress, id) {
+/// For a command that gives records up without a look in the object store.
+pub fn ensure_untiered(pending: &PendingImage, id: PartitionId) -> Outcome {
+    if !pending.cluster().topic(id.topic).is_some_and(Topic::is_tiered) {
+        return Ok(());
+    }
+    let why = format!(
+        "the object store may have uploads that restored controllers have forgotten; {} looks there",
+        unclean_election_command(pending, id)
+    );
+    reject(ErrorCode::EligibleLeadersNotAvailable, why)
+}
+
+/// Remembers what a plan that is made now says, or that there is nothing to give up. The object store
+/// keeps the records before `kept_end`.
+pub fn note_plan(
+    pending: &mut PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    kept_end: Offset,
+) {
+    if let Some(loss) = foresee(pending, progress, id, kept_end) {
         note_shown(pending, id, Some(loss).filter(|it| *it != Loss::default()));
     }
 }
@@ -75,7 +96,12 @@ fn note_shown(pending: &mut PendingImage, id: PartitionId, loss: Option<Loss>) {
 }
 
 /// `None` while an election has to wait.
-fn foresee(pending: &PendingImage, progress: &ReplicaProgress, id: PartitionId) -> Option<Loss> {
+fn foresee(
+    pending: &PendingImage,
+    progress: &ReplicaProgress,
+    id: PartitionId,
+    kept_end: Offset,
+) -> Option<Loss> {
     let partition = pending.cluster().partition(id)?;
     if partition.leader.is_some() {
         let gaps = gaps_that_no_replica_can_fill(pending, progress, id);
@@ -90,6 +116,8 @@ fn foresee(pending: &PendingImage, progress: &ReplicaProgress, id: PartitionId) 
     let survivor = choose_survivor(&candidates, &partition.skips);
     let (gaps, tail) =
         survivor.map(|(it, _)| (it.gaps, it.committed.end..it.position.end)).unwrap_or_default();
+    let kept_end = partition.tiered.iter().map(|it| it.uploaded.end).fold(kept_end, Offset::max);
+    let tail = tail.start.max(kept_end)..tail.end.max(kept_end);
     Some(Loss { gaps, tail: Some(tail), ..Loss::default() })
 }
 
@@ -99,17 +127,21 @@ pub fn elect_unclean(
     progress: &ReplicaProgress,
     id: PartitionId,
 ) -> Outcome<String> {
-    if let Some(shown) = pending.notes().shown(id)
-        && foresee(pending, progress, id).is_some_and(|loss| !loss.is_within(shown))
-    {
-        let why = format!(
-            "{} would now lose more than its last plan showed, so nothing was done. If a replica has \
-             stopped since, start it. Otherwise run the command without --accept-loss, to see the new loss",
-            pending.name(id)
-        );
-        return reject(ErrorCode::PolicyViolation, why);
-    }
-    elect_regardless(pending, progress, id)
+    let loss = foresee(pending, progress, id, Offset::ZERO).filter(|it| *it != Loss::default());
+    let (name, command) = (pending.name(id), unclean_election_command(pending, id));
+    let why = match (loss, pending.notes().shown(id)) {
+        (Some(loss), Some(shown)) if !loss.is_within(shown) => format!(
+            "{name} would now lose more than its last plan showed, so nothing was done. If a replica has \
+             stopped since, start it. Otherwise run the command without --accept-loss, to see the new loss"
+        ),
+        // Below that level, no plan can be remembered.
+        (Some(_), None) if pending.cluster().brokers_store_everything() => format!(
+            "no plan has shown what {name} would lose, so nothing was done. Run {command} first, \
+             without --accept-loss"
+        ),
+        _ => return elect_regardless(pending, progress, id),
+    };
+    reject(ErrorCode::PolicyViolation, why)
 }
 
 fn elect_regardless(
@@ -341,9 +373,9 @@ fn reject_as_needless(pending: &PendingImage, id: PartitionId) -> Outcome<String
     reject(ErrorCode::ElectionNotNeeded, format!("{} has a leader", pending.name(id)))
 }
 
-/// The command that accepts this partition's loss, as the status recommends it.
+/// The command that shows this partition's loss, and how to accept it, as the status recommends it.
 pub fn unclean_election_command(pending: &PendingImage, id: PartitionId) -> String {
-    format!("`hawser elect-unclean {} {} --accept-loss`", pending.topic_name(id), id.index)
+    format!("`hawser elect-unclean {} {}`", pending.topic_name(id), id.index)
 }
 
 fn home_for_empty_replica(pending: &mut PendingImage, id: PartitionId) -> Outcome<Place> {

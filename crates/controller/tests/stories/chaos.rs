@@ -114,7 +114,7 @@ fn mend(world: &mut World, partitions: &[PartitionId]) {
         if world.leader(id).is_none() {
             let waiting_for = world.status().under_replicated.remove(0).waiting_for;
             assert!(waiting_for.concat().contains("unclean election"), "{waiting_for:?}");
-            world.operate(Operation::ElectUnclean(id)).unwrap();
+            world.elect_unclean(id);
         }
     }
     world.settle();

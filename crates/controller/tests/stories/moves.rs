@@ -228,7 +228,7 @@ fn records_are_given_up_only_by_an_unclean_election_which_names_them() {
     assert!(waiting_for.len() == 3 && waiting_for[0].contains("broker 1 is down"));
     assert!(waiting_for[2].contains("`hawser elect-unclean"), "{waiting_for:?}");
 
-    let plan = world.operate(Operation::ElectUnclean(scans)).unwrap();
+    let plan = world.elect_unclean(scans);
 
     assert!(
         plan.remarks[0]
@@ -248,7 +248,7 @@ fn a_broker_with_the_only_replica_is_removed_only_after_that_is_given_up() {
     world.kill(A);
     assert!(world.operate(Operation::RemoveBroker(A)).unwrap_err().message.contains("only"));
 
-    let plan = world.operate(Operation::ElectUnclean(scans)).unwrap();
+    let plan = world.elect_unclean(scans);
     assert!(plan.remarks[0].contains("ALL"));
 
     world.operate(Operation::RemoveBroker(A)).unwrap();

@@ -52,7 +52,7 @@ pub enum Command {
         // Brings an offline partition back from what is left of it. The gain has no figure. It is
         // off by default because acknowledged records are given up. Give it once the replicas that
         // have them are gone for good. See journal/last-replica.md.
-        /// Go ahead. Without this, it only says what would be lost
+        /// Give up what this command has said, when run without this flag, would be lost
         #[arg(long)]
         accept_loss: bool,
         /// Do not look in the object store for uploads that restored controllers have forgotten
@@ -142,9 +142,10 @@ pub fn run(command: Command) -> Result<()> {
             let operation = later.map_or(Operation::ElectUnclean(partition), |later| {
                 Operation::ElectUncleanWith { partition, later }
             });
+            let is_as_asked = options.plan || accept_loss;
             let options = OperationOptions { plan: options.plan || !accept_loss, ..options };
             options.begin(operation)?;
-            ensure!(accept_loss, "nothing was done; add --accept-loss to go ahead");
+            ensure!(is_as_asked, "nothing was done; add --accept-loss to go ahead");
             Ok(())
         }
     }

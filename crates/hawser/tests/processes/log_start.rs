@@ -45,7 +45,7 @@ fn records_after_an_unclean_election_are_kept_until_they_are_deleted_themselves(
     [1, 2].into_iter().try_for_each(|id| cluster.wipe(id))?;
     [1, 2, 3].into_iter().try_for_each(|id| cluster.restart(id))?;
 
-    retry_for(PATIENCE, || say(&cluster, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&cluster, it), "scans 0")?;
     produce(&cluster, numbers(102..120))?;
     wait_until("a full ISR", || client::in_sync(cluster.bootstrap()) == Some(3))?;
     cluster.kill_together(&[1, 2, 3, 1001])?;

@@ -4,7 +4,7 @@ use std::io::{Seek, Write};
 use std::process::Command;
 
 use anyhow::Result;
-use hawser_harness::{Cluster, run};
+use hawser_harness::{Cluster, PATIENCE, retry_for, run};
 use serde_json::Value;
 
 use crate::hawser;
@@ -18,6 +18,12 @@ pub fn command(cluster: &Cluster, words: &str) -> Command {
 
 pub fn say(cluster: &Cluster, words: &str) -> Result<String> {
     run(&mut command(cluster, words))
+}
+
+/// Shows the plan of an unclean election, and accepts it. `what` begins with the topic and the partition.
+pub fn elect_unclean(say: impl Fn(&str) -> Result<String>, what: &str) -> Result<String> {
+    let elect = |step| say(&format!("elect-unclean {what} {step}"));
+    retry_for(PATIENCE, || elect("--plan").and_then(|_| elect("--accept-loss")))
 }
 
 pub fn ask(cluster: &Cluster, words: &str) -> Result<Value> {

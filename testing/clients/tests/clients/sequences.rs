@@ -150,8 +150,8 @@ pub fn writes_on_after_an_unclean_election(client: Client) -> Result<()> {
 
     cluster.replace_disk(admin.leader(TOPIC, 0)?)?;
     let Subject::Hawser(nodes) = &cluster else { unreachable!("it was started so") };
-    let elect = ["elect-unclean", TOPIC, "0", "--accept-loss", &bootstrap];
-    retry_for(PATIENCE, || nodes.hawser(&elect))?;
+    let elect = |step| nodes.hawser(&["elect-unclean", TOPIC, "0", step, &bootstrap]);
+    retry_for(PATIENCE, || elect("--plan").and_then(|_| elect("--accept-loss")))?;
 
     producer.write(&lines(100..200))?;
     producer.finish()?;

@@ -366,6 +366,14 @@ impl Sim {
         }
     }
 
+    /// An unclean election is refused until its plan has been shown. Returns the answer, in words.
+    pub fn plan_unclean_election(&mut self, via: NodeId, partition: PartitionId) -> String {
+        let operations = vec![Operation::ElectUnclean(partition)];
+        let id = self.ask(via, admin::Request::Operate { operations, dry_run: true });
+        self.run_until(|sim| sim.answer_to(id).is_some());
+        format!("{:?}", self.answer_to(id))
+    }
+
     /// With a producer of its own for each, so that it does not matter what came before.
     pub(crate) fn write_to_every_partition(&mut self) {
         for id in self.lasting_partitions() {

@@ -191,7 +191,7 @@ impl Story {
     /// Runs `resume` or `elect-unclean` whenever the status says to, until all replicas are in sync.
     fn do_as_the_status_says(&mut self) {
         let name = self.sim.target(self.scans).topic.to_string();
-        let command = format!("`hawser elect-unclean {name} 0 --accept-loss`");
+        let command = format!("`hawser elect-unclean {name} 0`");
         let mut advice = String::new();
         for _ in 0..40 {
             self.sim.run_for(seconds(1));
@@ -218,6 +218,7 @@ impl Story {
 
     fn elect_unclean(&mut self) {
         let operations = vec![Operation::ElectUnclean(self.scans)];
+        self.ask(Request::Operate { operations: operations.clone(), dry_run: true });
         let reply = self.ask(Request::Operate { operations, dry_run: false });
         let Some(Reply::Plans(plans)) = reply else { panic!("no plan: {reply:?}") };
         let told = plans[0].as_ref().expect("the status advised it").remarks.concat();
@@ -486,6 +487,7 @@ fn so_does_one_whose_repair_crosses_with_the_unclean_election() {
     let delays = (0..6000).step_by(250).chain([50_000, 1_000_000]);
     for (place, micros) in delays.flat_map(|it| [(aborted_batch, it), (commit_marker, it)]) {
         let (mut story, unanswered) = scanned_before_a_repair(place);
+        story.sim.plan_unclean_election(A, story.scans);
         story.sim.after(Duration::from_micros(micros), move |sim| sim.clear(unanswered));
 
         let is_elected = story.sim.operate(Operation::ElectUnclean(story.scans)).is_ok();

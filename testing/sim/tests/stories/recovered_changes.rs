@@ -370,13 +370,6 @@ fn without_controllers_a_deletion_of_records_does_not_hold_up_its_connection() {
     }
 }
 
-fn plan_election(sim: &mut Sim, id: PartitionId) -> String {
-    let plan = sim
-        .ask(C, Request::Operate { operations: vec![Operation::ElectUnclean(id)], dry_run: true });
-    sim.run_until(|sim| sim.answer_to(plan).is_some());
-    format!("{:?}", sim.answer_to(plan))
-}
-
 #[test]
 fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
     let mut sim = Sim::with_brokers(5);
@@ -385,7 +378,9 @@ fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
     sim.start(A);
     sim.run_for(seconds(5));
-    assert!(plan_election(&mut sim, scans).contains("goes to broker 1"));
+    let unplanned = sim.operate(Operation::ElectUnclean(scans));
+    assert!(format!("{unplanned:?}").contains("no plan has shown"), "{unplanned:?}");
+    assert!(sim.plan_unclean_election(C, scans).contains("goes to broker 1"));
     sim.kill(A, Crash);
     sim.kill(sim.active_controller().unwrap(), Crash);
     sim.run_for(seconds(10));
@@ -394,7 +389,7 @@ fn an_unclean_election_gives_up_no_more_than_its_plan_showed() {
     let outcome = sim.operate(Operation::ElectUnclean(scans));
 
     assert!(format!("{outcome:?}").contains("more than its last plan showed"), "{outcome:?}");
-    assert!(plan_election(&mut sim, scans).contains("ALL of its records"));
+    assert!(sim.plan_unclean_election(C, scans).contains("ALL of its records"));
     sim.operate(Operation::ElectUnclean(scans)).unwrap();
 }
 
@@ -442,7 +437,7 @@ fn announced_to_a_minority() -> (Sim, PartitionId) {
 }
 
 #[test]
-fn a_log_start_waits_for_half_of_the_brokers_through_a_failover_unless_its_disk_is_full() {
+fn a_log_start_waits_for_half_of_the_brokers_through_a_failover_and_on_a_full_disk() {
     let (mut sim, scans) = announced_to_a_minority();
     sim.kill(sim.active_controller().unwrap(), Crash);
     sim.run_for(seconds(10));
@@ -450,6 +445,9 @@ fn a_log_start_waits_for_half_of_the_brokers_through_a_failover_unless_its_disk_
 
     sim.bays(A).for_each(|bay| sim.break_disk(bay, Fault::Full));
 
+    sim.run_for(seconds(10));
+    assert_eq!(sim.partition(scans).start.offset, Offset::ZERO);
+    [B, C].into_iter().for_each(|node| sim.resume(node));
     sim.run_until(|sim| sim.partition(scans).start.offset == Offset::new(1));
     assert_eq!(sim.cluster().intents().starts_of(scans).count(), 0);
 }

@@ -338,6 +338,7 @@ fn a_transaction_whose_batch_a_follower_has_is_not_hidden_by_the_loss_of_another
     corrupt(&mut sim, scans, leader, &batches[5], CORRUPT_BODY);
     sim.run_for(seconds(8));
 
+    sim.plan_unclean_election(A, scans);
     let early = sim.operate(Operation::ElectUnclean(scans));
     sim.clear(unrepaired);
     sim.run_for(seconds(8));

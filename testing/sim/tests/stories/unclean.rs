@@ -29,6 +29,7 @@ fn leave_only_a_replica_with_a_gap(sim: &mut Sim, partition: PartitionId) {
 pub fn elect_unclean(sim: &mut Sim, partition: PartitionId) -> String {
     let operations = vec![Operation::ElectUnclean(partition)];
     let via = [C, A, B].into_iter().find(|&it| sim.is_running(it)).unwrap();
+    sim.plan_unclean_election(via, partition);
     let id = sim.ask(via, Request::Operate { operations, dry_run: false });
     sim.run_until(|sim| sim.answer_to(id).is_some());
     let Some(Some(Reply::Plans(plans))) = sim.answer_to(id) else { panic!("no plan") };

@@ -57,7 +57,8 @@ impl Scene {
         self.0.kill_together(&OTHERS)?;
         OTHERS.iter().try_for_each(|&broker| self.0.wipe(broker))?;
         [SURVIVOR].iter().chain(&OTHERS).try_for_each(|&broker| self.0.restart(broker))?;
-        let told = retry_for(PATIENCE, || self.hawser("elect-unclean scans 0 --accept-loss"))?;
+        let elect = |step| self.hawser(&format!("elect-unclean scans 0 {step}"));
+        let told = retry_for(PATIENCE, || elect("--plan").and_then(|_| elect("--accept-loss")))?;
         println!("{told}");
         // The survivor's disk may not have noted that its last records are committed. They are named
         // as being in doubt, but here they are the acknowledged ones, and must all be kept.

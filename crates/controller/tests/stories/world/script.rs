@@ -209,6 +209,12 @@ impl World {
         plans.remove(0)
     }
 
+    /// Shows the plan, and accepts it.
+    pub fn elect_unclean(&mut self, id: PartitionId) -> Plan {
+        self.ask(Request::Operate { operations: vec![Operation::ElectUnclean(id)], dry_run: true });
+        self.operate(Operation::ElectUnclean(id)).unwrap()
+    }
+
     pub fn status(&mut self) -> Status {
         let Reply::Status(status) = self.ask(Request::Status) else { panic!() };
         *status

@@ -1,7 +1,7 @@
 //! A source deletes or gives up records before they are copied.
 
 use anyhow::Result;
-use hawser_harness::{PATIENCE, retry_for, wait_until};
+use hawser_harness::wait_until;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::messages::InitProducerIdRequest;
 
@@ -79,7 +79,7 @@ fn a_copy_does_not_show_the_rest_of_a_transaction_that_its_source_hides() -> Res
     source.down()?;
     source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
     source.up()?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&source, it), "scans 0")?;
     assert_eq!(values(&source)?, numbers(0..4));
 
     let copy = mirror_of(&source)?;
@@ -105,7 +105,7 @@ fn verify_compares_a_copy_with_its_source_and_finds_a_record_that_only_the_copy_
     source.terminate(leader).and_then(|()| source.wait_for_exit(leader))?;
     source.node(leader).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
     source.restart(leader)?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&source, it), "scans 0")?;
 
     let verify = || {
         let output = command(&copy, "verify scans").output()?;
@@ -131,7 +131,7 @@ fn a_copy_needs_no_marker_of_the_transactions_before_a_gap() -> Result<()> {
     source.down()?;
     source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
     source.up()?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&source, it), "scans 0")?;
 
     let copy = mirror_of(&source)?;
     say(&copy, "verify").and_then(|_| say(&copy, "mirror promote old"))?;
@@ -155,7 +155,7 @@ fn a_copy_with_an_open_transaction_goes_on_past_a_gap() -> Result<()> {
     source.down()?;
     source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
     source.up()?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&source, it), "scans 0")?;
 
     say(&copy, "mirror resume old").and_then(|_| catch_up(&copy))?;
     say(&copy, "verify").and_then(|_| say(&copy, "mirror promote old"))?;

@@ -187,7 +187,7 @@ fn a_forced_promotion_amid_a_transaction_from_before_a_loss_shows_no_part_of_it(
     source.down()?;
     source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
     source.up()?;
-    retry_for(PATIENCE, || say(&source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(&source, it), "scans 0")?;
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
     wait_until("the debit", || records(&copy, "scans").is_ok_and(|it| it.len() == 1))?;
 

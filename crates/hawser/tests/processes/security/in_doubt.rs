@@ -27,7 +27,7 @@ fn an_operator_with_the_right_decides_the_transactions_that_their_coordinator_ha
     locked.cluster.wipe_disk(1, 1)?;
     locked.cluster.restart(1)?;
     let say = |user, words: &str| run(&mut locked.hawser(user, words));
-    retry_for(PATIENCE, || say("admin", "elect-unclean __transaction_state 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say("admin", it), "__transaction_state 0")?;
 
     let listed = retry_for(PATIENCE, || say("admin", "transaction list --json"))?;
     let listed: Vec<Value> = serde_json::from_str(&listed)?;
@@ -95,7 +95,7 @@ fn aborting_all_that_is_in_doubt_leaves_what_was_committed_elsewhere() -> Result
     std::fs::rename(image, disk)?;
     locked.cluster.restart(1)?;
     let say = |words: &str| run(&mut locked.hawser("admin", words));
-    retry_for(PATIENCE, || say("elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(say, "scans 0")?;
 
     let refusal = say("transaction abort --in-doubt").unwrap_err().to_string();
 

@@ -122,38 +122,42 @@ fn an_unclean_election_does_without_the_store_only_if_it_is_told_to() -> Result<
         crate::complaint_of(&mut command(&cluster, "elect-unclean scans 0 --accept-loss"));
 
     assert!(complaint.contains("--skip-store"), "{complaint}");
-    let said = say(&cluster, "elect-unclean scans 0 --accept-loss --skip-store")?;
+    // Its plan has kept the third record.
+    let mut unplanned = command(&cluster, "elect-unclean scans 0 --accept-loss --skip-store");
+    assert!(crate::complaint_of(&mut unplanned).contains("more than its last plan"));
+    let said = crate::shell::elect_unclean(|it| say(&cluster, it), "scans 0 --skip-store")?;
     assert!(said.contains("keeps the records before offset 2"), "{said}");
     cluster.finish()
 }
 
 #[test]
-#[should_panic(expected = "an uploaded record was given up")]
-fn a_resume_on_a_restored_disk_keeps_what_was_uploaded_after_the_backup() {
-    let read = || -> Result<String> {
-        let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        let url = format!("file://{}", store.path().display());
-        let mut cluster = Cluster::builder().controllers(1).set("tiering.url", url).start()?;
-        upload_numbers(&cluster, "scans", 2)?;
-        back_up(&cluster, backup.path())?;
-        cluster.up()?;
-        feed(&mut command(&cluster, "produce scans"), "3\n")?;
-        wait_for_objects(&cluster, "scans", 3)?;
-        cluster.down()?;
-        let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
-        ids.iter().try_for_each(|&id| cluster.wipe(id))?;
-        copy(backup.path(), cluster.dir())?;
-        [2, 3].into_iter().try_for_each(|id| cluster.wipe(id))?;
-        ids.iter().try_for_each(|&id| cluster.spawn(id))?;
-        retry_for(PATIENCE, || {
-            _ = say(&cluster, "controller recover");
-            _ = say(&cluster, "resume --empty-disks --restored");
-            say(&cluster, "status")
-        })?;
-        let found = retry_for(PATIENCE, || say(&cluster, "consume scans --until end"))?;
-        cluster.finish().map(|()| found)
-    };
-    assert!(read().unwrap() == "1\n2\n3\n", "an uploaded record was given up");
+fn a_resume_on_a_restored_disk_keeps_what_was_uploaded_after_the_backup() -> Result<()> {
+    let (store, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let url = format!("file://{}", store.path().display());
+    let mut cluster = Cluster::builder().controllers(1).set("tiering.url", url).start()?;
+    upload_numbers(&cluster, "scans", 2)?;
+    back_up(&cluster, backup.path())?;
+    cluster.up()?;
+    feed(&mut command(&cluster, "produce scans"), "3\n")?;
+    wait_for_objects(&cluster, "scans", 3)?;
+    cluster.down()?;
+    let ids = Vec::from_iter(cluster.nodes().iter().map(|it| it.id));
+    ids.iter().try_for_each(|&id| cluster.wipe(id))?;
+    copy(backup.path(), cluster.dir())?;
+    [2, 3].into_iter().try_for_each(|id| cluster.wipe(id))?;
+    ids.iter().try_for_each(|&id| cluster.spawn(id))?;
+
+    retry_for(PATIENCE, || {
+        _ = say(&cluster, "controller recover");
+        let said = say(&cluster, "resume --empty-disks --restored");
+        let said = said.unwrap_or_else(|it| format!("{it:#}"));
+        ensure!(said.contains("`hawser elect-unclean scans 0` looks there"), "{said}");
+        Ok(())
+    })?;
+
+    crate::shell::elect_unclean(|it| say(&cluster, it), "scans 0")?;
+    assert_eq!(retry_for(PATIENCE, || say(&cluster, "consume scans --until end"))?, "1\n2\n3\n");
+    cluster.finish()
 }
 
 #[test]

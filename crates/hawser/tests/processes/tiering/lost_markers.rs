@@ -79,7 +79,7 @@ fn lose_the_replica(source: &mut Cluster, store: &Path) -> Result<()> {
     let leader = client::leader(source.bootstrap())?;
     source.kill(leader).and_then(|()| source.wipe(leader))?;
     source.restart(leader)?;
-    retry_for(PATIENCE, || say(source, "elect-unclean scans 0 --accept-loss"))?;
+    crate::shell::elect_unclean(|it| say(source, it), "scans 0")?;
     Ok(())
 }
 
