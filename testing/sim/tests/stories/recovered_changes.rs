@@ -258,10 +258,11 @@ fn nor_is_a_command_that_needs_no_half_of_the_brokers_while_they_can_store_it() 
 }
 
 #[test]
-fn a_deletion_of_records_that_no_disk_can_store_is_carried_out_but_not_acknowledged() {
+fn a_deletion_of_records_that_no_disk_can_store_is_neither_shown_nor_acknowledged_until_they_have()
+{
     let (mut sim, scans, _) = three_replicas();
     sim.write(&Parcel::plain(scans, "deleted"));
-    fill(&mut sim, [A, B, C]);
+    let bays = fill(&mut sim, [A, B, C]);
     use_up_the_spare_space(&mut sim);
     sim.run_for(seconds(15));
     let request = requests::delete_records(&sim.target(scans), Offset::new(1));
@@ -269,7 +270,11 @@ fn a_deletion_of_records_that_no_disk_can_store_is_carried_out_but_not_acknowled
     let pending = sim.begin(sim.leader(scans).unwrap(), &request.with_timeout_ms(30_000), 2);
 
     sim.run_for(seconds(10));
-    assert_eq!((sim.partition(scans).start.offset, pending.is_answered()), (Offset::new(1), false));
+    assert_eq!((sim.partition(scans).start.offset, pending.is_answered()), (Offset::ZERO, false));
+    bays.iter().for_each(|&bay| sim.heal_disk(bay));
+    sim.run_until(|sim| {
+        sim.partition(scans).start.offset == Offset::new(1) && pending.is_answered()
+    });
 }
 
 #[test]

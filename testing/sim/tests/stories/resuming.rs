@@ -260,7 +260,7 @@ fn a_replica_that_nobody_agreed_to_go_on_without_keeps_its_records_until_an_oper
     sim.start(C);
     sim.run_for(seconds(60));
     let advice = status(&mut sim, A).under_replicated.remove(0).waiting_for.concat();
-    assert!(advice.contains("--accept-loss` rebuilds it"), "{advice}");
+    assert!(advice.contains("--accept-loss, rebuilds it"), "{advice}");
 
     elect_unclean(&mut sim, scans);
     sim.run_for(seconds(15));

@@ -315,7 +315,8 @@ fn a_power_cut_while_jammed_disks_are_making_room_needs_no_operator() {
 
 /// Only the third replica runs, and it lacks the last record. Returns the offset of that.
 fn offline_with_a_replica_that_is_behind(retention_ms: &str) -> (Sim, PartitionId, u64) {
-    let mut sim = Sim::with_brokers(3);
+    // No start advances unless half of the brokers run.
+    let mut sim = Sim::with_brokers(5);
     let scans = sim.create_partition_with([A, B, C], &[("retention.ms", retention_ms)]);
     let mut truck = sim.sender(scans);
     write_history(&mut sim, &mut truck, 30);
