@@ -10,6 +10,7 @@ use hawser_harness::{
 
 use crate::client;
 use crate::shell::{ask, command, feed, say};
+use crate::tiering::{LATEST_UPLOADED, list_offset};
 
 const TOPIC_BYTES: u64 = 16 << 20;
 /// More than a controller writes between two snapshots.
@@ -156,7 +157,10 @@ fn a_restore_of_more_than_the_disks_hold_ends() -> Result<()> {
         "--set remote.storage.enable=true --set local.retention.ms=86400000 --set segment.ms=100";
     say(&old, &format!("topic create scans --partitions 1 {configs}"))?;
     feed(&mut command(&old, "produce scans"), format!("{}\n", "x".repeat(1023)).repeat(records))?;
-    wait_until("the uploads", || {
+    wait_until("the last record's upload", || {
+        list_offset(&old, "scans", LATEST_UPLOADED).is_ok_and(|last| last + 1 == records as i64)
+    })?;
+    wait_until("the store to list more than the new disk will hold", || {
         ask(&old, "restore").is_ok_and(|it| it[0]["bytes"].as_u64() > Some(FREE_BYTES))
     })?;
     old.finish()?;

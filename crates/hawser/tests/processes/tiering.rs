@@ -31,7 +31,7 @@ const TIERED: &str = "--set remote.storage.enable=true --set segment.ms=100";
 const OFF: &str = "--set remote.storage.enable=false --set remote.log.delete.on.disable=true";
 const EARLIEST: i64 = -2;
 const EARLIEST_LOCAL: i64 = -4;
-const LATEST_UPLOADED: i64 = -5;
+pub const LATEST_UPLOADED: i64 = -5;
 
 /// Asks each broker in turn, since only the leader succeeds.
 fn at_leader<T>(cluster: &Cluster, ask: impl Fn(&mut Connection) -> Result<T>) -> Result<T> {
@@ -39,7 +39,7 @@ fn at_leader<T>(cluster: &Cluster, ask: impl Fn(&mut Connection) -> Result<T>) -
     retry_for(PATIENCE, || ask(&mut Connection::to(addresses.next().expect("it has a broker"))?))
 }
 
-fn list_offset(cluster: &Cluster, topic: &str, which: i64) -> Result<i64> {
+pub fn list_offset(cluster: &Cluster, topic: &str, which: i64) -> Result<i64> {
     let rows = vec![ListOffsetsPartition::default().with_timestamp(which)];
     let topic = ListOffsetsTopic::default()
         .with_name(TopicName(topic.to_owned().into()))
