@@ -32,6 +32,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use hawser_harness::retry_for;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
@@ -371,6 +372,20 @@ impl Recorder {
         })?;
         self.stock.clear();
         Ok(())
+    }
+
+    /// Ends the clients without waiting for their answers, and reads each partition that is served.
+    pub fn read_as_it_is(&mut self) {
+        self.writers.iter().for_each(JoinHandle::abort);
+        self.stock.clear();
+        let deadline = Instant::now() + LONGEST_STALL;
+        for partition in topics::all(&self.site.load) {
+            let read = || self.runtime.block_on(served::read(&self.site, &partition));
+            if let Err(error) = retry_for(deadline.saturating_duration_since(Instant::now()), read)
+            {
+                self.site.pen.note(format!("{partition} cannot be read: {error:#}"));
+            }
+        }
     }
 }
 

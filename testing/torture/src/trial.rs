@@ -2,6 +2,7 @@
 //!
 //! Whatever the story, a trial ends alike: the cluster must heal, every write must be answered,
 //! every reader must catch up, and then each replica is read off its stopped broker's disk.
+//! So does one whose story was cut short, since a stall must not hide a loss.
 
 mod locks;
 mod second_site;
@@ -47,8 +48,11 @@ pub struct Trial {
     locks: Option<Locks>,
     store: Option<std::path::PathBuf>,
     second_site: Option<SecondSite>,
+    /// The faults that have been injected and not lifted, in that order.
+    in_force: Vec<Fault>,
     /// Disks that have been corrupted and not yet been seen sound.
     corrupt: Vec<DiskAt>,
+    has_stopped: bool,
     /// Another build of this harness that reads the disks at the end, if this one cannot.
     pub disk_reader: Option<std::path::PathBuf>,
 }
@@ -95,7 +99,7 @@ impl Trial {
             let (source, seed) = (nemesis.cluster().bootstrap(), setup.moves.unwrap_or_default());
             SecondSite::start(source, setup.shape(dir)?, dir, seed, pen.clone())
         });
-        let trial = Self {
+        Ok(Self {
             recorder,
             nemesis,
             pen: pen.clone(),
@@ -104,15 +108,17 @@ impl Trial {
             locks,
             store: setup.store(dir),
             second_site: second_site.transpose()?,
+            in_force: Vec::new(),
             corrupt: Vec::new(),
+            has_stopped: false,
             disk_reader: None,
-        };
-        trial.progress()?;
-        trial.set_quotas(setup.variety.quotas())?;
-        if let Some(kind) = setup.variety.telltale() {
-            trial.every_broker_writes(kind)?;
-        }
-        Ok(trial)
+        })
+    }
+
+    fn warm_up(&self, setup: &Setup) -> Result<()> {
+        self.progress()?;
+        self.set_quotas(setup.variety.quotas())?;
+        setup.variety.telltale().map_or(Ok(()), |kind| self.every_broker_writes(kind))
     }
 
     fn set_quotas(&self, quotas: &[&str]) -> Result<()> {
@@ -138,6 +144,7 @@ impl Trial {
     pub fn inject(&mut self, fault: &Fault) -> Result<()> {
         self.pen.note(format!("inject {fault:?}"));
         self.corrupt.extend(fault.corrupt_disk());
+        self.in_force.push(fault.clone());
         self.nemesis.inject(fault)?;
         // Other faults may leave the controllers unable to remove it.
         if let Fault::Remove { node, .. } = *fault
@@ -150,7 +157,17 @@ impl Trial {
 
     pub fn lift(&mut self, fault: &Fault) -> Result<()> {
         self.pen.note(format!("lift   {fault:?}"));
+        self.in_force.retain(|it| it != fault);
         self.nemesis.lift(fault)
+    }
+
+    fn lift_what_is_left(&mut self) {
+        self.pen.note("the story is cut short");
+        while let Some(fault) = self.in_force.pop() {
+            if let Err(error) = self.lift(&fault) {
+                self.pen.note(format!("       it cannot be lifted: {error:#}"));
+            }
+        }
     }
 
     /// For what a story does to the cluster that is not a fault.
@@ -335,7 +352,21 @@ impl Trial {
         // is rebuilding replicas, and those would be found unfinished.
         self.every_disk_online()?;
         self.recorder.wait_for_rest()?;
+        self.read_disks()
+    }
+
+    /// For a cluster that does not heal or come to rest. Replicas may then differ without a bug.
+    fn read_as_it_is(&mut self) -> Result<()> {
+        if self.has_stopped {
+            return Ok(());
+        }
+        self.recorder.read_as_it_is();
+        self.read_disks()
+    }
+
+    fn read_disks(&mut self) -> Result<()> {
         self.pen.note("the cluster stops");
+        self.has_stopped = true;
         self.nemesis.stop_all()?;
         let (name, mut tiered_records) = (self.recorder.survey().cluster_name(), 0);
         for broker in self.nemesis.cluster().brokers() {
@@ -398,8 +429,8 @@ impl Trial {
     }
 
     /// Asks the cluster what it is waiting for, while it can still be asked.
-    fn keep_status(&self, dir: &Path) -> Result<()> {
-        Ok(fs::write(dir.join("status.txt"), self.status()?)?)
+    fn keep_status(&self, file: &Path) -> Result<()> {
+        Ok(fs::write(file, self.status()?)?)
     }
 
     /// All that `hawser status` prints, whatever its exit code.

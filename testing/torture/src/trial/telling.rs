@@ -1,8 +1,7 @@
 //! Gives a story a folder and a sandbox, judges its history, and keeps the evidence if it fails.
 
-use std::fs;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{env, fs, process};
 
 use anyhow::{Context, Result, anyhow, bail};
 use hawser_harness::{Refused, Sandbox, skip};
@@ -16,8 +15,7 @@ use crate::record::{Clients, Pen, history_path};
 
 /// Each takes hundreds of megabytes, and one bug may fail every story.
 pub const FAILURES_KEPT: usize = 5;
-
-static FAILURES: AtomicUsize = AtomicUsize::new(0);
+const REPORT: &str = "report.txt";
 
 /// Runs the faults that `seed` draws.
 pub fn random(seed: u64, rounds: u32, variety: Variety) -> Result<Summary> {
@@ -43,7 +41,7 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let _slot = Slot::take();
-    let dir = tempfile::Builder::new().prefix("hawser-torture-").tempdir()?.keep();
+    let dir = tempfile::Builder::new().prefix(&folder_prefix()).tempdir()?.keep();
     let pen = Pen::create(&history_path(&dir))?;
     // A thread of its own, since a sandbox is never left.
     let told = std::thread::scope(|scope| {
@@ -69,14 +67,26 @@ pub fn run(setup: Setup, story: impl FnOnce(&mut Trial) -> Result<()> + Send) ->
         Ok(_) => format!("{setup:?}\n{timeline}{verdict}"),
         Err(error) => format!("{setup:?}\n{timeline}{verdict}\nCUT SHORT: {error:#}"),
     };
-    fs::write(dir.join("report.txt"), &report)?;
-    if FAILURES.fetch_add(1, Ordering::Relaxed) >= FAILURES_KEPT {
+    fs::write(dir.join(REPORT), &report)?;
+    if failures_kept()? > FAILURES_KEPT {
         fs::remove_dir_all(&dir)?;
         bail!(
             "{report}\nIts files are not kept, since those of {FAILURES_KEPT} failures already are"
         );
     }
     bail!("{report}\nThe history, logs and disks are kept in {}", dir.display())
+}
+
+/// The same for all stories of one run, in which nextest gives each its own process.
+fn folder_prefix() -> String {
+    let run = env::var("NEXTEST_RUN_ID").unwrap_or_else(|_| process::id().to_string());
+    format!("hawser-torture-{run:.8}-")
+}
+
+fn failures_kept() -> Result<usize> {
+    let folders = fs::read_dir(env::temp_dir())?.flatten();
+    let ours = folders.filter(|it| it.file_name().to_string_lossy().starts_with(&folder_prefix()));
+    Ok(ours.filter(|it| it.path().join(REPORT).exists()).count())
 }
 
 /// Says whether the story had a sandbox.
@@ -92,10 +102,19 @@ fn tell(
         entered => Some(entered?),
     };
     let mut trial = Trial::start(setup, clients, pen, dir, sandbox.as_ref())?;
-    let outcome = story(&mut trial).and_then(|()| trial.conclude());
-    if outcome.is_err() {
-        let _ = trial.keep_status(dir);
+    let told = trial.warm_up(setup).and_then(|()| story(&mut trial));
+    if told.is_err() {
+        let _ = trial.keep_status(&dir.join("status.txt"));
+        trial.lift_what_is_left();
     }
+    let concluded = trial.conclude();
     trial.note_crashes();
-    outcome.map(|()| sandbox.is_some())
+    if let Err(error) = &concluded {
+        let _ = trial.keep_status(&dir.join("last-status.txt"));
+        pen.note(format!("the run cannot be concluded, so it is read as it is: {error:#}"));
+        if let Err(error) = trial.read_as_it_is() {
+            pen.note(format!("the disks cannot be read: {error:#}"));
+        }
+    }
+    told.and(concluded).map(|()| sandbox.is_some())
 }

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod controllers;
+mod cut_short;
 mod disks;
 mod loss;
 mod moves;
