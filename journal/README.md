@@ -53,6 +53,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Bounding what one request can cost](bounded-requests.md)
 - [The simulator](simulator.md)
 - [The simulator cannot be made several times faster cheaply](simulator-speed.md)
+- [The test run: side by side, and clusters last](test-run.md)
 - [A second reading of the rewritten tests](rewritten-tests.md)
 - [The simulator works out for itself what may be gone](what-may-be-gone.md)
 - [The torture checker's own account of what may be gone](torture-lifetimes.md)

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+pub use documents::files_in;
 
 /// Aim for half of this. A longer file holds more than one concept.
 const MAX_LINES: usize = 600;

@@ -229,6 +229,7 @@ impl Cluster {
     /// For a caller that has its own way of showing what went wrong.
     pub fn hide_logs(&mut self) {
         self.shows_logs = false;
+        self.sweeper.save_no_logs();
     }
 
     /// Ends the cluster without printing its logs. Fails if any node ever panicked.
@@ -238,7 +239,7 @@ impl Cluster {
                 bail!("node {} panicked: {line}", node.id);
             }
         }
-        self.shows_logs = false;
+        self.hide_logs();
         Ok(())
     }
 

@@ -40,11 +40,14 @@ pub use cluster::{Builder, Cluster};
 pub use hawser_stock::run;
 pub use kafka::{Kafka, KafkaShape};
 pub use metrics::Metrics;
-pub use next_release::{NextRelease, check_next_release_patch, next_release};
+pub use next_release::{
+    NEXT_RELEASE_VARIABLE, NextRelease, build_next_release, check_next_release_patch, next_release,
+};
 pub use node::{Node, last_lines};
 pub use object_store::{ObjectStore, StoreFault};
 pub use ports::Ports;
 pub use sandbox::{Refused, Sandbox};
 pub use skip::{SKIP_LIST_VARIABLE, skip};
+pub use sweeper::{LOGS_VARIABLE, logs_of};
 pub use volumes::{Mishap, Volumes};
 pub use wait::{PATIENCE, retry_for, wait_for, wait_until};

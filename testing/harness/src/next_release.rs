@@ -10,11 +10,14 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 
-use crate::binary::build;
+use crate::binary::{OWN_PROFILE, build};
 use crate::run;
 
 const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "testing", "xtask"];
 const PATCH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/next-release.patch");
+
+/// Names the folder of the next release's binaries, if those have been built already.
+pub const NEXT_RELEASE_VARIABLE: &str = "HAWSER_NEXT_RELEASE";
 
 pub struct NextRelease {
     pub hawser: PathBuf,
@@ -23,9 +26,20 @@ pub struct NextRelease {
 }
 
 pub fn next_release() -> Result<NextRelease> {
-    // A test runs from target/PROFILE/deps.
-    let target = env::current_exe()?.ancestors().nth(3).context("no target folder")?.to_owned();
-    let (fresh, source) = (tempfile::tempdir_in(&target)?, target.join("next-release"));
+    let folder = match env::var_os(NEXT_RELEASE_VARIABLE) {
+        Some(folder) => folder.into(),
+        None => {
+            // A test runs from target/PROFILE/deps.
+            let test = env::current_exe()?;
+            build_next_release(test.ancestors().nth(3).context("no target folder")?, OWN_PROFILE)?
+        }
+    };
+    Ok(NextRelease { hawser: folder.join("hawser-next"), torture: folder.join("torture-next") })
+}
+
+/// Returns the folder of its binaries.
+pub fn build_next_release(target: &Path, profile: &str) -> Result<PathBuf> {
+    let (fresh, source) = (tempfile::tempdir_in(target)?, target.join("next-release"));
     run(Command::new("cp")
         .current_dir(hawser_stock::root())
         .arg("-R")
@@ -37,12 +51,11 @@ pub fn next_release() -> Result<NextRelease> {
         fs::remove_dir_all(&source)?;
     }
     fs::rename(fresh.keep(), &source)?;
-    let either = build(|cargo| {
+    let either = build(profile, |cargo| {
         cargo.current_dir(source).args(["--package=hawser-torture", "--offline", "--target-dir"]);
         cargo.arg(target);
     })?;
-    let [hawser, torture] = ["hawser-next", "torture-next"].map(|name| either.with_file_name(name));
-    Ok(NextRelease { hawser, torture })
+    Ok(either.parent().context("a binary has no folder")?.to_owned())
 }
 
 pub fn check_next_release_patch() -> Result<()> {

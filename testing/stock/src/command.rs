@@ -1,6 +1,7 @@
 //! Runs other programs.
 
 use std::env;
+use std::ffi::OsStr;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,12 @@ pub fn run(command: &mut Command) -> Result<String> {
 
 /// The cargo that runs us, at the repository's root. `arguments` are split at spaces.
 pub fn cargo(arguments: &str) -> Command {
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    cargo_like(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()), arguments)
+}
+
+/// The same for a program that runs cargo.
+pub fn cargo_like(program: impl AsRef<OsStr>, arguments: &str) -> Command {
+    let mut cargo = Command::new(program);
     // Build scripts watch these, so passing on our own would rebuild their crates each time.
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();

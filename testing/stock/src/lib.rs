@@ -7,6 +7,7 @@
 mod command;
 mod debian;
 mod once;
+pub mod tools;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,9 +15,18 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-pub use command::{cargo, run};
+pub use command::{cargo, cargo_like, run};
 pub use debian::{Environment, require};
 use once::install_once;
+
+/// The Java programs that lie beside their tests.
+const TEST_PROGRAMS: [&str; 4] = [
+    "crates/hawser/tests/processes/oauth",
+    "testing/bench/java",
+    "testing/clients/tests/clients/internal_topics",
+    "testing/torture/clients",
+];
+const FRANZ_PACKAGE: &str = "github.com/twmb/franz-go/pkg/kgo";
 
 /// The repository's root.
 pub fn root() -> &'static Path {
@@ -76,7 +86,12 @@ fn jars(name: &str) -> Result<PathBuf> {
 /// `java` with all of Kafka and our own programs on its class path, logging warnings to standard
 /// error. Add a class, such as `org.apache.kafka.tools.TopicCommand`.
 pub fn java() -> Result<Command> {
-    java_with(&[java_programs()?, kafka_class_path()?])
+    java_with(&java_class_path()?)
+}
+
+/// All of Kafka, and our own programs.
+pub fn java_class_path() -> Result<[PathBuf; 2]> {
+    Ok([java_programs()?, kafka_class_path()?])
 }
 
 fn java_with(class_path: &[PathBuf]) -> Result<Command> {
@@ -88,17 +103,24 @@ fn java_with(class_path: &[PathBuf]) -> Result<Command> {
 
 /// A folder with our Java programs, compiled.
 fn java_programs() -> Result<PathBuf> {
-    compile("java", &kafka_class_path()?)
+    compile("java", &TEST_PROGRAMS, &kafka_class_path()?)
 }
 
-fn compile(name: &str, class_path: &Path) -> Result<PathBuf> {
+fn compile(name: &str, other_folders: &[&str], class_path: &Path) -> Result<PathBuf> {
     require("javac", "default-jdk-headless")?;
-    let files = files_under(&sources(name))?;
+    let mut files = files_under(&sources(name))?;
+    for folder in other_folders {
+        files.extend(files_under(&root().join(folder))?.into_iter().filter(is_java));
+    }
     install_once(&format!("{name}-programs"), &files, |folder| {
-        let programs = files.iter().filter(|file| file.extension() == Some("java".as_ref()));
+        let programs = files.iter().filter(is_java);
         let mut javac = Command::new("javac");
         run(javac.arg("-proc:none").arg("-cp").arg(class_path).arg("-d").arg(folder).args(programs))
     })
+}
+
+fn is_java(file: &impl AsRef<Path>) -> bool {
+    file.as_ref().extension() == Some("java".as_ref())
 }
 
 /// `java` with Flink and our job on its class path. Add a class.
@@ -107,7 +129,7 @@ pub fn flink() -> Result<Command> {
 }
 
 fn flink_job() -> Result<PathBuf> {
-    compile("flink", &jars("flink")?.join("*"))
+    compile("flink", &[], &jars("flink")?.join("*"))
 }
 
 /// Kafka's `connect-mirror-maker.sh`.
@@ -162,7 +184,7 @@ fn npm_packages(name: &str, files: &[PathBuf]) -> Result<PathBuf> {
 }
 
 /// `go`, in a module that requires franz-go and sarama.
-pub fn go() -> Result<Command> {
+fn go() -> Result<Command> {
     require("go", "golang-go")?;
     let mut go = Command::new("go");
     go.current_dir(sources("go"));
@@ -178,6 +200,18 @@ pub fn go_programs() -> Result<PathBuf> {
     })
 }
 
+/// franz-go's own tests, compiled. Add the flags of a Go test program.
+pub fn franz_suite() -> Result<Command> {
+    let folder = install_once("franz-suite", &[sources("go").join("go.sum")], |folder| {
+        run(go()?.args(["test", "-c", "-o"]).arg(folder.join("kgo.test")).arg(FRANZ_PACKAGE))
+    })?;
+    let mut suite = Command::new(folder.join("kgo.test"));
+    // As under `go test`, it runs in its package's folder.
+    suite.current_dir(run(go()?.args(["list", "-f", "{{.Dir}}", FRANZ_PACKAGE]))?.trim_end());
+    suite.arg("-test.paniconexit0");
+    Ok(suite)
+}
+
 /// MinIO comes from conda-forge, and Debian has no package of its client.
 pub fn can_install_minio() -> bool {
     debian::is_on_path("micromamba")
@@ -185,20 +219,26 @@ pub fn can_install_minio() -> bool {
 
 /// MinIO's server, which speaks S3's protocol.
 pub fn minio() -> Result<PathBuf> {
-    let packages = sources("s3").join("conda.txt");
-    let folder = install_once("s3", &[&packages], |folder| {
+    conda_program("s3", "minio")
+}
+
+fn conda_program(name: &str, program: &str) -> Result<PathBuf> {
+    let packages = sources(name).join("conda.txt");
+    let folder = install_once(name, &[&packages], |folder| {
         let mut create = Command::new("micromamba");
         create.args(["create", "--yes", "--quiet", "--channel", "conda-forge", "--file"]);
-        run(create.arg(&packages).arg("--prefix").arg(folder.join("minio")))
-            .context("the tests' S3 server comes from conda-forge, through `micromamba`")
+        run(create.arg(&packages).arg("--prefix").arg(folder.join(program)))
+            .with_context(|| format!("{program} comes from conda-forge, through `micromamba`"))
     })?;
-    Ok(folder.join("minio/bin/minio"))
+    Ok(folder.join(program).join("bin").join(program))
 }
 
 /// Installs everything.
 pub fn install() -> Result<()> {
     kcat()?;
     chromium_environment()?;
+    require("openssl", "openssl")?;
+    require("promtool", "prometheus")?;
     can_install_minio().then(minio).transpose()?;
     let parts = [
         java_programs,
@@ -214,6 +254,7 @@ pub fn install() -> Result<()> {
         let threads = parts.map(|part| scope.spawn(part));
         threads.into_iter().try_for_each(|thread| thread.join().expect("no panic").map(drop))
     })?;
+    franz_suite()?;
     // Maven's own cache is not safe for several at once.
     flink_job().and_then(|_| mirror_maker_jars()).map(drop)
 }

@@ -30,7 +30,7 @@ pub fn broken_references(root: &Path) -> Result<Vec<String>> {
     Ok(complaints)
 }
 
-fn files_in(folder: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+pub fn files_in(folder: &Path, extension: &str) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();

@@ -2,6 +2,7 @@
 
 import { h } from "../dom.js";
 
+/** @type {(head: { title: unknown, aside?: unknown, name: string }, ...body: unknown[]) => unknown} */
 export function card({ title, aside, name }, ...body) {
   const head = h("header", h("h2", title), h("div.aside", aside));
   return h("section.card", { "data-card": name }, head, body);

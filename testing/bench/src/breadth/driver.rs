@@ -35,7 +35,7 @@ impl Driver {
             "-XX:+UseParallelGC",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
         ]);
-        java.arg(hawser_stock::root().join("testing/bench/java/Breadth.java")).arg(properties);
+        java.arg("Breadth").arg(properties);
         let mut java = java.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let answers = BufReader::new(java.stdout.take().expect("it is piped")).lines();
         Ok(Self { java, answers, nodes })

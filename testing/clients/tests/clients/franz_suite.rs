@@ -16,11 +16,10 @@ const HANGS: &str = "TestDecompressPools";
 
 #[test]
 fn passes() -> Result<()> {
+    let mut suite = hawser_stock::franz_suite()?;
     let cluster = Subject::start(3)?;
-    let mut suite = hawser_stock::go()?;
     let records = std::env::var("KGO_TEST_RECORDS").unwrap_or(RECORDS.into());
     suite.env("KGO_SEEDS", cluster.bootstrap()).env("KGO_TEST_RECORDS", records);
-    suite.args(["test", "-skip", &format!("{RACY}|{HANGS}"), "-count=1", "-timeout=20m"]);
-    hawser_harness::run(suite.arg("github.com/twmb/franz-go/pkg/kgo"))?;
+    hawser_harness::run(suite.args([&format!("-test.skip={RACY}|{HANGS}"), "-test.timeout=20m"]))?;
     cluster.finish()
 }

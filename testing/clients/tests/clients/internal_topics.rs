@@ -22,9 +22,7 @@ fn kafka_tool(cluster: &Subject, line: &str, input: &str) -> Result<String> {
 
 /// Runs one of the programs beside this file.
 fn program(cluster: &Subject, name: &str) -> Result<String> {
-    let source =
-        format!("{}/tests/clients/internal_topics/{name}.java", env!("CARGO_MANIFEST_DIR"));
-    Program::run(tool(&source)?.arg(cluster.bootstrap()), "")
+    Program::run(tool(name)?.arg(cluster.bootstrap()), "")
 }
 
 /// Waits until the console consumer, reading a topic from its start, prints all of `wanted`.

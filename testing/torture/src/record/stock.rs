@@ -3,6 +3,7 @@
 //! Each takes the brokers, its habits, and any further client settings as `key=value`. It
 //! prints its history, stops writing when it reads a line, and exits when its input closes.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -17,13 +18,12 @@ use super::{Load, Pen};
 use crate::history::{Entry, Event};
 use crate::wire::{Login, Survey};
 
-const JAVA_PROGRAM: &str = include_str!("../../clients/Worker.java");
 const PYTHON_PROGRAM: &str = include_str!("../../clients/worker.py");
 
 /// Where the client libraries are.
 #[derive(Clone, Debug)]
 pub struct Clients {
-    class_path: PathBuf,
+    class_path: OsString,
     python_path: PathBuf,
 }
 
@@ -45,7 +45,7 @@ impl Clients {
     /// Fetches them from their registries, unless that has been done.
     pub fn install() -> Result<Self> {
         Ok(Self {
-            class_path: hawser_stock::kafka_class_path()?,
+            class_path: std::env::join_paths(hawser_stock::java_class_path()?)?,
             python_path: hawser_stock::python_path()?,
         })
     }
@@ -57,11 +57,10 @@ impl Clients {
         pen: &Pen,
         dir: &Path,
     ) -> Result<Vec<StockClient>> {
-        std::fs::write(dir.join("Worker.java"), JAVA_PROGRAM)?;
         let (bootstrap, habits) = (&survey.addresses().join(","), &habits(load));
         let mut java = Command::new("java");
         java.args(["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
-        java.arg(&self.class_path).arg(dir.join("Worker.java")).args([bootstrap, habits]);
+        java.arg(&self.class_path).arg("Worker").args([bootstrap, habits]);
         java.args(survey.login().into_iter().flat_map(Login::java_settings));
         let mut python = Command::new("python3");
         python.env("PYTHONPATH", &self.python_path).args(["-c", PYTHON_PROGRAM, bootstrap, habits]);

@@ -26,7 +26,7 @@ impl Writer {
             endpoint
                 .map(|(_, url)| format!("-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls={url}")),
         );
-        java.arg("-XX:TieredStopAtLevel=1").arg(sources.join("Writer.java"));
+        java.arg("-XX:TieredStopAtLevel=1").arg("Writer");
         python.env("PYTHONPATH", hawser_stock::python_path()?).arg(sources.join("writer.py"));
         let both = [("java", java), ("librdkafka", python)].into_iter().zip(settings);
         let started = both.map(|((client, mut command), settings)| {
