@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} on {{ $labels.instance }} has failed, stalled or filled up"
           action: The broker's log says which. Replace it, and run `hawser disk open`.
+      - alert: HawserDiskSlow
+        expr: max by (job, broker, disk) (hawser_cluster_slow_disk_wait_seconds)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on broker {{ $labels.broker }} is much slower than its peers: writes take {{ $value }} s"
+          action: Its replicas have left their ISRs. If all of the broker's disks are slow, look at its CPU and network; otherwise replace the disk.
       - alert: HawserMoveStalled
         expr: max by (job) (hawser_cluster_moves_stalled) > 0
         for: 15m

@@ -76,6 +76,8 @@ pub struct Settings {
     pub heartbeat_interval: Duration,
     /// How far a disk or a follower may be behind with its work before it counts as failed.
     pub stall_timeout: Duration,
+    /// A replica never counts as slow for taking up to this much longer over a write than its peers.
+    pub slow_replica_margin: Duration,
     /// How much committed data is kept in memory for followers and consumers.
     pub tail_bytes: usize,
     /// How long a producer may be silent in a partition before it counts as expired there.
@@ -129,6 +131,7 @@ impl Default for Settings {
             auto_create_topics: true,
             heartbeat_interval: Duration::from_millis(200),
             stall_timeout: Duration::from_millis(1200),
+            slow_replica_margin: Duration::from_millis(20),
             tail_bytes: 64 << 20,
             producer_expiry: Duration::from_secs(24 * 3600),
             page_producers: 8192,

@@ -77,7 +77,8 @@ pub fn shared() -> Shared {
         settings: Settings::default(),
     };
     let (path, broker_epoch) = ("disk".to_owned(), Default::default());
-    let disk = Disk { path, state: DiskState::Online, broker_epoch, disk_session: boot };
+    let disk =
+        Disk { path, state: DiskState::Online, broker_epoch, disk_session: boot, is_slow: false };
     let broker = Broker {
         id: OWN,
         broker_epoch,

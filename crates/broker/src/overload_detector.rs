@@ -1,5 +1,6 @@
 //! The one rule for telling slow from dead: **a disk or a follower has failed once it is the stall
-//! timeout behind with its work, on a clock that runs slow while other brokers' disks are slow too.**
+//! timeout behind, on a clock that runs slow while other brokers' disks or links are slow too.** It
+//! can fall that far behind at once, or by [being late again and again](debts).
 //! This module keeps that clock, once for followers and once for disks. A follower is seen to make
 //! only whole group commits, but a disk each step of one, so a disk needs less of an excuse.
 //!
@@ -10,14 +11,20 @@
 //! because [admission](crate::admission) keeps queues shorter than the timeout. A broker whose
 //! disks keep up sends no reports.
 
+mod debts;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::admin::Place;
+use hawser_protocol::peer::control::DebtReport;
 use hawser_protocol::peer::pull::BacklogReport;
+use hawser_replication::LateLap;
 
 use crate::clock::Every;
+use debts::Debts;
 
 /// The timeout is always at least as long as this many of its peers' group commits, or for a disk,
 /// of the steps in those.
@@ -28,7 +35,7 @@ const MOST_BAD_LUCK: u32 = 3;
 /// Overload comes in waves, so the peers' slowness decays with this half-life instead of at once.
 const HALF_LIFE: Duration = Duration::from_secs(3);
 
-/// A shorter group commit is not reported to peers.
+/// A shorter group commit is not reported to peers, and a shorter round trip is not noted.
 const MIN_REPORTED_COMMIT_TIME: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer that has sent no report for this long is taken to have no backlog.
@@ -43,6 +50,9 @@ pub struct OverloadDetector {
     /// For each peer with a backlog: its last report, and when that came.
     reports: BTreeMap<NodeId, (BacklogReport, Instant)>,
     reporting: Every,
+    /// The peers whose links are slow just now, until the clocks next advance.
+    round_trips: BTreeMap<NodeId, Duration>,
+    debts: Debts,
 }
 
 /// The factor by which a clock runs slow.
@@ -86,16 +96,22 @@ impl OverloadDetector {
     pub fn advance(
         &mut self,
         peers: impl FnOnce() -> BTreeSet<NodeId>,
+        is_slow: impl Fn(Place) -> bool,
         timeout: Duration,
         now: Instant,
     ) -> Duration {
-        let peers = if self.reports.is_empty() { BTreeSet::new() } else { peers() };
+        let round_trips = std::mem::take(&mut self.round_trips);
+        let all_keep_up = self.reports.is_empty() && round_trips.is_empty();
+        let peers = if all_keep_up { BTreeSet::new() } else { peers() };
         self.reports.retain(|_, (_, at)| now - *at < REPORT_VALID_FOR);
-        let (commit_times, step_times) = (peers.iter())
-            .map(|peer| self.reports.get(peer).map(|it| it.0).unwrap_or_default())
-            .map(|it| (it.group_commit_time, it.step_time.unwrap_or(it.group_commit_time)))
-            .unzip();
+        let times = |peer| {
+            let report = self.reports.get(peer).map(|it| it.0).unwrap_or_default();
+            let (commit, link) = (report.group_commit_time, round_trips.get(peer));
+            (link.map_or(commit, |&it| it.max(commit)), report.step_time.unwrap_or(commit))
+        };
+        let (commit_times, step_times) = peers.iter().map(times).unzip();
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
+        self.debts.decay(elapsed, timeout, is_slow);
         let (shared, longest) = shared_and_longest(commit_times);
         let commit_time = (longest / 2).clamp(shared, shared * MOST_BAD_LUCK);
         self.time = self.time + self.for_followers.count(commit_time, timeout, elapsed);
@@ -110,6 +126,23 @@ impl OverloadDetector {
 
     pub fn take_report(&mut self, from: NodeId, report: BacklogReport, now: Instant) {
         self.reports.insert(from, (report, now));
+    }
+
+    /// A slow link counts like a slow group commit on the peer at its other end.
+    pub fn take_round_trip(&mut self, peer: NodeId, time: Duration) {
+        if time >= MIN_REPORTED_COMMIT_TIME {
+            let longest = self.round_trips.entry(peer).or_default();
+            *longest = time.max(*longest);
+        }
+    }
+
+    pub fn take_late_lap(&mut self, lap: LateLap, timeout: Duration, now: Instant) {
+        self.debts.add(lap, self.for_followers.0.max(1.0), timeout, now);
+    }
+
+    /// The controller compares these with other brokers' reports, and gives the verdict.
+    pub fn debts(&self, timeout: Duration) -> Vec<DebtReport> {
+        self.debts.reports(timeout)
     }
 }
 
@@ -131,7 +164,7 @@ mod tests {
             assert!(detector.is_report_due(slower, now));
             detector.take_report(peers[0], slow, now);
             detector.take_report(peers[1], slower, now);
-            detector.advance(|| peers.into(), timeout, now);
+            detector.advance(|| peers.into(), |_| false, timeout, now);
         }
 
         assert!(detector.time() - start < timeout, "the follower's time is up");
@@ -144,7 +177,7 @@ mod tests {
         let report = BacklogReport { group_commit_time: 12 * TICK, step_time: Some(4 * TICK) };
         peers.into_iter().for_each(|peer| detector.take_report(peer, report, start));
 
-        let for_disks = detector.advance(|| peers.into(), 24 * TICK, start + 3 * TICK);
+        let for_disks = detector.advance(|| peers.into(), |_| false, 24 * TICK, start + 3 * TICK);
 
         let for_followers = detector.time() - start;
         assert!(for_disks > TICK * 29 / 10 && for_followers < TICK * 11 / 10);

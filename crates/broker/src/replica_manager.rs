@@ -34,7 +34,7 @@ use hawser_model::{
 use hawser_protocol::batch::Submitted;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::Message;
-use hawser_protocol::peer::admin::{DeletionReason, Request};
+use hawser_protocol::peer::admin::{DeletionReason, Place, Request};
 use hawser_protocol::peer::backfill::{RangeReply, RangeRequest};
 use hawser_protocol::peer::pull::{BacklogReport, Feed, Pull};
 
@@ -380,7 +380,16 @@ impl ReplicaManager {
         self.agenda.tick(&mut self.replicas, view);
         self.replicas.seek_unjudged(&view.cluster);
         let peers = || peers(view, &self.feeds, &self.pulls);
-        let elapsed = self.overload_detector.advance(peers, timeout, view.now());
+        // A broker cannot tell whether its own link is slow or everybody's. Only where its peers can
+        // have it marked as slow may it wait for their verdict.
+        if view.cluster.marks_slow_disks() {
+            for (peer, exchange) in self.feeds.exchanges().chain(self.pulls.exchanges()) {
+                let time = exchange.round_trip(view.now()).unwrap_or_default();
+                self.overload_detector.take_round_trip(peer, time);
+            }
+        }
+        let is_slow = |it: Place| view.cluster.is_slow(it.broker, it.disk);
+        let elapsed = self.overload_detector.advance(peers, is_slow, timeout, view.now());
         self.disks.tick(env, elapsed);
         for (slot, _) in self.disks.working().collect::<Vec<_>>() {
             let disk = self.disks.get_mut(slot);

@@ -17,6 +17,7 @@ mod links;
 mod moves;
 mod proposal;
 mod salvage;
+mod slow;
 
 use hawser_model::metadata::{Partition, Replica};
 use hawser_model::{LogPosition, NodeId, ReplicaId};
@@ -28,6 +29,7 @@ pub use links::is_stranded;
 pub use moves::{advance_move, brokers_in_sync, end_move, retarget, target};
 pub use proposal::grant;
 pub use salvage::doubt_holders;
+pub use slow::do_without_slow;
 
 /// The health of a replica's broker and disk, as the controller sees it. The variants are ordered
 /// from worst to best.
@@ -69,6 +71,11 @@ pub trait Environment {
 
     /// Whether the replica's broker must turn away every client that logs in with a token.
     fn lacks_token_keys(&self, _: &Replica) -> bool {
+        false
+    }
+
+    /// Whether the replica's disk is marked as much slower than its peers. It may be healthy otherwise.
+    fn is_slow(&self, _: &Replica) -> bool {
         false
     }
 

@@ -48,6 +48,7 @@ mod repair;
 mod replicas;
 mod reporter;
 mod resume;
+mod slow_disks;
 mod spread;
 mod status;
 #[cfg(test)]
@@ -77,6 +78,7 @@ pub use self::pending::PendingImage;
 use self::progress::ReplicaProgress;
 use self::repair::Repair;
 use self::reporter::EventText;
+use self::slow_disks::SlowDisks;
 use self::status::StatusSources;
 pub use self::time::Clocks;
 use crate::heard::{HeardControllers, full_controllers};
@@ -97,6 +99,7 @@ pub struct StateMachine {
     pending: PendingImage,
     sessions: Sessions,
     disks: Disks,
+    slow_disks: SlowDisks,
     held_names: HeldNames,
     log_starts: LogStarts,
     progress: ReplicaProgress,
@@ -153,6 +156,7 @@ impl StateMachine {
         Self {
             sessions: Sessions::new(&pending),
             disks: Disks::default(),
+            slow_disks: SlowDisks::default(),
             held_names: HeldNames::inheriting(&image.cluster),
             log_starts,
             progress: ReplicaProgress::default(),
@@ -207,6 +211,7 @@ impl StateMachine {
         self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
         self.progress.tunnels.insert(id, heartbeat.tunnels.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);
+        self.slow_disks.hear(id, &heartbeat.debts);
         if !self.sessions.was_sent_since_takeover(heartbeat) {
             return;
         }
@@ -253,6 +258,7 @@ impl StateMachine {
         }
         if self.repair_pass.is_due(now) {
             pending.refresh_racks(placement::usable_brokers(pending));
+            self.slow_disks.run(pending);
             self.repair.run(pending);
         }
         if self.leadership_pass.is_due(now) {
@@ -386,9 +392,9 @@ impl StateMachine {
     }
 
     pub fn status(&self, heard: &HeardControllers) -> Status {
-        let Self { pending, progress, repair, disks, .. } = self;
+        let Self { pending, progress, repair, disks, slow_disks, .. } = self;
         let features = features::feature_status(pending.cluster(), heard);
-        let status = StatusSources { pending, progress, repair, disks }
+        let status = StatusSources { pending, progress, repair, disks, slow_disks }
             .status(self.clocks.status(), features);
         Status { other_topic_defaults: configs::differing(pending.cluster(), heard), ..status }
     }

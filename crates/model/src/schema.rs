@@ -93,6 +93,7 @@ schema! {
     enum BrokerState { 0 Live, 1 Stopping, 2 Fenced }
     struct Disk {
         0 path: String, 1 state: DiskState, 2 broker_epoch: BrokerEpoch, 3 disk_session: Nonce,
+        4 is_slow: bool [since 6],
     }
     enum DiskState { 0 Online, 1 Stalled, 2 Starved, 3 Full, 4 Absent, 5 Failed, 6 Replaced }
 }

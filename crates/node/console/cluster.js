@@ -44,6 +44,7 @@ function digestBroker(broker, stats) {
   const digestDisk = (disk) => ({
     ...disk,
     ...(broker.state === "Fenced" ? DISK_OF_FENCED_BROKER : DISK_STATES[disk.state]),
+    ...(isSlow(broker, disk) && { tone: "warn", words: describeSlowness(disk.slow) }),
     key: placeKey({ broker: broker.id, disk: disk.id }),
     name: folder(disk.path),
     used: disk.total_bytes ? 1 - disk.free_bytes / disk.total_bytes : 0,
@@ -52,6 +53,25 @@ function digestBroker(broker, stats) {
   const disks = broker.disks.filter((disk) => disk.state !== "Replaced" || disk.replicas > 0);
   disks.sort((a, b) => naturally(a.path, b.path));
   return { ...broker, ...BROKER_STATES[broker.state], stats, disks: disks.map(digestDisk) };
+}
+
+/**
+ * Whether slowness is the worst that can be said of a disk.
+ * @param {{state: string}} broker
+ * @param {{state: string, slow: ?object}} disk
+ * @returns {boolean}
+ */
+function isSlow(broker, disk) {
+  return Boolean(disk.slow) && disk.state === "Online" && broker.state !== "Fenced";
+}
+
+/**
+ * @param {{wait_ms: number, peers_wait_ms: number, returns_in_seconds: ?number}} slowness
+ * @returns {string}
+ */
+function describeSlowness({ wait_ms, peers_wait_ms, returns_in_seconds }) {
+  if (returns_in_seconds !== null) return `slow until lately (returns in ${returns_in_seconds} s)`;
+  return wait_ms ? `slow (writes take ${wait_ms} ms, and ${peers_wait_ms} ms on its peers)` : "slow";
 }
 
 /** Rates the cluster's health by the same rules as `hawser status`. */
@@ -72,6 +92,10 @@ function judge(cluster) {
       "disk",
       DISK_STATES[state].words,
     ]),
+    ...brokers.map((broker) => {
+      const slow = broker.disks.filter((disk) => isSlow(broker, disk));
+      return [slow.length, "disk", `of broker ${broker.id} ${slow[0]?.words}`];
+    }),
     [totals.under_replicated, "partition", "under-replicated"],
     [transactions.in_doubt, "transaction", "in doubt"],
     [transactions.searching.length, "broker", "searching for transactions in doubt"],

@@ -6,6 +6,7 @@
 //! is eventually acknowledged or followed by a probe, so a loss is always detected. An
 //! acknowledgement is not itself acknowledged, so an idle session sends nothing.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hawser_model::Instant;
@@ -13,6 +14,10 @@ use hawser_protocol::peer::pull::{Envelope, Session};
 
 /// How long a message may go unacknowledged before the other end is probed.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
+
+/// One message in this time has its round trip measured, and so many may be under way.
+const TIME_ONE_IN: Duration = Duration::from_millis(50);
+const MOST_TIMED: usize = 256;
 
 #[derive(Debug)]
 pub struct Exchange {
@@ -25,6 +30,10 @@ pub struct Exchange {
     /// When the wait for an acknowledgement began, or when the last one arrived if that is later.
     waiting_since: Instant,
     probed_at: Instant,
+    /// The numbers of some unacknowledged messages, and when each was sent.
+    timed: VecDeque<(u64, Instant)>,
+    /// The last round trip that was measured, and when it ended.
+    round_trip: (Duration, Instant),
     owes_acknowledgement: bool,
     must_send: bool,
     must_probe: bool,
@@ -40,6 +49,8 @@ impl Exchange {
             last_to_acknowledge: 0,
             waiting_since: Instant::default(),
             probed_at: Instant::default(),
+            timed: VecDeque::new(),
+            round_trip: Default::default(),
             owes_acknowledgement: false,
             must_send: false,
             must_probe: false,
@@ -62,6 +73,13 @@ impl Exchange {
         } else {
             Duration::ZERO
         }
+    }
+
+    /// How long the last acknowledgement took, if it came no longer ago than that. A link that delivers
+    /// nothing has no round trip, so it is never mistaken for a slow one.
+    pub fn round_trip(&self, now: Instant) -> Option<Duration> {
+        let (took, ended) = self.round_trip;
+        (now - ended < took).then_some(took)
     }
 
     /// Whether a message is due even if there is nothing to put in it.
@@ -91,6 +109,10 @@ impl Exchange {
         self.sent += 1;
         if has_content || urgent {
             self.last_to_acknowledge = self.sent;
+            if self.timed.back().is_none_or(|&(_, at)| now - at >= TIME_ONE_IN) {
+                self.timed.drain(..self.timed.len().saturating_sub(MOST_TIMED - 1));
+                self.timed.push_back((self.sent, now));
+            }
         }
         (self.owes_acknowledgement, self.must_send) = (false, false);
         Envelope { session: self.session, number: self.sent, received: self.received, urgent }
@@ -106,6 +128,9 @@ impl Exchange {
         self.received = envelope.number;
         if envelope.received > self.acknowledged {
             (self.acknowledged, self.waiting_since) = (envelope.received, now);
+            while let Some((_, at)) = self.timed.pop_front_if(|it| it.0 <= envelope.received) {
+                self.round_trip = (now - at, now);
+            }
         }
         self.owes_acknowledgement |= has_content;
         self.must_send |= envelope.urgent;

@@ -9,6 +9,7 @@
 mod copying;
 mod isr;
 mod lag;
+mod laps;
 mod newcomer;
 mod subscription;
 
@@ -21,6 +22,8 @@ use hawser_protocol::peer::pull::{Follow, Progress, Step};
 
 use crate::{Log, commit};
 use lag::Lag;
+use laps::Lap;
+pub use laps::LateLap;
 use newcomer::Newcomer;
 pub use subscription::Pending;
 use subscription::Subscription;
@@ -42,6 +45,9 @@ pub struct Leader {
     deposed: bool,
     /// Whether an electable follower is long overdue while an ISR proposal is still unanswered.
     stuck: bool,
+    own_lap: Option<Lap>,
+    /// The log end offset when the replicas were last timed.
+    timed_end: Offset,
 }
 
 /// Another replica of the partition, as its leader sees it.
@@ -50,6 +56,7 @@ pub struct Peer {
     pub replica: Replica,
     subscription: Option<Subscription>,
     lag: Lag,
+    lap: Option<Lap>,
     /// Whether the follower is joining the ISR. Commits wait for it, first so that it can catch up
     /// and then until the controller has decided on the proposal.
     joining: bool,
@@ -124,6 +131,8 @@ impl Leader {
             proposal: None,
             deposed: false,
             stuck: false,
+            own_lap: None,
+            timed_end: log.end(),
         };
         leader.confirm(partition);
         leader
@@ -155,6 +164,7 @@ impl Leader {
                     replica,
                     subscription: None,
                     lag: Lag::default(),
+                    lap: None,
                     joining: false,
                     barred_until: None,
                     newcomer: None,

@@ -57,6 +57,8 @@ pub enum Fault {
     Isolation,
     Split,
     LinkCut,
+    LinkSlow,
+    Stutter,
     DiskFailure,
     DiskHang,
     DiskSlow,
@@ -77,7 +79,7 @@ pub enum Fault {
 
 impl Fault {
     /// Those that leave every disk working.
-    pub const OF_MACHINES: [Self; 11] = [
+    pub const OF_MACHINES: [Self; 13] = [
         Self::Crash,
         Self::PowerLoss,
         Self::Blackout,
@@ -89,6 +91,8 @@ impl Fault {
         Self::Isolation,
         Self::Split,
         Self::LinkCut,
+        Self::LinkSlow,
+        Self::Stutter,
     ];
     /// Those that leave every disk's contents alone.
     pub const OF_DISKS: [Self; 6] = [
@@ -100,7 +104,7 @@ impl Fault {
         Self::Shortage,
     ];
     /// Those that end by themselves, destroy nothing, and restart only the node that they strike.
-    pub const PASSING: [Self; 10] = [
+    pub const PASSING: [Self; 12] = [
         Self::Crash,
         Self::PowerLoss,
         Self::Pause,
@@ -108,6 +112,8 @@ impl Fault {
         Self::Isolation,
         Self::Split,
         Self::LinkCut,
+        Self::LinkSlow,
+        Self::Stutter,
         Self::DiskHang,
         Self::DiskSlow,
         Self::Shortage,
@@ -224,6 +230,8 @@ impl Storm {
             Fault::Isolation => network::isolate(sim, node, lasts),
             Fault::Split => network::split(sim, lasts),
             Fault::LinkCut => network::cut_link(sim, node, lasts),
+            Fault::LinkSlow => network::slow_down(sim, node, lasts * 2),
+            Fault::Stutter => process::stutter(sim, node, lasts * 2),
             Fault::DiskFailure => self.losses.fail(sim, bay, lasts),
             Fault::DiskHang => disk::hang(sim, bay, lasts),
             Fault::DiskSlow => disk::slow(sim, bay, lasts),

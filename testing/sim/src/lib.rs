@@ -13,7 +13,7 @@ mod campaign;
 pub mod checks;
 pub mod clients;
 mod coverage;
-mod dice;
+pub mod dice;
 pub mod faults;
 pub mod log;
 mod long_move;

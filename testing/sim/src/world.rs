@@ -42,7 +42,7 @@ use tracing::info;
 
 pub use self::connection::{CallId, ClientId, Reply};
 pub use self::device::{Bay, Drive, Pace};
-pub use self::network::{ObstacleId, Packet, Weather};
+pub use self::network::{LinkPace, ObstacleId, Packet, Weather};
 pub use self::object_store::{Mishap, ObjectStore};
 pub(crate) use self::port::Keys;
 pub use self::port::{Client, Port};

@@ -153,6 +153,7 @@ impl ReplicaManager {
             let offline = self.reports.offline.iter();
             heartbeat.candidates = offline.filter_map(|&it| self.candidate(view, it)).collect();
         }
+        heartbeat.debts = self.overload_detector.debts(view.config.settings.stall_timeout);
         heartbeat.set_aside = self.passed_over.unlisted(&view.cluster);
         let elapsed = view.now() - self.reports.stats_taken_at;
         if elapsed >= STATS_PERIOD {

@@ -92,6 +92,10 @@ impl Feeds {
         self.streams.keys().copied()
     }
 
+    pub fn exchanges(&self) -> impl Iterator<Item = (NodeId, &Exchange)> {
+        self.streams.iter().map(|(&node, stream)| (node, &stream.exchange))
+    }
+
     pub fn probe(&mut self, node: NodeId) -> Option<Probe> {
         let exchange = &mut self.streams.get_mut(&node)?.exchange;
         Some(Probe { node, session: exchange.session(), number: exchange.probe() })

@@ -51,6 +51,10 @@ impl Pulls {
         self.streams.keys().copied()
     }
 
+    pub fn exchanges(&self) -> impl Iterator<Item = (NodeId, &Exchange)> {
+        self.streams.iter().map(|(&node, stream)| (node, &stream.exchange))
+    }
+
     pub fn unfollow(&mut self, leader: NodeId, replica_id: ReplicaId, epoch: LeaderEpoch) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
         stream.following.remove(&replica_id);

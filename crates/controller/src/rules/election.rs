@@ -74,7 +74,8 @@ fn choose_trusted(partition: &Partition, environment: &impl Environment) -> Opti
         );
         let is_in_sync = replica.state == ReplicaState::InSync;
         let can_take_writes = (is_leader || is_in_sync) && !environment.lacks_token_keys(replica);
-        let claim = (environment.health(replica), reach, can_take_writes, is_leader, is_in_sync);
+        let ability = (can_take_writes, is_in_sync && !environment.is_slow(replica));
+        let claim = (environment.health(replica), reach, ability, is_leader, is_in_sync);
         (Reverse(claim), environment.leader_count(replica))
     });
     best.map(|replica| replica.id)

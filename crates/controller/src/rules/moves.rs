@@ -49,7 +49,7 @@ pub fn retarget(partition: &mut Partition, target: &[Replica], reason: MoveReaso
 /// Takes a move as far as it can go without the leader's word.
 pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
     let Some(mut moving) = partition.moving.take() else { return };
-    if is_needless_repair(partition, &moving) {
+    if is_needless_repair(partition, &moving, environment) {
         moving.target = moving.original.clone();
     }
     let is_named =
@@ -98,8 +98,12 @@ fn take_target(partition: &mut Partition, environment: &impl Environment) {
 }
 
 /// Whether all the replicas that a repair would replace are back in the ISR before any replacement
-/// has joined it.
-fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
+/// has joined it. A slow one may be there only because the partition cannot do without it.
+fn is_needless_repair(
+    partition: &Partition,
+    moving: &Move,
+    environment: &impl Environment,
+) -> bool {
     let is_in_sync =
         |&replica_id: &ReplicaId| partition.in_sync().any(|replica| replica.id == replica_id);
     let mut replaced =
@@ -108,6 +112,8 @@ fn is_needless_repair(partition: &Partition, moving: &Move) -> bool {
         moving.target.iter().filter(|replica_id| !moving.original.contains(replica_id));
     moving.reason == MoveReason::Repair
         && moving.target.len() == moving.original.len()
-        && replaced.all(is_in_sync)
+        && replaced.all(|id| {
+            is_in_sync(id) && !partition.replica(*id).is_some_and(|it| environment.is_slow(it))
+        })
         && !newcomers.any(is_in_sync)
 }

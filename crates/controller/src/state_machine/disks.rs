@@ -307,8 +307,8 @@ fn attach(broker: &mut Broker, opened: &OpenedDisk) {
         }
     }
     let OpenedDisk { path, disk_session, .. } = opened.clone();
-    let disk =
-        Disk { path, state: DiskState::Online, broker_epoch: broker.broker_epoch, disk_session };
+    let (state, broker_epoch) = (DiskState::Online, broker.broker_epoch);
+    let disk = Disk { path, state, broker_epoch, disk_session, is_slow: false };
     broker.disks.insert(opened.disk, disk);
     broker.first_disks.clear();
 }

@@ -3,6 +3,7 @@
 use hawser_model::PartitionId;
 use hawser_model::metadata::MoveReason;
 
+use super::index::place;
 use super::mover::{Mover, target_places};
 use super::pending::PendingImage;
 use crate::rules;
@@ -19,6 +20,7 @@ pub fn elect_preferred_leaders(pending: &mut PendingImage) {
         pending.now() - since >= pending.settings().leader_rebalance_delay
             && !is_preferred_stranded(pending, id)
             && !is_preferred_keyless(pending, id)
+            && !is_preferred_slow(pending, id)
     };
     let due = pending.displaced().iter().filter(is_due).map(|(&id, _)| id);
     Vec::from_iter(due.take(RETURNS_PER_PASS))
@@ -37,6 +39,13 @@ pub fn is_preferred_keyless(pending: &PendingImage, id: PartitionId) -> bool {
     let partition = pending.partition(id);
     pending.lacks_token_keys(rules::target(partition)[0].node)
         && partition.in_sync().any(|it| !pending.lacks_token_keys(it.node))
+}
+
+/// Whether the preferred replica is slow, and another in-sync one is not.
+pub fn is_preferred_slow(pending: &PendingImage, id: PartitionId) -> bool {
+    let partition = pending.partition(id);
+    pending.is_slow(place(&rules::target(partition)[0]))
+        && partition.in_sync().any(|it| !pending.is_slow(place(it)))
 }
 
 /// Makes the preferred replica the leader. It must be in the ISR.

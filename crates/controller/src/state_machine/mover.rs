@@ -11,7 +11,7 @@ use super::index::place;
 use super::pending::PendingImage;
 use super::placement::{healthy_disks, peer_limit};
 use super::racks::in_rack_of;
-use crate::rules::{self, Health};
+use crate::rules;
 
 /// The concurrency limits are counted in slots, one for each so many bytes of a replica. Beginning and
 /// ending a move takes a while whatever its size, so only many small ones together keep a disk busy. They
@@ -172,9 +172,7 @@ impl<'a> Mover<'a> {
                 && !is_cut_off(self.pending, id, it.broker)
                 && suits(it)
         };
-        let is_fit = |it: Place| {
-            self.pending.health(it) == Health::Healthy && !self.pending.notes().is_draining(it)
-        };
+        let is_fit = |it: Place| self.pending.is_fit(it) && !self.pending.notes().is_draining(it);
         let mut replicas = self.pending.partition(id).replicas.iter().map(place);
         if let Some(former) = replicas.find(|&it| suits(it) && is_fit(it)) {
             return Ok(former);

@@ -21,7 +21,9 @@ use super::drain::{drain, known_places, remove_broker, remove_disk, undrain};
 use super::features::raise_feature_level;
 use super::in_doubt::decide_transaction;
 use super::index::place;
-use super::leadership::{elect_preferred, is_preferred_keyless, is_preferred_stranded};
+use super::leadership::{
+    elect_preferred, is_preferred_keyless, is_preferred_slow, is_preferred_stranded,
+};
 use super::mover::{Mover, Queue, cancel_move, plan_of, target_places};
 use super::outcome::{Outcome, reject, remark};
 use super::pending::PendingImage;
@@ -207,6 +209,10 @@ fn prefer(pending: &mut PendingImage, id: PartitionId) -> Outcome<Plan> {
     }
     if is_preferred_keyless(pending, id) {
         let why = format!("{who} has none of the token issuer's keys");
+        return reject(ErrorCode::PreferredLeaderNotAvailable, why);
+    }
+    if is_preferred_slow(pending, id) {
+        let why = format!("{who} is much slower than the other replicas");
         return reject(ErrorCode::PreferredLeaderNotAvailable, why);
     }
     elect_preferred(pending, id);

@@ -205,6 +205,15 @@ impl PendingImage {
         }
     }
 
+    pub fn is_slow(&self, place: Place) -> bool {
+        self.cluster.is_slow(place.broker, place.disk)
+    }
+
+    /// Whether the disk is healthy and not slow, so that its replicas need not go anywhere.
+    pub fn is_fit(&self, place: Place) -> bool {
+        self.health(place) == Health::Healthy && !self.is_slow(place)
+    }
+
     pub fn is_running(&self, replica: &Replica) -> bool {
         self.health(place(replica)) >= Health::Degraded
     }
@@ -474,6 +483,7 @@ impl PendingImage {
         partition.min_isr = capped(partition);
         rules::advance_move(partition, &view);
         partition.min_isr = capped(partition);
+        rules::do_without_slow(partition, &view);
         let was_holder = |it: &Replica| !it.state.is_holder() || candidates.contains(&it.id);
         assert!(
             partition.replicas.iter().all(was_holder),

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Broker, BrokerState, DiskState};
+use hawser_model::metadata::{Broker, DiskState};
 use hawser_model::{Map, NodeId};
 use hawser_protocol::peer::admin::Place;
 
@@ -39,6 +39,7 @@ pub struct Placer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct DiskRank {
     health: Reverse<Health>,
+    is_slow: bool,
     is_filling: bool,
     placed: u32,
     load: u64,
@@ -166,6 +167,7 @@ impl Placer {
     pub fn choose_disk(&mut self, pending: &PendingImage, broker: NodeId) -> Option<Place> {
         let rank = |place| DiskRank {
             health: Reverse(pending.health(place)),
+            is_slow: pending.is_slow(place),
             is_filling: used_percent(pending, place) >= FILLING_PERCENT,
             placed: 0,
             load: pending.index().disk(place).load,
@@ -214,11 +216,7 @@ pub fn healthy_disks<'a>(
     pending: &'a PendingImage,
     broker: &'a Broker,
 ) -> impl Iterator<Item = Place> + 'a {
-    let is_live = broker.state == BrokerState::Live;
-    let online =
-        broker.disks.iter().filter(move |(_, it)| is_live && it.state == DiskState::Online);
-    let places = online.map(|(&disk, _)| Place { broker: broker.id, disk });
-    places.filter(|&place| !pending.notes().is_draining(place))
+    listed_disks(pending, broker).filter(|&place| pending.is_fit(place))
 }
 
 /// The brokers that may be given replicas, even if they are down just now.

@@ -159,7 +159,8 @@ impl ReplicaProgress {
             (_, Some(DiskState::Online)) => {
                 let is_stopped = self.reports.get(&replica.id).is_some_and(|it| it.in_conflict);
                 let alarm = "holds committed records that its leader lacks, and has stopped";
-                is_stopped.then(|| format!("the replica on broker {node} {alarm}"))
+                let stopped = is_stopped.then(|| format!("the replica on broker {node} {alarm}"));
+                stopped.or_else(|| disk("is slow").filter(|_| pending.is_slow(place(replica))))
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Moves replicas off disks that are lost, long absent or being drained, most under-replicated
+//! Moves replicas off disks that are lost, long absent, long slow or being drained, most under-replicated
 //! first.
 //!
 //! # Invariant
@@ -94,7 +94,7 @@ impl Repair {
         let now = pending.now();
         let places = pending.cluster().brokers().flat_map(places_of);
         let since = |place| self.unhealthy_since.get(&place).copied().unwrap_or(now);
-        let unhealthy = places.filter(|&place| pending.health(place) != Health::Healthy);
+        let unhealthy = places.filter(|&place| !pending.is_fit(place));
         self.unhealthy_since = unhealthy.map(|place| (place, since(place))).collect();
         let unhealthy = self.unhealthy_since.keys().copied();
         let forgettable = unhealthy.filter(|&place| self.is_forgettable(pending, place));
@@ -132,12 +132,11 @@ impl Repair {
     }
 
     pub fn action(&self, pending: &PendingImage, place: Place) -> RepairAction {
-        let health = pending.health(place);
         let grace_left =
             pending.settings().repair_grace.saturating_sub(self.unhealthy_for(pending, place));
         match pending.disk_state(place) {
             _ if pending.notes().is_draining(place) => RepairAction::Leave(MoveReason::Drain),
-            _ if health == Health::Healthy => RepairAction::Stay,
+            _ if pending.is_fit(place) => RepairAction::Stay,
             // A removed or replaced disk can never come back, so its replicas are rebuilt even with
             // self-healing off.
             None | Some(DiskState::Replaced) => RepairAction::Leave(MoveReason::Repair),

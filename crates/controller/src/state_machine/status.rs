@@ -22,9 +22,10 @@ use super::pending::PendingImage;
 use super::placement::listed_disks;
 use super::progress::{ReplicaProgress, broken_link};
 use super::repair::{Repair, RepairAction, places_of};
+use super::slow_disks::SlowDisks;
 use super::spread::is_as_requested;
 use super::unclean::{describe_gaps, unclean_election_command};
-use crate::rules::{self, Health};
+use crate::rules;
 
 const LONGEST_LIST: usize = 1000;
 
@@ -34,6 +35,7 @@ pub struct StatusSources<'a> {
     pub progress: &'a ReplicaProgress,
     pub repair: &'a Repair,
     pub disks: &'a Disks,
+    pub slow_disks: &'a SlowDisks,
 }
 
 impl StatusSources<'_> {
@@ -122,6 +124,7 @@ impl StatusSources<'_> {
                 log_bytes: tally.bytes,
                 total_bytes: space.map_or(0, |space| space.total_bytes),
                 free_bytes: space.map_or(0, |space| space.free_bytes),
+                slow: self.slow_disks.slowness(self.pending, place),
             }
         };
         let mut disks: Vec<_> = places_of(broker).map(disk_status).collect();
@@ -266,7 +269,7 @@ impl StatusSources<'_> {
         let staying = staying_brokers(&target_places(self.pending.partition(id)), place(replica));
         let others = self.pending.cluster().brokers().filter(|it| !staying.contains(&it.id));
         let mut disks = others.flat_map(|broker| listed_disks(self.pending, broker));
-        disks.any(|disk| self.pending.health(disk) == Health::Healthy)
+        disks.any(|disk| self.pending.is_fit(disk))
     }
 
     fn move_status(&self, id: PartitionId) -> MoveStatus {
@@ -322,6 +325,7 @@ fn never_opened((id, (path, state)): (DiskId, &(String, DiskState))) -> DiskStat
         log_bytes: 0,
         total_bytes: 0,
         free_bytes: 0,
+        slow: None,
     }
 }
 

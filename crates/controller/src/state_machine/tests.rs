@@ -35,6 +35,7 @@ fn cluster() -> (PendingImage, PartitionId) {
             state: DiskState::Online,
             broker_epoch: broker.broker_epoch,
             disk_session: Nonce::new(1),
+            is_slow: false,
         };
         broker.disks.insert(DiskId::new(1), disk);
         pending.put_broker(broker);

@@ -420,6 +420,7 @@ mod tests {
             log_bytes: 0,
             total_bytes: 0,
             free_bytes: 0,
+            slow: None,
         }))
     }
 

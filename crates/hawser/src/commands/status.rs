@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hawser_model::metadata::{BrokerState, DiskState};
-use hawser_protocol::peer::admin::{BrokerStatus, Status};
+use hawser_protocol::peer::admin::{BrokerStatus, DiskStatus, Status};
 
 use super::transaction;
 use crate::remote::{ControllersWait, Target};
@@ -100,8 +100,7 @@ fn once_healthy(ask: impl Fn() -> Result<Status>, timeout: Duration) -> Result<S
 
 fn health(status: &Status) -> Health {
     let is_well = |broker: &BrokerStatus| {
-        broker.state == BrokerState::Live
-            && broker.disks.iter().all(|it| !needs_attention(it.state))
+        broker.state == BrokerState::Live && broker.disks.iter().all(|it| !needs_attention(it))
     };
     if status.totals.offline + status.totals.under_min_isr > 0 {
         Health::Unavailable
@@ -132,8 +131,8 @@ fn mirrors(status: &Status) -> String {
     table(["MIRROR", "TROUBLE (see hawser mirror status)"], rows)
 }
 
-fn needs_attention(disk: DiskState) -> bool {
-    !matches!(disk, DiskState::Online | DiskState::Replaced)
+fn needs_attention(disk: &DiskStatus) -> bool {
+    !matches!(disk.state, DiskState::Online | DiskState::Replaced) || disk.slow.is_some()
 }
 
 fn describe(status: &Status, all_disks: bool) -> String {
@@ -213,6 +212,17 @@ fn summary(status: &Status) -> String {
         text += "\nA full disk takes no new records. Unless retention or a move frees it, delete topics \
                  or records, free space on its file system, or add a disk";
     }
+    for BrokerStatus { id, disks, .. } in &status.brokers {
+        let slow = Vec::from_iter(disks.iter().filter_map(|it| Some((&it.path, it.slow?))));
+        for (path, slowness) in &slow {
+            text += &format!("\n{path} on broker {id} is slow: {slowness}");
+        }
+        if !slow.is_empty() && slow.len() == disks.len() {
+            text += &format!(
+                "\nBroker {id} has no other disk, so its CPU or its network may be the cause"
+            );
+        }
+    }
     if let Some(wait) = &status.metadata_wait {
         text += &format!("\nMetadata: {}", wait.text);
     }
@@ -285,12 +295,12 @@ fn brokers(status: &Status) -> String {
 
 fn disks(status: &Status, all: bool) -> String {
     let disks = status.brokers.iter().flat_map(|it| it.disks.iter().map(|disk| (it.id, disk)));
-    let listed = disks.filter(|(_, disk)| all || disk.draining || needs_attention(disk.state));
+    let listed = disks.filter(|(_, disk)| all || disk.draining || needs_attention(disk));
     let rows = listed.map(|(broker, disk)| {
         [
             broker.to_string(),
             disk.path.clone(),
-            state(disk.state, disk.draining),
+            state(disk.state, disk.draining) + disk.slow.map_or("", |_| ", slow"),
             disk.replicas.to_string(),
             show::bytes(disk.log_bytes),
             show::bytes(disk.free_bytes),

@@ -56,6 +56,9 @@ pub struct Disk {
     /// The disk session that the controller last attached. A broker starts to use a disk once it
     /// finds its own session here.
     pub disk_session: Nonce,
+    /// Whether the replicas on it are much slower than their peers, be it for the disk, its broker or
+    /// that broker's link. They lead, and stay in an ISR, only where no other can do so.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -371,6 +371,16 @@ impl Cluster {
             && self.disk_state(replica) == Some(DiskState::Online)
     }
 
+    /// See [`Disk::is_slow`](super::Disk::is_slow).
+    pub fn is_slow(&self, broker: NodeId, disk: crate::DiskId) -> bool {
+        self.broker(broker).and_then(|it| it.disks.get(&disk)).is_some_and(|it| it.is_slow)
+    }
+
+    /// Whether the feature level lets a disk be marked as slow.
+    pub fn marks_slow_disks(&self) -> bool {
+        self.feature_level >= FeatureLevel::new(6)
+    }
+
     pub fn next_broker_epoch(&self) -> BrokerEpoch {
         self.last_broker_epoch.next()
     }

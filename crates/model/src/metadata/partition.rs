@@ -259,6 +259,20 @@ impl Partition {
         self.are_enough(self.holders())
     }
 
+    /// Whether a replica belongs outside the ISR for being slow. It does if the in-sync replicas that
+    /// are not slow meet min ISR and are on at least two brokers, unless a move is waiting for it.
+    pub fn does_without(&self, replica: &Replica, is_slow: impl Fn(&Replica) -> bool) -> bool {
+        let is_awaited = |moving: &Move| {
+            let is_new = |id: &&ReplicaId| !moving.original.contains(id);
+            let has_joined = |id: &ReplicaId| self.in_sync().any(|it| it.id == *id);
+            moving.target.contains(&replica.id)
+                && (is_new(&&replica.id) || moving.target.iter().filter(is_new).all(has_joined))
+        };
+        is_slow(replica)
+            && count_brokers(self.in_sync().filter(|it| !is_slow(it))) >= self.min_isr.max(2).into()
+            && !self.moving.as_deref().is_some_and(is_awaited)
+    }
+
     /// Whether this state has no holder that was not one in `earlier`, and still lists every
     /// replica that was a holder in `earlier`.
     pub fn trusts_no_more_than(&self, earlier: &Self) -> bool {

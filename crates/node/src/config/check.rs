@@ -137,6 +137,7 @@ fn times(config: &Config) -> Checked {
         ("broker.heartbeat_interval", broker.heartbeat_interval),
         ("clients.write_queue_time", clients.write_queue_time),
         ("broker.stall_timeout", broker.stall_timeout),
+        ("broker.slow_replica_margin", broker.slow_replica_margin),
         ("broker.producer_expiry", broker.producer_expiry),
         ("controller.broker_session_timeout", controller.broker_session_timeout),
         ("controller.election_timeout", controller.election_timeout),

@@ -83,6 +83,7 @@ keys! {
     broker.auto_create_topics,
     broker.heartbeat_interval,
     broker.stall_timeout,
+    broker.slow_replica_margin,
     broker.tail_bytes,
     broker.producer_expiry,
     broker.producer_memory_bytes,

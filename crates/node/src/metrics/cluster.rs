@@ -35,6 +35,7 @@ impl Collector for Reading {
         let mut changes = out.encode_descriptor(name, help, None, MetricType::Counter)?;
         changes.encode_counter::<NoLabelSet, _, u64>(&self.0.leader_changes, None)?;
         encode_states(&self.0.status, &mut out)?;
+        encode_slow_disks(&self.0.status, &mut out)?;
         encode_clocks(&self.0.status.clocks, &mut out)?;
         encode_totals(&self.0.status, &mut out)
     }
@@ -56,6 +57,21 @@ fn encode_states(Status { brokers, .. }: &Status, out: &mut DescriptorEncoder) -
         let disks = brokers.iter().flat_map(|broker| &broker.disks);
         let count = disks.filter(|disk| disk.state == state).count() as u64;
         family.encode_family(&[("state", name)])?.encode_gauge(&count)?;
+    }
+    Ok(())
+}
+
+fn encode_slow_disks(Status { brokers, .. }: &Status, out: &mut DescriptorEncoder) -> fmt::Result {
+    let name = "cluster_slow_disk_wait_seconds";
+    let help = "For each disk that is marked as much slower than its peers, how long its late writes \
+                take to become durable. The cause may also be its broker, or that broker's network. \
+                Its partitions have one in-sync replica less. Other disks are not listed.";
+    let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    for broker in brokers {
+        for (disk, slow) in broker.disks.iter().filter_map(|it| Some((it, it.slow?))) {
+            let labels = [("broker", broker.id.to_string()), ("disk", super::escape(&disk.path))];
+            family.encode_family(&labels)?.encode_gauge(&(slow.wait_ms as f64 / 1000.0))?;
+        }
     }
     Ok(())
 }

@@ -21,7 +21,9 @@ pub use in_doubt::{Doubt, DoubtReport, TransactionInDoubt, TransactionStatus};
 pub use metadata_wait::{MetadataWait, Recovery};
 pub use mirror::{CutOver, Judged, MirrorChange, SourceTopic};
 pub use operation::{Operation, Place, Plan, PlannedMove, Resume};
-pub use status::{BrokerStatus, DiskStatus, MoveStatus, Status, Totals, UnderReplicatedPartition};
+pub use status::{
+    BrokerStatus, DiskStatus, MoveStatus, Slowness, Status, Totals, UnderReplicatedPartition,
+};
 pub use status::{
     ClockStatus, FeatureStatus, OfflineCause, Removal, SetAsideRecords, SkippedOffsets, WrongClock,
 };

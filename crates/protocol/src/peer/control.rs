@@ -237,6 +237,8 @@ pub struct Heartbeat {
     pub transactions: DoubtReport,
     /// The running brokers that do not answer this one's pings.
     pub unreachable: Vec<NodeId>,
+    /// The disks, of any broker, that have lately held up this one's commits.
+    pub debts: Vec<DebtReport>,
     /// The nodes that this one reaches only through a third. The I/O layer fills this in, and the next.
     pub tunnels: Vec<NodeId>,
     /// It takes tokens, and has yet to get any of their issuer's keys.
@@ -316,6 +318,7 @@ hawser_format::schema! {
         14 metadata_copy: Option<Witness> [optional],
         15 stored: Position,
         20 unreachable: Vec<NodeId> [optional],
+        21 debts: Vec<DebtReport> [since 6, ignorable],
         23 echoes: Option<Vec<Nonce>> [since 5, ignorable],
         29 standbys: Vec<NodeId> [optional],
         30 controller_disk: Option<String> [optional],

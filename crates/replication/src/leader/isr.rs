@@ -50,8 +50,11 @@ impl Leader {
             let near = timeout / NEAR_SHARE;
             let is_near = peer.lag.current(now) < near
                 && (peer.is_caught_up(log) || peer.lag.last().is_some_and(|last| last < near));
-            peer.joining =
-                peer.may_join(cluster) && (is_near || peer.holds_commits_at(log).is_some());
+            peer.joining = peer.may_join(cluster)
+                && (is_near || peer.holds_commits_at(log).is_some())
+                && !self
+                    .confirmed
+                    .does_without(&peer.replica, |it| cluster.is_slow(it.node, it.disk));
         }
         let has_late = self.peers.iter().any(|peer| peer.is_in_sync() && !peer.stays(timeout, now));
         let stands_in =

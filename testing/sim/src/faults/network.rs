@@ -1,4 +1,4 @@
-//! Cuts between nodes. Clients still reach everyone, which is the harder case.
+//! Cuts and slow links between nodes. Clients still reach everyone, which is the harder case.
 
 use std::time::Duration;
 
@@ -6,7 +6,8 @@ use hawser_model::NodeId;
 use hawser_protocol::peer::{Channel, Message};
 use tracing::info;
 
-use crate::world::{Packet, Sim};
+use crate::agenda::millis;
+use crate::world::{LinkPace, Packet, Sim};
 
 pub fn isolate(sim: &mut Sim, node: NodeId, lasts: Duration) {
     let (mute, deaf) = sim.dice.one_of([(true, true), (true, true), (true, false), (false, true)]);
@@ -41,6 +42,22 @@ pub fn cut_link(sim: &mut Sim, node: NodeId, lasts: Duration) {
         [packet.from, packet.to].contains(&node)
             && packet.message.as_ref().map(Message::channel) == Some(channel)
     });
+}
+
+/// The node's links to the brokers, or all the links between brokers.
+pub fn slow_down(sim: &mut Sim, node: NodeId, lasts: Duration) {
+    sim.coverage().count("fault: link slow");
+    let is_shared = sim.dice.chance(0.3);
+    let bytes_per_second = sim.dice.chance(0.5).then(|| sim.dice.number(50_000..=1_000_000));
+    let pace = LinkPace { delay: millis(sim.dice.size(10..=300)), bytes_per_second };
+    info!("the links of node {node} are {pace:?} for {lasts:?} (and all others: {is_shared})");
+    let set = move |sim: &mut Sim, pace| {
+        for one in sim.setup.brokers().filter(|_| is_shared).chain([node]) {
+            sim.setup.brokers().for_each(|other| sim.pace_link(one, other, pace));
+        }
+    };
+    set(sim, pace);
+    sim.after(lasts, move |sim| set(sim, LinkPace::default()));
 }
 
 /// A connection may outlast a cut, and then all that was sent meanwhile arrives.

@@ -53,6 +53,16 @@ pub fn pause(sim: &mut Sim, node: NodeId, lasts: Duration) {
     sim.after(lasts, move |sim| sim.resume(node));
 }
 
+/// Pauses that are each too short to be taken for a failure.
+pub fn stutter(sim: &mut Sim, node: NodeId, lasts: Duration) {
+    sim.coverage().count("fault: stutter");
+    let (pause, run) = (millis(sim.dice.size(30..=300)), millis(sim.dice.size(10..=300)));
+    for start in (0..).map(|round| (pause + run) * round).take_while(|&it| it < lasts) {
+        sim.after(start, move |sim| sim.pause(node));
+        sim.after(start + pause, move |sim| sim.resume(node));
+    }
+}
+
 /// Stops each node in turn, and starts it again once it has been down for `lasts`.
 pub fn restart(sim: &mut Sim, mut nodes: Vec<NodeId>, lasts: Duration) {
     let Some(node) = nodes.pop() else { return };

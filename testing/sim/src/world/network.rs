@@ -33,6 +33,14 @@ impl Weather {
     pub const CALM: Self = Self { breaks: 0.0, stalls: 0.0, straggles: 0.0 };
 }
 
+/// What makes one direction of a link slow. The default adds nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkPace {
+    pub delay: Duration,
+    /// Each channel has this much to itself.
+    pub bytes_per_second: Option<u32>,
+}
+
 #[derive(Debug)]
 pub struct Packet {
     pub from: NodeId,
@@ -53,6 +61,7 @@ struct Obstacle {
 #[derive(Default)]
 pub struct Network {
     links: Map<(NodeId, NodeId, Channel), Link>,
+    paces: Map<(NodeId, NodeId), LinkPace>,
     obstacles: BTreeMap<ObstacleId, Obstacle>,
     obstacles_made: u64,
     /// The links, from and to, that no obstacle stops for now.
@@ -92,7 +101,13 @@ impl Sim {
         }
     }
 
+    /// Sets the pace of both directions, for the messages that are sent from now on.
+    pub fn pace_link(&mut self, one: NodeId, other: NodeId, pace: LinkPace) {
+        self.network.paces.extend([((one, other), pace), ((other, one), pace)]);
+    }
+
     pub fn clear_all(&mut self) {
+        self.network.paces.clear();
         while let Some(&id) = self.network.obstacles.keys().next() {
             self.clear(id);
         }
@@ -123,14 +138,21 @@ impl Sim {
         let encoded = message.encode(hawser_model::FeatureLevel::NEWEST, &mut bytes);
         encoded.expect("no client can make a message too large to send");
         self.add_to_trace(&bytes);
+        let size = bytes.len();
         let message = Message::split(&mut bytes).ok().flatten().expect("a message decodes again");
-        if let Some(delay) = self.travel_time(from, to, message.channel()) {
+        if let Some(delay) = self.travel_time(from, to, message.channel(), size) {
             self.after(delay, move |sim| sim.deliver(Packet { from, to, message: Some(message) }));
         }
     }
 
     /// `None` if the message is lost.
-    fn travel_time(&mut self, from: NodeId, to: NodeId, channel: Channel) -> Option<Duration> {
+    fn travel_time(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        channel: Channel,
+        bytes: usize,
+    ) -> Option<Duration> {
         let (now, dice) = (self.agenda.now(), &mut self.dice);
         let link = self.network.links.entry((from, to, channel)).or_default();
         if dice.chance(self.weather.breaks) {
@@ -146,7 +168,9 @@ impl Sim {
         }
         let stalls = dice.chance(self.weather.stalls);
         let time = if stalls { millis(5)..seconds(2) } else { self.setup.wire_time.clone() };
-        link.last_arrival = link.last_arrival.max(now + dice.time(time));
+        let pace = self.network.paces.get(&(from, to)).copied().unwrap_or_default();
+        let sending = pace.bytes_per_second.map_or(Duration::ZERO, |it| seconds(bytes as u64) / it);
+        link.last_arrival = link.last_arrival.max(now + pace.delay + dice.time(time)) + sending;
         Some(link.last_arrival - now)
     }
 

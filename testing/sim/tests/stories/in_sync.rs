@@ -123,7 +123,10 @@ fn lowering_the_minimum_takes_the_claim_from_a_replica_that_is_left_behind() {
 
 #[test]
 fn neither_a_busy_follower_nor_an_idle_one_is_put_out() {
-    let (mut sim, scans, mut truck) = three_replicas();
+    // C is within the margin, or it would leave for being much slower than its peers.
+    let mut setup = Setup::default();
+    setup.broker.slow_replica_margin = millis(500);
+    let (mut sim, scans, mut truck) = three_replicas_in(setup);
     let version = sim.partition(scans).version;
 
     // Writes come faster than C fsyncs, so it is never level with the leader's end.

@@ -54,6 +54,7 @@ mod sieges;
 mod skipped_transactions;
 mod skips;
 mod slow_reads;
+mod slow_replicas;
 mod stage;
 mod stalls;
 mod tiers;

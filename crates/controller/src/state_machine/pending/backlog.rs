@@ -17,7 +17,7 @@ use hawser_model::{NodeId, PartitionId, TopicId};
 use hawser_protocol::peer::admin::Place;
 
 use super::PendingImage;
-use crate::rules::{self, Health, Reopening};
+use crate::rules::{self, Reopening};
 use crate::state_machine::index::place;
 
 /// A review takes about as long as this many looks at a partition.
@@ -67,7 +67,7 @@ impl PendingImage {
     /// Finds what an earlier controller has left in its backlog.
     pub fn inherit_backlog(&mut self) {
         let places = self.index.occupied_disks().filter(|(_, disk)| disk.in_sync > 0);
-        let unhealthy = places.map(|it| it.0).filter(|&it| self.health(it) != Health::Healthy);
+        let unhealthy = places.map(|it| it.0).filter(|&it| !self.is_fit(it));
         Vec::from_iter(unhealthy).into_iter().for_each(|place| self.enqueue(place));
     }
 
@@ -224,7 +224,7 @@ impl PendingImage {
     }
 
     fn has_healthy_leader(&self, partition: &Partition) -> bool {
-        partition.leading_replica().is_some_and(|it| self.health(place(it)) == Health::Healthy)
+        partition.leading_replica().is_some_and(|it| self.is_fit(place(it)))
     }
 }
 

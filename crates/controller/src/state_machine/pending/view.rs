@@ -93,6 +93,10 @@ impl Environment for View<'_> {
         self.pending.lacks_token_keys(replica.node)
     }
 
+    fn is_slow(&self, replica: &Replica) -> bool {
+        self.pending.is_slow(place(replica))
+    }
+
     fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
         self.pending.are_linked(one, other)
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{BrokerState, DiskState};
 use hawser_model::{NodeId, Timestamp};
-use hawser_protocol::peer::admin::{ClockStatus, Operation};
+use hawser_protocol::peer::admin::{ClockStatus, Operation, Slowness};
 use hawser_protocol::peer::status_query::{ClusterEvent, Severity};
 
 /// How many items a list names. A longer list ends in a count.
@@ -112,13 +112,25 @@ impl EventText {
         let (severity, verb) = most_severe.expect("some disk has changed");
         let (named, others): (Vec<(&str, _, _)>, Vec<_>) =
             disks.iter().copied().partition(|it| words(it).1 == verb);
-        let subject =
-            if named.len() == 1 { "a disk".into() } else { format!("{} disks", named.len()) };
+        let subject = count_disks(named.len());
         let paths: Vec<_> = named.iter().map(|disk| disk.0).collect();
         let others = others.iter().map(|disk| format!("{} {}", disk.0, words(disk).1));
         Self::new(severity, format!("{subject} of broker {broker} {verb}"), list(&paths))
             .about(&[broker])
             .with(others)
+    }
+
+    pub fn disks_turned_slow(broker: NodeId, paths: &[String], slowness: Slowness) -> Self {
+        let verb = if paths.len() == 1 { "is" } else { "are" };
+        let title = format!("{} of broker {broker} {verb} slow", count_disks(paths.len()));
+        Self::new(Severity::Warning, title, format!("{}: {slowness}", list(paths))).about(&[broker])
+    }
+
+    pub fn disks_kept_up(broker: NodeId, paths: &[String]) -> Self {
+        let verb = if paths.len() == 1 { "is" } else { "are" };
+        let title =
+            format!("{} of broker {broker} {verb} no longer slow", count_disks(paths.len()));
+        Self::new(Severity::Recovery, title, list(paths)).about(&[broker])
     }
 
     pub fn controllers_changed(id: NodeId, has_joined: bool) -> Self {
@@ -183,6 +195,10 @@ impl EventText {
 
 pub fn count(number: usize, one: &str, many: &str) -> String {
     format!("{number} {}", if number == 1 { one } else { many })
+}
+
+fn count_disks(number: usize) -> String {
+    if number == 1 { "a disk".into() } else { format!("{number} disks") }
 }
 
 pub(super) fn name_brokers(ids: &[NodeId]) -> String {

@@ -216,6 +216,32 @@ pub struct DiskStatus {
     /// This and `free_bytes` are 0 until the disk's broker has reported to this controller.
     pub total_bytes: u64,
     pub free_bytes: u64,
+    /// Set while its replicas are kept out of the ISRs for being much slower than their peers.
+    #[serde(default)]
+    pub slow: Option<Slowness>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    /// How long a late write has lately taken to become durable on the disk, as seen by its leader,
+    /// and on all the other in-sync replicas. Both are 0 if no leader reports any.
+    pub wait_ms: u64,
+    pub peers_wait_ms: u64,
+    /// If it keeps up now, for how much longer it must do so.
+    pub returns_in_seconds: Option<u64>,
+}
+
+impl std::fmt::Display for Slowness {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { wait_ms, peers_wait_ms, returns_in_seconds } = self;
+        match returns_in_seconds {
+            Some(seconds) => write!(f, "it keeps up now, and returns in {seconds} s"),
+            None if *wait_ms == 0 => write!(f, "it has yet to keep up"),
+            None => {
+                write!(f, "writes take {wait_ms} ms there, and {peers_wait_ms} ms on its peers")
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -288,7 +314,9 @@ hawser_format::schema! {
     struct DiskStatus {
         0 id: DiskId, 1 path: String, 2 state: DiskState, 3 draining: bool, 4 replicas: u32,
         5 log_bytes: u64, 6 total_bytes: u64, 7 free_bytes: u64,
+        8 slow: Option<Slowness> [since 6, ignorable],
     }
+    struct Slowness { 0 wait_ms: u64, 1 peers_wait_ms: u64, 2 returns_in_seconds: Option<u64> }
     struct UnderReplicatedPartition {
         0 topic: String, 1 partition: u32, 2 leader: Option<NodeId>, 3 in_sync: u32,
         4 replicas: u32, 5 writable: bool, 6 waiting_for: Vec<String>,

@@ -1,7 +1,11 @@
-//! What a broker's heartbeat says about its disks.
+//! What a broker's heartbeat says about its disks, and about those of its peers.
+
+use std::time::Duration;
 
 use hawser_model::metadata::{DiskState, SeveredLog, Witness};
 use hawser_model::{BrokerEpoch, DiskId, LogPosition, Nonce, ReplicaId};
+
+use crate::peer::admin::Place;
 
 /// A disk that a broker has opened and asks the controller to attach, with what recovery found.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +44,18 @@ pub struct DiskReport {
     pub free_bytes: u64,
 }
 
+/// The replicas on a disk have been much slower than their peers, in partitions that the reporting
+/// broker leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DebtReport {
+    pub place: Place,
+    /// For how long they have lately been late, as a percentage of the stall timeout.
+    pub percent: u32,
+    /// How long a late write has lately taken to become durable there, and on all the other in-sync replicas.
+    pub wait: Duration,
+    pub peers_wait: Duration,
+}
+
 /// A final commit report: the position that a replica knew to be committed when its disk failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FinalCommit {
@@ -62,6 +78,7 @@ hawser_format::schema! {
         0 disk: DiskId, 1 disk_session: Nonce, 2 state: DiskState, 3 position: u64,
         4 total_bytes: u64, 5 free_bytes: u64,
     }
+    struct DebtReport { 0 place: Place, 1 percent: u32, 2 wait: Duration, 3 peers_wait: Duration }
     struct FinalCommit {
         0 replica_id: ReplicaId, 1 committed: LogPosition,
         2 bound: Option<LogPosition> [optional],

@@ -1,0 +1,203 @@
+//! Marks the disks whose replicas are much slower than their peers, and takes the mark off again.
+//!
+//! Leaders time their replicas, and report each disk's *debt*: for how long its replicas have lately
+//! been late. A slow broker or link shows as a debt on each of that broker's disks. The verdict is
+//! given here, since only the controller hears all leaders and can bound how much is marked.
+//!
+//! # Invariant
+//!
+//! A disk is marked only if its debt is a stall timeout beyond several times that of its broker's peers.
+//! So brokers that are late by turns, as on a crowded machine, excuse each other. No disk is marked if
+//! that would make more than a fifth of the brokers, rounded up, have a marked one. The marks are in
+//! the metadata. A new controller knows no more than those, and starts each probation afresh.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hawser_model::metadata::{Broker, BrokerState};
+use hawser_model::{Instant, NodeId};
+use hawser_protocol::peer::admin::{Place, Slowness};
+use hawser_protocol::peer::control::DebtReport;
+
+use super::pending::PendingImage;
+use super::repair::places_of;
+use super::reporter::EventText;
+use crate::rules::Health;
+
+/// The stall timeout, in the unit of a debt.
+const LIMIT_PERCENT: u32 = 100;
+/// A debt is excused up to this multiple of the peers' debts.
+const BAD_LUCK: u32 = 4;
+const BROKERS_PER_SLOW_ONE: usize = 5;
+/// For how long a marked disk must keep up. That doubles each time it is marked, up to the longest.
+const FIRST_PROBATION: Duration = Duration::from_secs(5);
+const LONGEST_PROBATION: Duration = Duration::from_secs(640);
+/// A disk that has not been slow for this long starts with the first probation again.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub struct SlowDisks {
+    /// Each leading broker's last report, unless that was empty.
+    reports: BTreeMap<NodeId, Vec<DebtReport>>,
+    /// For the disks that are marked, or were lately.
+    probations: BTreeMap<Place, Probation>,
+}
+
+struct Probation {
+    length: Duration,
+    last_slow: Instant,
+    slowness: Slowness,
+}
+
+/// The reports about each broker's disks, each with the broker that made it.
+struct Testimony(BTreeMap<NodeId, Vec<(NodeId, DebtReport)>>);
+
+impl SlowDisks {
+    pub fn hear(&mut self, from: NodeId, debts: &[DebtReport]) {
+        match debts {
+            [] => self.reports.remove(&from),
+            _ => self.reports.insert(from, debts.to_vec()),
+        };
+    }
+
+    /// `None` unless the disk is marked.
+    pub fn slowness(&self, pending: &PendingImage, place: Place) -> Option<Slowness> {
+        let known = || self.probations.get(&place).map(|it| it.slowness).unwrap_or_default();
+        pending.is_slow(place).then(known)
+    }
+
+    pub fn run(&mut self, pending: &mut PendingImage) {
+        if !pending.cluster().marks_slow_disks() {
+            return;
+        }
+        self.reports.retain(|&from, _| pending.cluster().is_up(from));
+        self.probations.retain(|_, it| pending.now() - it.last_slow < FORGOTTEN_AFTER);
+        let testimony = Testimony::new(pending, &self.reports);
+        let marked = pending.cluster().brokers().filter(|it| has_mark(it));
+        for id in Vec::from_iter(marked.map(|it| it.id)) {
+            self.review_marks(pending, &testimony, id);
+        }
+        self.mark_the_slowest(pending, &testimony);
+    }
+
+    /// One broker at a time, since its mark may discredit its word against another.
+    fn mark_the_slowest(&mut self, pending: &mut PendingImage, testimony: &Testimony) {
+        let live = || pending.cluster().brokers().filter(|it| it.state == BrokerState::Live);
+        let has_room = live().filter(|it| has_mark(it)).count()
+            < live().count().div_ceil(BROKERS_PER_SLOW_ONE);
+        let is_outlier = |&(from, debt): &(NodeId, DebtReport)| {
+            debt.percent >= LIMIT_PERCENT
+                && !pending.is_slow(debt.place)
+                && pending.health(debt.place) >= Health::Degraded
+                && (debt.percent - LIMIT_PERCENT) / BAD_LUCK
+                    >= testimony.debt_of_peers(pending, debt.place.broker, from)
+        };
+        let suspects = live().filter(|it| has_room || has_mark(it));
+        let outliers = suspects.flat_map(|it| testimony.about(it.id)).filter(|it| is_outlier(it));
+        let outliers = Vec::from_iter(outliers.map(|it| it.1));
+        let Some(worst) = outliers.iter().max_by_key(|it| it.percent) else { return };
+        let id = worst.place.broker;
+        let is_found = |place: &Place| outliers.iter().any(|it| it.place == *place);
+        let places = Vec::from_iter(places_of(pending.broker(id)).filter(is_found));
+        let slowness = slowness_in(worst);
+        for &place in &places {
+            let doubled = self.probations.get(&place).map(|it| 2 * it.length);
+            let length = doubled.unwrap_or(FIRST_PROBATION).min(LONGEST_PROBATION);
+            self.probations.insert(place, Probation { length, last_slow: pending.now(), slowness });
+        }
+        set_marks(pending, &places, true, |paths| {
+            EventText::disks_turned_slow(id, paths, slowness)
+        });
+    }
+
+    /// A marked disk keeps up while its debt is under half of the limit, or no more than its peers'.
+    fn review_marks(&mut self, pending: &mut PendingImage, testimony: &Testimony, id: NodeId) {
+        let (now, mut recovered) = (pending.now(), Vec::new());
+        for place in places_of(pending.broker(id)).filter(|&it| pending.is_slow(it)) {
+            let inherited = Probation {
+                length: FIRST_PROBATION,
+                last_slow: now,
+                slowness: Slowness::default(),
+            };
+            let probation = self.probations.entry(place).or_insert(inherited);
+            let debts = testimony.about(id).iter().filter(|it| it.1.place == place);
+            let worst = debts.max_by_key(|it| it.1.percent);
+            let is_late = worst.is_some_and(|&(from, debt)| {
+                debt.percent > testimony.debt_of_peers(pending, id, from).max(LIMIT_PERCENT / 2)
+            });
+            probation.slowness = worst.map(|it| slowness_in(&it.1)).unwrap_or_default();
+            if is_late || pending.health(place) == Health::Degraded {
+                probation.last_slow = now;
+                continue;
+            }
+            let left = probation.length.saturating_sub(now - probation.last_slow);
+            probation.slowness.returns_in_seconds = Some(left.as_secs_f64().ceil() as u64);
+            recovered.extend(left.is_zero().then_some(place));
+        }
+        if !recovered.is_empty() {
+            set_marks(pending, &recovered, false, |paths| EventText::disks_kept_up(id, paths));
+        }
+    }
+}
+
+impl Testimony {
+    /// A broker whose link is slow finds the others late, so a marked one is heard only about itself.
+    fn new(pending: &PendingImage, reports: &BTreeMap<NodeId, Vec<DebtReport>>) -> Self {
+        let mut about = BTreeMap::<_, Vec<_>>::new();
+        for (&from, debts) in reports {
+            let is_credible = !has_mark(pending.broker(from));
+            for debt in debts.iter().filter(|it| is_credible || it.place.broker == from) {
+                about.entry(debt.place.broker).or_default().push((from, *debt));
+            }
+        }
+        Self(about)
+    }
+
+    fn about(&self, broker: NodeId) -> &[(NodeId, DebtReport)] {
+        self.0.get(&broker).map_or(&[], Vec::as_slice)
+    }
+
+    /// The greatest debt among the unmarked disks of the brokers that share partitions with the suspect.
+    /// If there are more than two of those, one may be slow by itself, and is passed over. The
+    /// suspect's own word counts only if it is also the accuser.
+    fn debt_of_peers(&self, pending: &PendingImage, suspect: NodeId, accuser: NodeId) -> u32 {
+        let debt_of = |&peer: &NodeId| {
+            let counts = |(from, debt): &&(NodeId, DebtReport)| {
+                (*from != suspect || *from == accuser) && !pending.is_slow(debt.place)
+            };
+            self.about(peer).iter().filter(counts).map(|it| it.1.percent).max().unwrap_or(0)
+        };
+        let peers = pending.index().broker(suspect).peers.keys().filter(|&&it| it != suspect);
+        let mut debts = Vec::from_iter(peers.map(debt_of));
+        debts.sort_unstable_by_key(|&it| Reverse(it));
+        debts.get(usize::from(debts.len() > 2)).copied().unwrap_or(0)
+    }
+}
+
+fn has_mark(broker: &Broker) -> bool {
+    broker.disks.values().any(|it| it.is_slow)
+}
+
+fn slowness_in(debt: &DebtReport) -> Slowness {
+    let [wait_ms, peers_wait_ms] = [debt.wait, debt.peers_wait].map(|it| it.as_millis() as u64);
+    Slowness { wait_ms, peers_wait_ms, returns_in_seconds: None }
+}
+
+/// The disks are all of one broker. `event` is given their paths.
+fn set_marks(
+    pending: &mut PendingImage,
+    places: &[Place],
+    is_slow: bool,
+    event: impl FnOnce(&[String]) -> EventText,
+) {
+    let (mut broker, mut paths) = (pending.broker(places[0].broker).clone(), Vec::new());
+    for place in places {
+        let disk = broker.disks.get_mut(&place.disk).expect("the broker lists the disk");
+        disk.is_slow = is_slow;
+        paths.push(disk.path.clone());
+    }
+    pending.open_event(event(&paths));
+    pending.put_broker(broker);
+    pending.review_disks(places);
+}

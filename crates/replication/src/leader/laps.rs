@@ -1,0 +1,96 @@
+//! Compares a partition's replicas with each other: how long each takes to make the same write durable.
+//!
+//! The leader times one write at a time for each replica, itself included, from its append. Such a
+//! *lap* covers all that a commit waits for: the link, the follower's broker, and the disk.
+//!
+//! # Invariant
+//!
+//! A lap is late only beside at least two other in-sync replicas, and beside the slowest of them. So
+//! slowness that two replicas share makes neither late, and commits would have gained the whole
+//! difference without the late one.
+
+use std::time::Duration;
+
+use hawser_model::metadata::Cluster;
+use hawser_model::{Instant, Offset, ReplicaId};
+use hawser_protocol::peer::admin::Place;
+
+use super::Leader;
+use crate::Log;
+
+/// A lap is late if it takes this many times as long as the others', and a margin longer.
+const MUCH_SLOWER: u32 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Lap {
+    end: Offset,
+    began: Instant,
+    /// Set once all the other in-sync replicas have made the write durable.
+    peers_took: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LateLap {
+    pub place: Place,
+    pub took: Duration,
+    pub peers_took: Duration,
+}
+
+impl Leader {
+    /// Ends and begins laps, and reports those that have ended late. `now` is on a clock that does
+    /// not run slow.
+    pub fn time_replicas(
+        &mut self,
+        log: &Log,
+        cluster: &Cluster,
+        margin: Duration,
+        now: Instant,
+        mut report: impl FnMut(LateLap),
+    ) {
+        let has_appended = std::mem::replace(&mut self.timed_end, log.end()) < log.end();
+        let own = self.own_durable(log);
+        // The leader comes after its peers.
+        for index in 0..=self.peers.len() {
+            let peer = self.peers.get(index);
+            let (id, durable) =
+                peer.map_or((self.replica_id, own), |it| (it.replica.id, it.durable()));
+            // One that was removed for being late goes on being timed, to show whether it still is.
+            let is_marked = peer.is_some_and(|it| {
+                !it.is_in_sync() && cluster.is_slow(it.replica.node, it.replica.disk)
+            });
+            let is_member = peer.is_none_or(|it| it.is_in_sync() || it.barred_until.is_some());
+            // A move loads the replica that it copies from, which must not lose its place for that.
+            let is_timed = is_marked || is_member && self.confirmed.moving.is_none();
+            let others = self.durable_without(id, own).filter(|_| is_timed);
+            let slot = self.peers.get_mut(index).map_or(&mut self.own_lap, |it| &mut it.lap);
+            let Some(others) = others else {
+                *slot = None;
+                continue;
+            };
+            if let Some(lap) = slot.as_mut().filter(|it| others >= it.end) {
+                lap.peers_took.get_or_insert(now - lap.began);
+            }
+            let ended = slot.take_if(|it| durable >= Some(it.end));
+            if has_appended && durable.is_some() {
+                slot.get_or_insert(Lap { end: log.end(), began: now, peers_took: None });
+            }
+            if let Some(Lap { began, peers_took: Some(peers_took), .. }) = ended
+                && let took = now - began
+                && took > (peers_took * MUCH_SLOWER).max(peers_took + margin)
+                && let Some(replica) = self.confirmed.replica(id)
+            {
+                let place = Place { broker: replica.node, disk: replica.disk };
+                report(LateLap { place, took, peers_took });
+            }
+        }
+    }
+
+    /// How far the log is durable on all the other in-sync replicas. `None` if there are fewer than
+    /// two, or one has yet to adopt the epoch.
+    fn durable_without(&self, id: ReplicaId, own: Option<Offset>) -> Option<Offset> {
+        let peers = self.peers.iter().filter(|it| it.is_in_sync() && it.replica.id != id);
+        let mut others = peers.map(|it| it.durable()).chain((id != self.replica_id).then_some(own));
+        let first_two = others.next()?.min(others.next()?);
+        others.fold(first_two, Option::min)
+    }
+}

@@ -1,0 +1,268 @@
+//! A disk, a broker or a link that is much slower than its peers stops holding up commits, and is named.
+
+mod shared;
+
+use std::time::Duration;
+
+use hawser_protocol::peer::admin::Slowness;
+use hawser_sim::world::LinkPace;
+
+use crate::stage::*;
+
+const SLOW: Pace = Pace::Slow(millis(100));
+/// A slow replica has left its ISRs by then.
+const FOUND_WITHIN: Duration = seconds(4);
+
+/// Each broker leads two partitions, which are written to all the time.
+struct Fleet {
+    sim: Sim,
+    partitions: Vec<PartitionId>,
+    record_bytes: usize,
+}
+
+impl Fleet {
+    fn new(brokers: u32) -> Self {
+        Self::with(Setup { brokers, ..Setup::default() }, Sim::story_seed(), &[])
+    }
+
+    fn with(mut setup: Setup, seed: u64, settings: &[(&'static str, &str)]) -> Self {
+        setup.controller.auto_leader_rebalance = true;
+        let brokers = setup.brokers;
+        let mut sim = Sim::with_seed(setup, seed);
+        let layout = |first| [0, 1, 2].map(|next| NodeId::new((first + next) % brokers + 1));
+        let create = |first| sim.create_partition_with(layout(first), settings);
+        let partitions = (0..2 * brokers).map(create).collect();
+        let mut fleet = Self { sim, partitions, record_bytes: 0 };
+        fleet.write_for(seconds(1));
+        fleet
+    }
+
+    fn write_for(&mut self, duration: Duration) {
+        self.write_until(duration, |_| false);
+    }
+
+    /// Returns how long it took, if it took less than `most`.
+    fn write_until(
+        &mut self,
+        most: Duration,
+        mut done: impl FnMut(&Self) -> bool,
+    ) -> Option<Duration> {
+        let began = self.sim.now();
+        while self.sim.now() - began < most {
+            if done(self) {
+                return Some(self.sim.now() - began);
+            }
+            for &id in &self.partitions {
+                let (now, padding) = (self.sim.now(), ".".repeat(self.record_bytes));
+                let parcel = Parcel::plain(id, &format!("{id} at {now:?}{padding}"));
+                self.sim.leader(id).map(|leader| self.sim.send(leader, &parcel));
+            }
+            self.sim.run_for(millis(50));
+        }
+        None
+    }
+
+    /// The longest that a write to any partition takes now.
+    fn longest_wait(&mut self) -> Duration {
+        let wait = |&id| {
+            let began = self.sim.now();
+            self.sim.write(&Parcel::plain(id, &format!("timed {id} at {began:?}")));
+            self.sim.now() - began
+        };
+        self.partitions.iter().map(wait).max().unwrap()
+    }
+
+    fn pace_disks(&mut self, node: NodeId, pace: Pace) {
+        self.sim.bays(node).for_each(|bay| self.sim.drive(bay).pace = pace);
+    }
+
+    fn pace_links(&mut self, node: NodeId, pace: LinkPace) {
+        for other in Vec::from_iter(self.sim.cluster().brokers().map(|it| it.id)) {
+            self.sim.pace_link(node, other, pace);
+        }
+    }
+
+    /// The disks that the status calls slow, by their brokers.
+    fn named(&self) -> Vec<(NodeId, Slowness)> {
+        let brokers = self.sim.status().into_iter().flat_map(|it| it.brokers);
+        brokers
+            .flat_map(|it| it.disks.into_iter().filter_map(move |disk| Some((it.id, disk.slow?))))
+            .collect()
+    }
+
+    fn in_sync_on(&self, node: NodeId) -> usize {
+        self.partitions.iter().filter(|&&id| self.sim.state(id, node) == Some(InSync)).count()
+    }
+
+    fn smallest_isr(&self) -> usize {
+        self.partitions.iter().map(|&id| self.sim.partition(id).in_sync().count()).min().unwrap()
+    }
+
+    /// All of the broker's replicas leave their ISRs, and nobody else's.
+    #[track_caller]
+    fn does_without(&mut self, node: NodeId) {
+        let found = self.write_until(FOUND_WITHIN, |it| it.in_sync_on(node) == 0);
+        assert!(found.is_some(), "it is still in sync; named: {:?}", self.named());
+        self.write_for(seconds(1));
+        assert!(self.longest_wait() < millis(20));
+        assert_eq!(self.smallest_isr(), 2);
+        assert!(!self.named().is_empty() && self.named().iter().all(|it| it.0 == node));
+    }
+}
+
+#[test]
+fn a_slow_disk_gives_up_its_leaders_and_leaves_the_isrs_but_goes_on_copying() {
+    let mut fleet = Fleet::new(3);
+    let scans = fleet.partitions[0];
+    let disk = fleet.sim.disk_holding(scans, A);
+    fleet.sim.drive(disk).pace = SLOW;
+    fleet.write_for(FOUND_WITHIN);
+
+    for id in fleet.partitions.clone() {
+        let is_there = fleet.sim.disk_holding(id, A) == disk;
+        assert_eq!(fleet.sim.state(id, A), Some(if is_there { Behind } else { InSync }));
+    }
+    assert!(fleet.longest_wait() < millis(20));
+    let [(A, slowness)] = fleet.named()[..] else { panic!("{:?}", fleet.named()) };
+    assert!(slowness.wait_ms > 50 && slowness.peers_wait_ms < 10, "{slowness}");
+
+    let end = fleet.sim.on_disk(scans, B);
+    fleet.write_for(seconds(40));
+    assert!(fleet.sim.on_disk(scans, A) > end);
+    assert_eq!(fleet.sim.state(scans, A), Some(Behind));
+
+    fleet.sim.drive(disk).pace = Pace::Normal;
+    assert!(fleet.write_until(seconds(30), |it| it.sim.leader(scans) == Some(A)).is_some());
+    fleet.sim.audit();
+}
+
+#[test]
+fn a_broker_behind_a_slow_link_leaves_the_isrs() {
+    for delay in [millis(30), millis(300), millis(700)] {
+        let mut fleet = Fleet::new(3);
+        fleet.pace_links(B, LinkPace { delay, ..LinkPace::default() });
+        fleet.write_for(4 * delay);
+        fleet.does_without(B);
+    }
+}
+
+#[test]
+fn one_slow_link_between_two_brokers_costs_only_one_of_them() {
+    let mut fleet = Fleet::new(3);
+    fleet.sim.pace_link(A, C, LinkPace { delay: millis(50), ..LinkPace::default() });
+    fleet.write_for(FOUND_WITHIN);
+    fleet.does_without(fleet.named()[0].0);
+}
+
+#[test]
+fn a_broker_that_pauses_again_and_again_is_named_and_not_its_peers() {
+    let mut fleet = Fleet::new(3);
+    for _ in 0..10 {
+        fleet.sim.pause(B);
+        fleet.write_for(millis(300));
+        fleet.sim.resume(B);
+        fleet.write_for(millis(1700));
+    }
+    fleet.does_without(B);
+}
+
+#[test]
+fn the_time_for_which_a_disk_must_keep_up_doubles() {
+    let mut fleet = Fleet::new(3);
+    let absences = [(); 3].map(|()| {
+        fleet.pace_disks(C, SLOW);
+        fleet.does_without(C);
+        fleet.write_for(seconds(2));
+        fleet.pace_disks(C, Pace::Normal);
+        fleet.write_until(seconds(60), |it| it.smallest_isr() == 3).unwrap().as_secs_f64()
+    });
+    let growth = [absences[1] - absences[0], absences[2] - absences[1]];
+    assert_eq!(growth.map(f64::round), [5.0, 10.0], "{absences:?}");
+}
+
+#[test]
+fn a_slow_replica_rejoins_at_once_when_its_partition_loses_another() {
+    for min_isr in ["1", "2"] {
+        let mut fleet = Fleet::with(Setup::default(), 1, &[("min.insync.replicas", min_isr)]);
+        fleet.pace_disks(C, SLOW);
+        fleet.does_without(C);
+        fleet.sim.kill(B, Crash);
+        assert!(fleet.write_until(seconds(2), |it| it.in_sync_on(C) == 6).is_some());
+        fleet.write_for(seconds(2));
+        assert!(fleet.partitions.iter().all(|&id| fleet.sim.leader(id) == Some(A)));
+
+        fleet.sim.start(B);
+        fleet.write_for(seconds(2));
+        fleet.does_without(C);
+    }
+}
+
+#[test]
+fn a_slow_replica_that_min_isr_needs_stays_and_only_stops_leading() {
+    let mut fleet = Fleet::with(Setup::default(), 1, &[("min.insync.replicas", "3")]);
+    fleet.pace_disks(A, SLOW);
+    assert_eq!(fleet.write_until(FOUND_WITHIN, |it| it.smallest_isr() < 3), None);
+    let scans = fleet.partitions[0];
+    let epoch = fleet.sim.partition(scans).epoch;
+    assert_ne!(fleet.sim.leader(scans), Some(A));
+
+    assert_eq!(fleet.write_until(seconds(10), |it| it.smallest_isr() < 3), None);
+    assert_eq!(fleet.sim.partition(scans).epoch, epoch);
+    let refusal = fleet.sim.operate(Operation::ElectPreferred(scans)).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::PreferredLeaderNotAvailable.code());
+}
+
+#[test]
+fn replicas_that_stay_slow_past_the_repair_grace_are_rebuilt_elsewhere() {
+    // With a minimum of three they are in the ISR until they have been replaced.
+    for min_isr in ["2", "3"] {
+        let mut setup = Setup { brokers: 4, ..Setup::default() };
+        setup.controller.repair_grace = seconds(10);
+        let mut fleet = Fleet::with(setup, 1, &[("min.insync.replicas", min_isr)]);
+        fleet.pace_disks(A, SLOW);
+        let is_empty = |it: &Fleet| it.partitions.iter().all(|&id| it.sim.state(id, A).is_none());
+        let took = fleet.write_until(seconds(30), is_empty).expect("the replicas have left");
+        assert!(took > seconds(10));
+        assert_eq!(fleet.smallest_isr(), 3);
+        fleet.sim.audit();
+    }
+}
+
+#[test]
+fn a_move_ends_although_it_keeps_a_slow_replica_or_adds_one() {
+    let mut fleet = Fleet::new(4);
+    fleet.pace_disks(C, SLOW);
+    fleet.does_without(C);
+    // These are on A, B and C, and on D, A and B.
+    for id in [fleet.partitions[0], fleet.partitions[3]] {
+        reassign(&mut fleet.sim, id, [C, D, B]);
+        assert!(
+            fleet.write_until(seconds(15), |it| it.sim.partition(id).moving.is_none()).is_some()
+        );
+    }
+    fleet.does_without(C);
+}
+
+#[test]
+fn a_new_controller_keeps_a_slow_disk_out() {
+    let mut fleet = Fleet::new(3);
+    fleet.pace_disks(C, SLOW);
+    fleet.does_without(C);
+    let active = fleet.sim.active_controller().unwrap();
+    fleet.sim.kill(active, Crash);
+    assert_eq!(fleet.write_until(seconds(15), |it| it.in_sync_on(C) > 0), None);
+    assert!(fleet.named().iter().all(|it| it.1.wait_ms > 50));
+}
+
+#[test]
+fn only_a_fifth_of_the_brokers_are_marked_at_once() {
+    let mut fleet = Fleet::new(5);
+    fleet.pace_disks(A, SLOW);
+    fleet.does_without(A);
+    fleet.pace_disks(D, SLOW);
+    assert_eq!(fleet.write_until(seconds(10), |it| it.in_sync_on(D) < 6), None);
+
+    fleet.pace_disks(A, Pace::Normal);
+    fleet.write_for(seconds(20));
+    fleet.does_without(D);
+}
