@@ -48,12 +48,15 @@ struct Seen {
 }
 
 impl Spacing {
-    /// `took` leaves out the time for the commit's bytes.
-    pub fn note_commit(&mut self, took: Duration, batches: usize) {
+    /// `took` leaves out the time for the commit's bytes. A commit that took about as long as its disk's
+    /// `previous` one is no stall, or one evenly slow disk would have the others on its device spaced.
+    pub fn note_commit(&mut self, took: Duration, previous: Duration, batches: usize) {
         let seen = &mut self.seen;
         seen.commits += 1;
         seen.quickest = Some(seen.quickest.map_or(took, |it| it.min(took)));
-        seen.longest = seen.longest.max(took);
+        if took > 2 * previous {
+            seen.longest = seen.longest.max(took);
+        }
         seen.has_gathered |= batches > 1;
     }
 

@@ -527,6 +527,17 @@ fn a_lone_writer_is_never_held_back_by_a_device_that_stalled() {
 }
 
 #[test]
+fn an_evenly_slow_disk_does_not_hold_back_another_on_its_device() {
+    let (device, ms) = (Device::default(), Duration::from_millis);
+    let [mut slow, mut quick] = [(); 2].map(|()| Pacer::on(device.clone()));
+    for now in (0..200).map(|round| Instant::default() + ms(25) * round) {
+        quick.note_commit(now, ms(1), 4096, 50);
+        slow.note_commit(now, ms(22), 4096, 50);
+        assert!(quick.next_commit_at() <= now + ms(1));
+    }
+}
+
+#[test]
 fn the_spacing_of_a_crowd_ends_within_ten_seconds_of_its_stalls() {
     let is_hiccup = |ms| ms < 2000 && ms % 100 > 10;
     let healed = Scene { is_hiccup, measured_s: 12..13, ..scene(FAST, |_| 2.5, &[]) };
