@@ -37,6 +37,7 @@ use crate::config::{Config, OAuth};
 use crate::login_throttle::LoginThrottle;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::socket::Presence;
 use crate::{secrets, threads};
 
 /// How long a failed login waits for its answer, as in Kafka. It slows a client that retries at
@@ -77,6 +78,8 @@ struct Known {
 pub struct Caller<'a> {
     pub address: IpAddr,
     pub offer: &'a Offer,
+    /// `None` where the caller's future is dropped as soon as its connection closes.
+    pub presence: Option<&'a Presence>,
 }
 
 /// Why a password has not let its client in.
@@ -268,8 +271,7 @@ impl Authenticator {
         self.release_verdict(caller.address, &name, verdict).await
     }
 
-    /// Checks a password on a hashing thread. A client that disconnects while it waits for such a
-    /// thread costs no hashing.
+    /// Checks a password on a hashing thread.
     pub async fn check_password(
         self: &Arc<Self>,
         caller: Caller<'_>,
@@ -282,14 +284,14 @@ impl Authenticator {
             let Known { accounts, access, .. } = this.known.read().clone();
             (accounts.check_password(&offer, &access, &name, &password), name)
         };
-        let (verdict, name) = self.in_turn(check).await.ok_or(NoLogin::Undecided)?;
+        let (verdict, name) = self.in_turn(caller, check).await.ok_or(NoLogin::Undecided)?;
         self.release_verdict(caller.address, &name, verdict).await
     }
 
     /// Checks an OAuth token, whose user must be `named` if that is given.
     pub async fn check_token(
         &self,
-        client: IpAddr,
+        caller: Caller<'_>,
         token: Secret,
         named: Option<String>,
     ) -> Result<User, BadToken> {
@@ -301,7 +303,7 @@ impl Authenticator {
                 let (settings, token) = (Arc::clone(settings), token.clone());
                 let (algorithm, keys) = (header.alg, keys.ok_or(BadToken::Undecided)?);
                 let check = move || tokens::check(&settings, &token, (algorithm, &keys));
-                self.in_turn(check).await.ok_or(BadToken::Undecided)?
+                self.in_turn(caller, check).await.ok_or(BadToken::Undecided)?
             };
             let mut checked = check_with(jwks.keys_for(&header, false).await).await;
             // A token that names no key may be the first of a new one.
@@ -312,14 +314,20 @@ impl Authenticator {
             let user = self.known.read().accounts.user(&name, Proof::Token { lifetime });
             named.is_none_or(|it| it == name).then_some(user).ok_or(BadToken::OtherUser)
         };
-        self.note_outcome(client, verdict.await, |_| "").await
+        self.note_outcome(caller.address, verdict.await, |_| "").await
     }
 
+    /// `None` if the caller has left by its turn. Otherwise, once the queue was longer than the clients'
+    /// timeout, every hash would be for one that has given up.
     async fn in_turn<T: Send + 'static>(
         &self,
+        caller: Caller<'_>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
+        if caller.presence.is_some_and(Presence::has_left) {
+            return None;
+        }
         let work = move || {
             let _turn = turn;
             work()
@@ -387,6 +395,27 @@ mod tests {
                 .apply(&Record::Access(AccessChange::Credential { user, hash, credential }.into()));
         }
         cluster
+    }
+
+    #[tokio::test]
+    async fn a_client_that_leaves_while_it_waits_for_its_turn_costs_no_hash() {
+        let node = Authenticator::with_admin(&Secret::new("root"));
+        let (client, socket) = crate::socket::connection().await;
+        let (presence, listener) = (Presence::of(&socket), crate::listener::Listener::with_scram());
+        let (address, offer) = ([127, 0, 0, 1].into(), &listener.offer);
+        let caller = Caller { address, offer, presence: Some(&presence) };
+        assert_eq!(node.in_turn(caller, || "hashed").await, Some("hashed"));
+
+        let turns = node.hashing_turns.available_permits() as u32;
+        let queue = node.hashing_turns.acquire_many(turns).await;
+        let leave = async {
+            drop(client);
+            while presence.seems_open() {
+                tokio::task::yield_now().await;
+            }
+            drop(queue);
+        };
+        assert_eq!(tokio::join!(node.in_turn(caller, || "hashed"), leave).0, None);
     }
 
     #[tokio::test]

@@ -9,7 +9,8 @@
 //! A step takes no further listing once it has spent [`TIME_PER_STEP`] on them, and the steps after
 //! it take none for longer than that one did, up to [`LONGEST_REST`].
 //! Nothing more is read from a connection until its
-//! listing is answered, so its requests stay in order, and clients take turns.
+//! listing is answered, so its requests stay in order, and clients take turns. So a closure goes
+//! unnoticed meanwhile, and while listings queue up, each client is looked for before it is served.
 
 use std::time::Duration;
 
@@ -30,6 +31,10 @@ pub struct Listings {
     /// The number that each connection's listing has among the turns.
     waiting: Map<ConnectionId, u64>,
     rests_until: Instant,
+    /// Whether any listing was left over from the last step.
+    is_behind: bool,
+    /// Those whose clients were found to have left.
+    abandoned: Vec<RequestId>,
 }
 
 /// Whether a small request of this kind can have a large answer. A Fetch has limits of its own, and
@@ -60,6 +65,7 @@ impl Listings {
         events: &mut Vec<Event>,
         account_of: impl Fn(ConnectionId) -> Account,
     ) -> Vec<RequestId> {
+        self.is_behind = !self.turns.is_empty();
         let is_held = |it: &mut Event| matches!(it, Event::Request { request, .. } if is_listing(request.header.key));
         for event in events.extract_if(.., is_held) {
             let Event::Request { id, request } = event else { unreachable!("it is a listing") };
@@ -71,11 +77,15 @@ impl Listings {
             Event::Disconnected(connection) => self.turns.remove(self.waiting.remove(connection)?),
             _ => None,
         });
-        abandoned.map(|(id, _)| id).collect()
+        abandoned.map(|(id, _)| id).chain(self.abandoned.drain(..)).collect()
     }
 
     /// The listings of one step. Each must be served before the next is taken.
-    pub fn for_step(&mut self, clock: impl Fn() -> Instant) -> impl Iterator<Item = Event> {
+    pub fn for_step(
+        &mut self,
+        clock: impl Fn() -> Instant,
+        has_left: impl Fn(ConnectionId) -> bool,
+    ) -> impl Iterator<Item = Event> {
         let mut began = None;
         std::iter::from_fn(move || {
             if began.is_none() && self.turns.is_empty() {
@@ -91,8 +101,11 @@ impl Listings {
             }
             let (id, request) = self.turns.pop()?;
             self.waiting.remove(&id.connection);
-            Some(Event::Request { id, request })
+            let is_abandoned = self.is_behind && has_left(id.connection);
+            self.abandoned.extend(is_abandoned.then_some(id));
+            Some((!is_abandoned).then_some(Event::Request { id, request }))
         })
+        .flatten()
     }
 
     /// When a step is due for the listings that wait, if any do.
@@ -128,7 +141,10 @@ mod tests {
 
     /// How many listings one step serves, if each takes this long.
     fn step(listings: &mut Listings, clock: &Cell<Instant>, cost: Duration) -> usize {
-        listings.for_step(|| clock.get()).inspect(|_| clock.update(|now| now + cost)).count()
+        listings
+            .for_step(|| clock.get(), |_| false)
+            .inspect(|_| clock.update(|now| now + cost))
+            .count()
     }
 
     #[test]
@@ -143,7 +159,7 @@ mod tests {
         let mut listings = waiting(1000);
         listings.set_aside(&mut vec![request(1000, ApiKey::Metadata)], |_| Account::of(Client(1)));
         let is_last = |it| matches!(it, Event::Request { id, .. } if id.connection.0 == 1000);
-        assert_eq!(listings.for_step(Instant::default).position(is_last), Some(1));
+        assert_eq!(listings.for_step(Instant::default, |_| false).position(is_last), Some(1));
     }
 
     #[test]
@@ -162,6 +178,19 @@ mod tests {
         let (mut listings, clock) = (waiting(2), Cell::default());
         assert_eq!(step(&mut listings, &clock, Duration::from_secs(60)), 1);
         assert_eq!(listings.next_due(), Some(clock.get() + LONGEST_REST));
+    }
+
+    #[test]
+    fn a_listing_that_has_queued_is_dropped_if_its_client_has_left_unnoticed() {
+        let mut listings = waiting(3);
+        let next_step = |it: &mut Listings| it.set_aside(&mut Vec::new(), |_| Account::default());
+        assert_eq!(listings.for_step(Instant::default, |_| true).take(1).count(), 1);
+        assert_eq!(next_step(&mut listings), []);
+        assert_eq!(listings.for_step(Instant::default, |it| it.0 == 1).count(), 1);
+        assert_eq!(
+            next_step(&mut listings),
+            [RequestId { connection: ConnectionId(1), serial: 0 }]
+        );
     }
 
     #[test]

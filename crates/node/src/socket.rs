@@ -175,3 +175,12 @@ pub async fn read_little(
 pub fn shrink(buffer: &mut BytesMut) {
     *buffer = BytesMut::from(&buffer[..]);
 }
+
+/// The two ends of a connection on loopback.
+#[cfg(test)]
+pub async fn connection() -> (std::net::TcpStream, Socket) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    caller.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    (caller, Socket::new(listener.accept().await.unwrap().0))
+}

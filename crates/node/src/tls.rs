@@ -30,7 +30,7 @@ use tokio::time::timeout;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
 
 use self::certificate::Certificate;
 use self::credentials::Credentials;
@@ -38,7 +38,7 @@ pub use self::credentials::crypto_provider;
 use self::renewal::Loader;
 use crate::config::{Config, ListenerSettings};
 use crate::metrics::Metrics;
-use crate::socket::Socket;
+use crate::socket::{Presence, Socket};
 use crate::threads;
 
 /// The first byte that a client of TLS sends.
@@ -91,9 +91,18 @@ impl Tls {
         self.current.read().peers.is_some()
     }
 
+    /// A client that has left by the time that its hello is read costs no key exchange and no signature.
     pub async fn accept_client(&self, stream: Socket) -> io::Result<server::TlsStream<Socket>> {
-        let acceptor = self.current.read().clients.clone();
-        shake_hands(&self.handshakes, acceptor.accept(stream)).await
+        let config = Arc::clone(self.current.read().clients.config());
+        let handshake = async move {
+            let presence = Presence::of(&stream);
+            let hello = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            if presence.has_left() {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            hello.into_stream(config).await
+        };
+        shake_hands(&self.handshakes, handshake).await
     }
 
     pub async fn accept_visitor(
@@ -198,7 +207,6 @@ pub mod tests {
     use std::task::{Context, Waker};
 
     use tokio::io::AsyncWriteExt;
-    use tokio::net::TcpListener;
     use tokio_rustls::rustls::client::Resumption;
     use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
     use tokio_rustls::rustls::{
@@ -209,6 +217,7 @@ pub mod tests {
     use super::credentials::{Alternatives, Pems};
     use super::*;
     use crate::config::TlsFiles;
+    use crate::socket::connection;
 
     /// Its certificate names `localhost`, and is its own authority.
     pub fn tls() -> Tls {
@@ -230,13 +239,6 @@ pub mod tests {
         let mut client = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
         client.write_tls(&mut hello).unwrap();
         hello
-    }
-
-    async fn connection() -> (std::net::TcpStream, Socket) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        caller.set_read_timeout(Some(2 * HANDSHAKE_TIMEOUT)).unwrap();
-        (caller, Socket::new(listener.accept().await.unwrap().0))
     }
 
     /// Shakes hands, and blocks this thread meanwhile. Then it reads a byte, and so any session ticket.
@@ -287,6 +289,19 @@ pub mod tests {
     #[tokio::test]
     async fn a_handshake_on_the_peer_port_takes_no_time_of_the_thread_that_accepts_it() {
         call(&tls(), &Resumption::disabled()).await;
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_left_behind_its_hello_is_sent_no_signature() {
+        let (tls, (mut caller, called)) = (tls(), connection().await);
+        std::io::Write::write_all(&mut caller, &client_hello(&tls)).unwrap();
+        caller.shutdown(std::net::Shutdown::Write).unwrap();
+        while Presence::of(&called).seems_open() {
+            tokio::task::yield_now().await;
+        }
+
+        assert!(tls.accept_client(called).await.is_err());
+        assert_eq!(caller.read(&mut [0]).unwrap(), 0);
     }
 
     #[tokio::test]

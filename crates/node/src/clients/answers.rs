@@ -85,6 +85,10 @@ impl Outbox {
         self.clients.pipelines.read().values().for_each(|it| it.hang_up_when_empty());
     }
 
+    pub fn has_left(&self, connection: ConnectionId) -> bool {
+        self.clients.pipelines.read().get(&connection).is_some_and(|it| it.presence.has_left())
+    }
+
     /// A new account for a connection that has a request in flight.
     pub fn account_of(&self, connection: ConnectionId) -> Account {
         self.clients.pipelines.read()[&connection].share().account()

@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use super::frames::begins_http;
 use crate::authenticator::{Authenticator, BadToken, Caller, NoLogin};
 use crate::listener::Listener;
+use crate::socket::Presence;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_FRAME_BYTES: usize = 8 << 10;
@@ -62,7 +63,7 @@ pub async fn identify(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     certificate: Option<&[u8]>,
     (listener, authenticator): (&Listener, &Arc<Authenticator>),
-    client: IpAddr,
+    (client, presence): (IpAddr, &Presence),
     software: &mut Option<Greeting>,
 ) -> Result<User, Failure> {
     if let Some(certificate) = certificate {
@@ -72,7 +73,7 @@ pub async fn identify(
         stream,
         listener,
         authenticator,
-        client,
+        caller: Caller { address: client, offer: &listener.offer, presence: Some(presence) },
         software,
         is_bare: false,
         max_frame_bytes: MAX_FRAME_BYTES,
@@ -101,7 +102,7 @@ struct Login<'a, S> {
     stream: &'a mut S,
     listener: &'a Listener,
     authenticator: &'a Arc<Authenticator>,
-    client: IpAddr,
+    caller: Caller<'a>,
     software: &'a mut Option<Greeting>,
     /// After a SaslHandshake of version 0, messages have a length and no header.
     is_bare: bool,
@@ -121,8 +122,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
             self.max_frame_bytes = MAX_TOKEN_FRAME_BYTES;
         }
         let mut message = self.receive().await?;
-        let (authenticator, client) = (self.authenticator, self.client);
-        let caller = Caller { address: client, offer: &self.listener.offer };
+        let (authenticator, caller) = (self.authenticator, self.caller);
         let outcome = match authenticator.begin_login(caller, mechanism, &message.bytes).await {
             Ok(Step::Challenge(challenge, proving)) => {
                 self.reply(&message, challenge, None).await?;
@@ -134,7 +134,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Login<'_, S> {
                 checked.map(|user| (user, String::new()))
             }
             Ok(Step::Token { token, named }) => {
-                match authenticator.check_token(client, token, named).await {
+                match authenticator.check_token(caller, token, named).await {
                     Ok(user) => Ok((user, String::new())),
                     Err(BadToken::Undecided) => Err(NoLogin::Undecided),
                     Err(why) => return self.refuse(&message, why).await,

@@ -71,11 +71,11 @@ impl Session {
             }
             (RequestBody::SaslAuthenticate(asked), true) => {
                 let offer = &Offer::new(&[MECHANISM].into(), &[].into());
-                let caller = Caller { address: client, offer };
+                let caller = Caller { address: client, offer, presence: Some(&pipeline.presence) };
                 let step = authenticator.begin_login(caller, MECHANISM, &asked.auth_bytes).await;
                 let Ok(Step::Token { token, .. }) = step else { return Err(End::NotRenewed) };
                 let checked =
-                    authenticator.check_token(client, token, Some(self.user.to_string())).await;
+                    authenticator.check_token(caller, token, Some(self.user.to_string())).await;
                 match &checked {
                     Ok(user) => respond(login::acceptance(Some(user)).into()),
                     Err(BadToken::Undecided) => {}

@@ -45,7 +45,7 @@ impl<'a> Login<'a> {
         if self.offer.mechanisms().contains(&Mechanism::OAuthBearer)
             && let Some(token) = given.and_then(bearer_token)
         {
-            let checked = self.authenticator.check_token(self.visitor.address, token, None).await;
+            let checked = self.authenticator.check_token(self.caller(), token, None).await;
             return checked.map_err(|why| match why {
                 BadToken::Undecided => (StatusCode::SERVICE_UNAVAILABLE, why.to_string()),
                 _ => (StatusCode::UNAUTHORIZED, why.to_string()),
@@ -72,7 +72,7 @@ impl<'a> Login<'a> {
     }
 
     fn caller(&self) -> Caller<'a> {
-        Caller { address: self.visitor.address, offer: self.offer }
+        Caller { address: self.visitor.address, offer: self.offer, presence: None }
     }
 
     async fn begin_scram(&mut self, hash: ScramHash, greeting: &str) -> Refusal {

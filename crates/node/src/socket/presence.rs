@@ -60,6 +60,11 @@ impl Presence {
         self.info().is_some()
     }
 
+    /// Whether the client is known to have closed the connection. False if the socket cannot be asked.
+    pub fn has_left(&self) -> bool {
+        self.any_info().is_some_and(|it| it[STATE_AT] != ESTABLISHED)
+    }
+
     /// Waits until all that has been written is acknowledged. False if the connection ends first.
     pub async fn acknowledges(&self) -> bool {
         let start = Instant::now();
@@ -124,7 +129,10 @@ impl Presence {
     }
 
     fn info(&self) -> Option<Info> {
-        let info = getsockopt(self.0.upgrade()?.lock().stream.as_ref()?, TcpInfo).ok()?;
-        (info[STATE_AT] == ESTABLISHED).then_some(info)
+        self.any_info().filter(|it| it[STATE_AT] == ESTABLISHED)
+    }
+
+    fn any_info(&self) -> Option<Info> {
+        getsockopt(self.0.upgrade()?.lock().stream.as_ref()?, TcpInfo).ok()
     }
 }
