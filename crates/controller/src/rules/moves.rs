@@ -56,11 +56,18 @@ pub fn advance_move(partition: &mut Partition, environment: &impl Environment) {
         |replica_id| moving.original.contains(&replica_id) || moving.target.contains(&replica_id);
     let is_offline = partition.leader.is_none();
     let may_have_records = |replica: &Replica| {
+        environment.report(replica).is_none_or(|it| it.position.end > Offset::ZERO)
+    };
+    // After a salvage, even an empty log shows that no lost ISR went on without the others.
+    let vouchers = partition.evidence.vouchers.as_ref().map_or(&[][..], |it| &it.replicas);
+    let helps_an_election = |replica: &Replica| {
         environment.health(replica) != Health::Gone
-            && environment.report(replica).is_none_or(|it| it.position.end > Offset::ZERO)
+            && (may_have_records(replica) || vouchers.contains(&replica.id))
     };
     partition.replicas.retain(|replica| {
-        replica.state.is_holder() || is_named(replica.id) || is_offline && may_have_records(replica)
+        replica.state.is_holder()
+            || is_named(replica.id)
+            || is_offline && helps_an_election(replica)
     });
     let is_settled = |it: &Replica| {
         moving.target.contains(&it.id)

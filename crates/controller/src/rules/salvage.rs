@@ -62,18 +62,19 @@ pub fn are_vouchers_enough(partition: &Partition, environment: &impl Environment
 
 #[cfg(test)]
 mod tests {
+    use hawser_model::metadata::{Move, MoveReason};
     use hawser_model::{DiskId, NodeId, ReplicaId};
 
     use super::*;
+    use crate::rules::{Report, advance_move};
 
     fn replica(number: u32, state: ReplicaState) -> Replica {
         let (id, node) = (ReplicaId::new(number.into()), NodeId::new(number));
         Replica { id, node, disk: DiskId::new(1), state }
     }
 
-    /// Replica 3's disk has died. Returns the vouchers of a second salvage, after this change.
-    fn salvage_twice(change: impl FnOnce(&mut Vec<Replica>)) -> (Vec<u64>, u32) {
-        let mut partition = Partition {
+    fn leaderless() -> Partition {
+        Partition {
             version: Default::default(),
             epoch: Default::default(),
             leader: None,
@@ -87,7 +88,12 @@ mod tests {
             skips: Vec::new(),
             leader_gaps: Default::default(),
             tiered: None,
-        };
+        }
+    }
+
+    /// Replica 3's disk has died. Returns the vouchers of a second salvage, after this change.
+    fn salvage_twice(change: impl FnOnce(&mut Vec<Replica>)) -> (Vec<u64>, u32) {
+        let mut partition = leaderless();
         let has_kept_running = Some(|it: &Replica| it.node != NodeId::new(3));
         doubt_holders(&mut partition, has_kept_running);
         change(&mut partition.replicas);
@@ -101,5 +107,50 @@ mod tests {
         let new = replica(4, ReplicaState::Behind);
         assert_eq!(salvage_twice(|all| all.push(new)), (vec![1, 2, 4], 3));
         assert_eq!(salvage_twice(|all| all[1] = new), (vec![1], 2));
+    }
+
+    /// Replica 1's disk has died, and the others report empty logs.
+    struct EmptyLogs;
+
+    impl Environment for EmptyLogs {
+        fn health(&self, replica: &Replica) -> Health {
+            if replica.id.get() == 1 { Health::Away } else { Health::Healthy }
+        }
+
+        fn report(&self, replica: &Replica) -> Option<Report> {
+            (replica.id.get() != 1).then(|| Report {
+                position: Default::default(),
+                committed: Default::default(),
+                complete: true,
+                is_fsynced: true,
+                last_batch: None,
+                commit_bound: None,
+                reaches_commit_bound: false,
+                severed: None,
+            })
+        }
+
+        fn leader_count(&self, _: &Replica) -> u32 {
+            0
+        }
+
+        fn are_linked(&self, _: NodeId, _: NodeId) -> bool {
+            true
+        }
+    }
+
+    /// The simulator found this as seed 1000011000024533.
+    #[test]
+    fn an_empty_newcomer_still_vouches_after_its_move_is_cancelled() {
+        let mut partition = leaderless();
+        partition.replicas[2].state = ReplicaState::Behind;
+        doubt_holders(&mut partition, Some(|it: &Replica| it.id.get() != 1));
+        let original = [1, 2].map(ReplicaId::new).to_vec();
+        let (target, reason) = (original.clone(), MoveReason::Requested);
+        partition.moving = Some(Move { original, target, reason }.into());
+
+        advance_move(&mut partition, &EmptyLogs);
+
+        assert!(are_vouchers_enough(&partition, &EmptyLogs));
     }
 }
