@@ -23,6 +23,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [One format, and a migration](migration.md)
 - [A mirror that keeps offsets](mirror.md)
 - [What a mirror compares, and what it may remove](mirror-difference.md)
+- [What a mirror does where it cannot know](mirror-consent.md)
 - [Tiered storage: one kind of object, with the manifest in its head](tiered-objects.md)
 - [Tiered storage: one pointer in the metadata, and a log that starts on its disk](tiering-in-the-cores.md)
 - [Whose store is it? A roll call of signs](store-ownership.md)

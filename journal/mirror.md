@@ -23,7 +23,7 @@ ordinary log, and needed no change. The seams are one append, three metadata rec
 | Retention | The copy follows the source's log start, and has none of its own | Its own would delete what the source keeps, or keep what it deletes |
 | Groups | Each coordinator copies its own, clamped to the copy's end. A flag in the record marks a copied offset, and only such a one is replaced | "Only forwards" skips records after a reset at the source. "Only while empty" rewinds a group that has moved here and is being restarted |
 | Retention after the promotion | A batch from Kafka counts as appended at its timestamp, [plus a segment](bugs/backfill-from-kafka-expires-at-the-promotion.md), and a Hawser [tells its batches' ages](bugs/retention-restarts-at-a-promotion.md), so segments roll and expire as they would have there, in the object store too | A mark in `Origin` would need a second rule in storage and a third in tiering, and would leave a week's history in one segment. The price is that wall clocks which are all ahead hasten that expiry |
-| The way back | The promotion records each partition's *fork*. `reverse` shows what lies beyond, deletes the old topics by id, and copies them afresh | Cutting the old logs back would spare the copying. But it would be the first truncation of committed records, in replicas, producer state and objects |
+| The way back | The promotion records each partition's *fork*. `reverse` shows what lies beyond, [sets the old topics aside](mirror-consent.md) by id, and copies them afresh | Cutting the old logs back would spare the copying. But it would be the first truncation of committed records, in replicas, producer state and objects |
 | ACLs and quotas | The mirror records those that it last saw, and removes what the source drops. A denial that Hawser cannot express stops them all | Making both clusters equal would delete this cluster's own. Copying once would miss a revocation |
 | Caught up | The command line surveys the copy over Kafka's protocol, and a broker the source | The brokers' own figures are not confirmed, and so are only for metrics |
 

@@ -10,4 +10,4 @@ Fixed. A tester found this cost of [the fix of a loss](promotion-passes-unseen-g
 
 **Cost.** None.
 
-**Tests.** `a_pattern_needs_only_the_right_to_its_own_prefix_and_says_what_that_cannot_show`, `a_pattern_is_sampled_by_its_own_names_and_prefixes`.
+**Tests.** `a_pattern_of_groups_needs_the_right_to_describe_the_cluster_for_its_promotion`, `a_pattern_is_sampled_by_its_own_names_and_prefixes`.

@@ -2,7 +2,7 @@
 
 Status: fixed, lost data
 
-Fixed for a topic that `--topics` spells out, and for every topic if that user may describe the cluster. Found by a tester. [The rest is open](hidden-topic-goes-unnoticed.md).
+Fixed for a topic that `--topics` spells out, and for every topic if that user may describe the cluster. Found by a tester. [The rest was fixed later](hidden-topic-goes-unnoticed.md).
 
 **Cause.** Metadata leaves such topics out without an error.
 
@@ -13,4 +13,4 @@ Kafka and Hawser answer that with every topic on their disks, whatever the user'
 
 **Cost.** One more listing from each broker for each look of a command. The mirror's own threads do not send it, so no metric shows such a topic. A mirror whose pattern is wider than its user's rights needs `--exclude`.
 
-**Tests.** `a_hidden_topic_holds_up_the_promotion_if_it_is_named_and_else_is_said_to_be_possible`, `a_hidden_topic_that_only_matches_holds_up_the_promotion`, `a_topic_that_kafka_hides_from_a_pattern_is_named`.
+**Tests.** `a_hidden_topic_holds_up_the_promotion_whether_it_is_named_or_only_possible`, `a_hidden_topic_that_only_matches_holds_up_the_promotion`, `a_topic_that_kafka_hides_from_a_pattern_is_named`.

@@ -9,7 +9,9 @@ use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hawser_model::metadata::{Access, Acl, Grants, Matching, Operation, Permission, ResourceKind};
+use hawser_model::metadata::{
+    Access, Acl, Grants, Matching, Operation, Permission, ResourceKind, Topic,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::Rejection;
 
@@ -145,6 +147,10 @@ impl Rights {
 
 impl Limits {
     fn allows(&self, operation: Operation, resource: Resource) -> bool {
+        // The denials that protected such a topic name it no more.
+        if matches!(resource, Resource::Topic(name) if Topic::is_set_aside_name(name)) {
+            return false;
+        }
         let (kind, name) = resource.key();
         let rules = self.grants.iter().flatten().flat_map(|grants| grants.rules_for(kind, name));
         let mut is_allowed = false;

@@ -68,7 +68,8 @@ impl GroupSnapshot {
         let Self { groups, cluster, unloaded } = self;
         let read = Vec::from_iter(groups.iter().map(|group| group.topics(&cluster)));
         let ids = BTreeSet::from_iter(read.iter().flatten());
-        let topics = ids.into_iter().filter_map(|id| cluster.topic(*id)).map(|topic| {
+        let topics = ids.into_iter().filter_map(|id| cluster.topic(*id));
+        let topics = topics.filter(|it| !it.is_set_aside()).map(|topic| {
             let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });

@@ -23,7 +23,7 @@ fn of_topic(settings: &TopicSettings) -> Option<Intake> {
 pub fn are_changed_by(cluster: &Cluster, record: &Record) -> bool {
     let (id, new) = match record {
         Record::Topic { id, settings, .. } => (id, of_topic(settings)),
-        Record::RemoveTopic(id) => (id, None),
+        Record::RemoveTopic(id) | Record::SetAside { id, .. } => (id, None),
         _ => return false,
     };
     cluster.topic(*id).and_then(|it| of_topic(&it.settings)) != new

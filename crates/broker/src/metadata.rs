@@ -73,6 +73,7 @@ impl Affected {
             | Record::TopicDefaults(_)
             | Record::Mirror(_)
             | Record::RemoveMirror(_)
+            | Record::LeftDenials { .. }
             | Record::FolderPurged(_)
             | Record::Intent(..)
             | Record::Throttle(_) => {}
@@ -82,10 +83,13 @@ impl Affected {
             Record::Quota(_) => self.quotas = true,
             Record::Broker(broker) => self.brokers.push(broker.id),
             Record::RemoveBroker(id) => self.brokers.push(*id),
-            Record::Topic { id, .. } | Record::RemoveTopic(id) | Record::Origin(id, _) => {
+            Record::Topic { id, .. }
+            | Record::RemoveTopic(id)
+            | Record::SetAside { id, .. }
+            | Record::Origin(id, _) => {
                 let topic = cluster.topic(*id).into_iter();
                 self.add(own, topic.flat_map(metadata::Topic::partitions));
-                self.deletion |= matches!(record, Record::RemoveTopic(_));
+                self.deletion |= matches!(record, Record::RemoveTopic(_) | Record::SetAside { .. });
             }
             Record::LogStart(id, _) | Record::Tiered(id, _) => {
                 self.add(own, cluster.partition(*id).map(|it| (*id, it)));

@@ -128,6 +128,10 @@ fn authorize(cluster: &Cluster, rights: &Rights, request: &Request) -> Result<()
             | MirrorChange::Halt(_)
             | MirrorChange::Fault(_)
             | MirrorChange::Trouble { .. }
+            | MirrorChange::Strays(_)
+            | MirrorChange::Hide(_)
+            | MirrorChange::Reseal { .. }
+            | MirrorChange::Show { .. }
             | MirrorChange::Close { .. }
             | MirrorChange::Reopen { .. }
             | MirrorChange::Discard { .. }

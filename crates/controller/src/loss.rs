@@ -1,4 +1,4 @@
-//! What an unclean election gives up, in a form that can be compared with its plan.
+//! What an unclean election or a reversal gives up, in a form that can be compared with its plan.
 
 use std::ops::Range;
 

@@ -45,6 +45,8 @@ pub struct Notes {
     restarted_at: Position,
     /// What the last plan of an unclean election said that each partition would lose.
     shown: BTreeMap<PartitionId, Loss>,
+    /// The same for the last plan of a reversal.
+    unshared: BTreeMap<PartitionId, Loss>,
     /// What the last recovery is known to have undone.
     pub undone: Vec<String>,
 }
@@ -61,6 +63,7 @@ pub enum Note {
     Answered(AskId, Bytes),
     Restarted(Position),
     Shown(PartitionId, Option<Loss>),
+    Unshared(PartitionId, Option<Loss>),
 }
 
 impl Notes {
@@ -84,6 +87,8 @@ impl Notes {
             Note::Restarted(position) => self.restarted_at = position,
             Note::Shown(id, Some(ref loss)) => drop(self.shown.insert(id, loss.clone())),
             Note::Shown(id, None) => drop(self.shown.remove(&id)),
+            Note::Unshared(id, Some(ref loss)) => drop(self.unshared.insert(id, loss.clone())),
+            Note::Unshared(id, None) => drop(self.unshared.remove(&id)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -113,7 +118,7 @@ impl Notes {
             // It serves only to repeat an answer.
             Note::Answered(..) => None,
             // A plan changes nothing, and an election needs none.
-            Note::Shown(..) => None,
+            Note::Shown(..) | Note::Unshared(..) => None,
         }
     }
 
@@ -152,9 +157,14 @@ impl Notes {
     /// Drops what was noted about a topic or broker that `record` removes.
     pub fn follow(&mut self, record: &Record) {
         match *record {
+            Record::SetAside { id: topic, .. } => {
+                let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
+                self.unshared.extract_if(all, |_, _| true).for_each(drop);
+            }
             Record::RemoveTopic(topic) => {
                 let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
                 self.pinned.extract_if(all.clone(), |_, _| true).for_each(drop);
+                self.unshared.extract_if(all.clone(), |_, _| true).for_each(drop);
                 self.shown.extract_if(all, |_, _| true).for_each(drop);
                 self.growing.remove(&topic);
             }
@@ -197,6 +207,10 @@ impl Notes {
 
     pub fn shown(&self, partition: PartitionId) -> Option<&Loss> {
         self.shown.get(&partition)
+    }
+
+    pub fn unshared(&self, partition: PartitionId) -> Option<&Loss> {
+        self.unshared.get(&partition)
     }
 
     pub fn restarted_at(&self) -> Position {
@@ -243,6 +257,7 @@ hawser_format::schema! {
         40 restarted_at: Position [optional],
         55 shown: BTreeMap<PartitionId, Loss> [since 5],
         56 undone: Vec<String> [since 5, ignorable],
+        70 unshared: BTreeMap<PartitionId, Loss> [since 6],
     }
     enum Note {
         0 Position(place: Place, value: u64),
@@ -255,6 +270,7 @@ hawser_format::schema! {
         7 Answered(id: AskId, value: Bytes),
         40 Restarted(position: Position),
         55 Shown(id: PartitionId, loss: Option<Loss>) [since 5],
+        70 Unshared(id: PartitionId, loss: Option<Loss>) [since 6],
     }
 }
 

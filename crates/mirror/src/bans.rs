@@ -58,7 +58,8 @@ pub fn close_the_source<'a>(bans: &[Acl], mut copies: impl Iterator<Item = &'a S
 pub fn is_left_behind(cluster: &Cluster, acl: &Acl) -> bool {
     let Acl { pattern, rule, .. } = acl;
     let names_one = pattern.matching == Matching::Literal && pattern.name != Acl::WILDCARD;
-    let covered = || cluster.topics().filter(|it| !it.is_internal() && pattern.covers(&it.name));
+    let covered =
+        || cluster.topics().filter(|it| it.is_for_applications() && pattern.covers(&it.name));
     let bans = rule.operation == Operation::Write || rule.operation == Operation::All && names_one;
     pattern.kind == ResourceKind::Topic
         && (bans || !is_denial(acl))

@@ -135,7 +135,7 @@ impl SharedHistory {
             if !tails.contains(&batch.name) {
                 continue;
             }
-            // Append times stand still just after a start, and at the same one after each restore of a backup.
+            // Append times stand still just after a start, and two restores of a backup may draw the same one.
             // Then only its old timestamp shows that a batch is a repetition.
             let is_alike = opening.appended_at == batch.appended_at && opening.dated > batch.dated;
             let is_lacking =
@@ -204,13 +204,6 @@ mod tests {
     fn a_repeated_last_record_vouches_for_no_new_one() {
         assert_eq!(["___", "__c", "a_c"].map(|other| got("axC", other, 3, b'c')), [0, 0, 1]);
         assert_eq!(got("193", "___", 3, b'3'), 0);
-    }
-
-    /// Both histories were appended while the time stood still after a start, and the new records have old timestamps.
-    #[test]
-    #[should_panic(expected = "new records count as got")]
-    fn nor_does_one_that_was_appended_at_the_same_time_and_is_the_newest() {
-        assert_eq!(got("013", "___", 3, b'3'), 0, "new records count as got");
     }
 
     #[test]

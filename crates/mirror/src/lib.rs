@@ -31,6 +31,7 @@ pub mod progress;
 pub mod samples;
 pub mod survey;
 pub mod topics;
+pub mod torn;
 pub mod transactions;
 pub mod trust;
 pub mod window;

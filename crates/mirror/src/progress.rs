@@ -13,17 +13,18 @@ use hawser_model::Offset;
 use hawser_model::metadata::{Acl, Findings, HaltCause, MirrorState, Origin, Selection};
 use serde::{Deserialize, Serialize};
 
-use crate::survey::{End, Survey, SurveyedTopic};
+use crate::survey::{End, GroupKind, Survey, SurveyedTopic};
 use crate::topics::fault;
 
 pub const NO_TOPIC: &str = "the source shows the mirror's user no topic that matches; --topics is a \
                             regular expression, such as 'scans|bills'";
-pub const DENIED_GROUPS: &str = "a group that the source denies to the mirror's user by name is neither \
-                                 copied nor noticed, since that user lacks Describe on the cluster";
-pub const DENIED_TOPICS: &str = "the source may hide topics that match, since the mirror's user lacks the \
-                                 right to some such names";
-pub const TOPICS_DENIED_BY_NAME: &str = "a single topic that the source hides from the mirror's user is neither \
-                                         copied nor noticed, unless that user may describe the cluster's disks";
+pub const DENIED_GROUPS: &str = "the source may hide a group that it denies to the mirror's user by name; allow \
+                                 that user Describe on the cluster, or spell out each name in --groups";
+pub const DENIED_TOPICS: &str = "the source may hide topics that match; allow the mirror's user Describe on the \
+                                 cluster, or spell out in --topics each name that it may read";
+pub const UNHEARD_DISKS: &str = "the source may hide topics that match on a broker or disk that does not answer, \
+                                 or that Kafka before 4.0 cannot list; bring that back, or allow the mirror's user \
+                                 every name that --topics matches, or spell out each name there";
 const RECENTLY: Duration = Duration::from_secs(5);
 
 /// What one broker knows of a mirror. It has none of the secrets.
@@ -69,6 +70,9 @@ pub struct About {
     pub surplus: Vec<Acl>,
     #[serde(default)]
     pub findings: Findings,
+    /// See [`hawser_model::metadata::Source::is_exposed`].
+    #[serde(default)]
+    pub is_exposed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -104,6 +108,9 @@ pub struct Progress {
     pub open_transactions: Vec<String>,
     /// The partitions in which the source has records that it does not serve yet.
     pub uncommitted: Vec<String>,
+    /// See [`Survey::blind_spots`] and [`Survey::unserved_groups`].
+    pub blind_spots: Vec<String>,
+    pub unserved_groups: BTreeMap<String, GroupKind>,
     /// What will not mend by waiting.
     pub faults: Vec<String>,
     /// What may.
@@ -141,6 +148,8 @@ impl Progress {
             progress.problems.push(NO_TOPIC.to_owned());
         }
         progress.add_groups(surveys, reports);
+        progress.blind_spots.clone_from(&surveys.after.blind_spots);
+        progress.unserved_groups.clone_from(&surveys.after.unserved_groups);
         let unknowns = [surveys.before, surveys.after, surveys.copy].map(Survey::unknowns);
         progress.problems.extend(BTreeSet::from_iter(unknowns.into_iter().flatten()));
         progress.problems.extend(surveys.after.settings_problem.clone());
@@ -164,6 +173,12 @@ impl Progress {
             && faults.is_empty()
             && problems.is_empty();
         progress
+    }
+
+    /// What holds up a promotion although the copy has all that the mirror can see and copy.
+    pub fn hindrances(&self) -> impl Iterator<Item = String> {
+        let groups = self.unserved_groups.iter().map(|(name, kind)| kind.describe(name));
+        self.blind_spots.iter().cloned().chain(groups)
     }
 
     /// Whether nothing is left to be decided at the source.

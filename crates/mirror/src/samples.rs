@@ -15,6 +15,8 @@ pub struct Samples {
     pub names: Vec<String>,
     /// Whether the pattern matches no other name. Otherwise the samples miss one that is denied by name.
     pub are_all: bool,
+    /// Each other name that matches begins with one of these.
+    pub prefixes: Vec<String>,
 }
 
 impl Samples {
@@ -28,7 +30,7 @@ impl Samples {
     }
 
     fn of(pattern: &str, with_first_prefix: u32) -> Self {
-        let mut samples = Self { names: Vec::new(), are_all: true };
+        let mut samples = Self { names: Vec::new(), are_all: true, prefixes: Vec::new() };
         for it in prefixes(pattern).unwrap_or_else(|| vec![Literal::inexact("")]) {
             let prefix = String::from_utf8_lossy(it.as_bytes());
             if it.is_exact() {
@@ -40,6 +42,7 @@ impl Samples {
             let letter = |it: u32| char::from(b'A' + it as u8);
             let name = |it| format!("{prefix}hawser-{}{}", letter(it / 31), letter(it % 31));
             samples.names.extend((0..count).map(name));
+            samples.prefixes.push(prefix.into_owned());
         }
         samples
     }
@@ -81,7 +84,7 @@ mod tests {
             (r"(billing-|routing\.).*", &["billing-", "routing."]),
             (".*-billing", &["hawser-"]),
         ] {
-            let Samples { names, are_all } = Samples::of_groups(pattern);
+            let Samples { names, are_all, .. } = Samples::of_groups(pattern);
             assert!(!are_all && names.len() >= MOST_COORDINATOR_PARTITIONS as usize, "{pattern}");
             assert!(names.iter().all(|name| prefixes.iter().any(|it| name.starts_with(it))));
             assert!(prefixes.iter().all(|it| names.iter().any(|name| name.starts_with(it))));

@@ -33,12 +33,48 @@ pub struct Survey {
     /// What may be missing without such a reason, since no answer to this user would tell.
     #[serde(default)]
     pub blind_spots: Vec<String>,
+    /// The groups that the mirror is to copy, and whose members could not work here.
+    #[serde(default)]
+    pub unserved_groups: BTreeMap<String, GroupKind>,
     /// The groups with offsets in a transaction that is not over. Only a survey for a promotion asks for those.
     pub pending: BTreeSet<String>,
     /// Why the topics and their leaders may be out of date.
     pub doubt: Option<String>,
     /// Why the copy's configs, ACLs or quotas are not those of this source, if they should be.
     pub settings_problem: Option<String>,
+}
+
+/// The kinds of Kafka's groups that Hawser does not serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum GroupKind {
+    Share,
+    Streams,
+}
+
+impl GroupKind {
+    /// By the protocol type in ListGroups.
+    pub fn of(protocol_type: &str) -> Option<Self> {
+        match protocol_type {
+            "share" => Some(Self::Share),
+            "streams" => Some(Self::Streams),
+            _ => None,
+        }
+    }
+
+    pub fn describe(self, group: &str) -> String {
+        let group = hawser_model::text::escape_line(group);
+        match self {
+            Self::Share => format!(
+                "the share group {group} is left behind, with its state, since Hawser has no share groups; \
+                 `mirror promote` needs --leave-group for it"
+            ),
+            Self::Streams => format!(
+                "the Streams group {group} brings only its offsets, and its application must change to \
+                 group.protocol=classic; `mirror promote` needs --leave-group for it"
+            ),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,6 +31,8 @@ pub struct Selector {
     /// The topics that the pattern spells out, and [samples](Samples) of the rest.
     pub named_topics: Vec<String>,
     pub sample_topics: Vec<String>,
+    /// See [`Samples::prefixes`]. Without any, the pattern matches no topic but those.
+    pub topic_prefixes: Vec<String>,
 }
 
 impl Selector {
@@ -44,11 +46,12 @@ impl Selector {
         let excluded_topics = compile(&selection.excluded_topics)?;
         let plain = selection.topics.replace('\\', "");
         let words = BTreeSet::from_iter(plain.split(['|', '(', ')']));
-        let (named_topics, sample_topics) =
-            (Samples::of_topics(&selection.topics).names.into_iter())
-                .filter(|it| !excluded_topics.is_match(it) && !Topic::is_internal_name(it))
-                .partition(|it| words.contains(&**it) && !it.ends_with('.'));
-        Ok(Self { topics, excluded_topics, groups, named_topics, sample_topics })
+        let Samples { names, prefixes: topic_prefixes, .. } = Samples::of_topics(&selection.topics);
+        let (named_topics, sample_topics) = names
+            .into_iter()
+            .filter(|it| !excluded_topics.is_match(it) && !Topic::is_internal_name(it))
+            .partition(|it| words.contains(&**it) && !it.ends_with('.'));
+        Ok(Self { topics, excluded_topics, groups, named_topics, sample_topics, topic_prefixes })
     }
 
     fn takes_topic(&self, name: &str, listed: &ListedTopic) -> bool {
@@ -57,6 +60,7 @@ impl Selector {
 
     pub fn takes_name(&self, name: &str) -> bool {
         !Topic::is_internal_name(name)
+            && !Topic::is_set_aside_name(name)
             && self.topics.is_match(name)
             && !self.excluded_topics.is_match(name)
     }
@@ -243,9 +247,9 @@ pub fn configs(
         let Some(value) = row.value.as_deref() else { continue };
         let (name, is_own) = (row.name.as_str(), row.config_source == SET_ON_TOPIC);
         let Some(setting) = TopicSetting::named(name) else {
-            configs
-                .remarks
-                .extend(is_own.then(|| format!("{name} is not copied: Hawser has no such config")));
+            configs.remarks.extend(is_own.then(|| {
+                format!("its config {name} is left out, since Hawser has no such config")
+            }));
             continue;
         };
         let here = setting.value_in(&defaults);
@@ -255,7 +259,7 @@ pub fn configs(
             SettingValue::Needless { .. } => {}
             _ if value == here && (is_in_force && !is_own || !Origin::dictates(name)) => {}
             _ if let Err(why) = is_usable() => {
-                configs.remarks.push(format!("not copied, since {why}"))
+                configs.remarks.push(format!("its config {name} is left out, since {why}"))
             }
             _ if !Origin::dictates(name) => {
                 configs.remarks.push(format!("{name} is {value} at the source, and will be {here}"))
@@ -306,14 +310,14 @@ mod tests {
             ("min.insync.replicas", "1", 5),
             ("remote.storage.enable", "true", SET_ON_TOPIC),
             ("flush.ms", "7", SET_ON_TOPIC),
+            ("unclean.leader.election.enable", "true", SET_ON_TOPIC),
         ];
         let Configs { copied, remarks } =
             configs(&Cluster::default(), "scans", &described.map(row));
 
         assert_eq!(Vec::from_iter(copied.keys()), ["cleanup.policy", "retention.ms"]);
-        assert_eq!(
-            remarks[1..],
-            ["remote.storage.enable is true at the source, and will be false"]
-        );
+        assert_eq!(remarks[1], "remote.storage.enable is true at the source, and will be false");
+        assert!(remarks[2].starts_with("its config unclean.leader.election.enable is left out"));
+        assert!(remarks.len() == 3 && remarks.iter().all(|it| !it.contains("not copied")));
     }
 }

@@ -1,4 +1,4 @@
-//! A mirror within its cluster: which rights and quotas it may change there, and how it fares.
+//! A mirror within its cluster: which rights and quotas it may change there, and [how it fares](complaints).
 //!
 //! # Invariant
 //!
@@ -6,8 +6,11 @@
 //! but only one that serves nothing except the mirror's copies. No denial goes while a right that it limits outlasts the
 //! source's.
 
+mod troubles;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::troubles::{complaints, complaints_by_topic};
 use crate::metadata::{
     AccessChange, Acl, Cluster, Mirror, MirrorState, Permission, Permits, Quota, Record,
     ResourceKind, Selection,
@@ -58,34 +61,10 @@ fn has_added(permits: &Permits, acl: &Acl) -> bool {
     permits.acls.contains(acl) && !permits.own_acls.contains(acl)
 }
 
-/// What keeps a mirror from copying, for the status, the console and the metrics. It names no topic or group.
-pub fn complaints(mirror: &Mirror, cluster: &Cluster) -> Vec<String> {
-    if mirror.state == MirrorState::Promoted {
-        return Vec::new();
-    }
-    let copies =
-        cluster.topics().filter_map(|it| it.mirrored()).filter(|it| it.mirror == mirror.name);
-    let counts = [
-        (copies.map(|it| it.halts.len()).sum(), "partitions have halted"),
-        (mirror.findings.faults.len(), "topics are not being copied"),
-    ];
-    let counts = counts
-        .into_iter()
-        .filter(|it| it.0 > 0)
-        .map(|(count, what)| format!("{count} of its {what}"));
-    let troubles = mirror
-        .findings
-        .troubles
-        .iter()
-        .filter(|(id, _)| cluster.broker(**id).is_some_and(|it| it.is_up()));
-    let troubles = BTreeSet::from_iter(troubles.flat_map(|(_, it)| it));
-    counts.chain(troubles.into_iter().map(|it| format!("it has trouble {it}"))).collect()
-}
-
 /// The names of the mirror's copies, and of the cluster's other topics.
 fn copies_and_others<'a>(mirror: &Mirror, cluster: &'a Cluster) -> [Vec<&'a str>; 2] {
     let (mut copies, mut others) = (Vec::new(), Vec::new());
-    for topic in cluster.topics().filter(|it| !it.is_internal()) {
+    for topic in cluster.topics().filter(|it| it.is_for_applications()) {
         let is_copy = topic.mirrored().is_some_and(|it| it.mirror == mirror.name);
         if is_copy { &mut copies } else { &mut others }.push(&*topic.name);
     }
@@ -121,22 +100,48 @@ pub fn follow(mirror: &Mirror, cluster: &Cluster, mut seen: Permits) -> (Permits
 }
 
 /// What a mirror's deletion changes. Nothing would follow the source's revocations any more, so the rights that it has added
-/// go, unless the applications of a promoted topic may need them. So do its denials that then limit no right, or the next
-/// mirror would take them for this cluster's own.
+/// go, unless the applications of a promoted topic may need them. So do its denials that then limit no right. The
+/// others are [left](Cluster::denials_left_by) to the next mirror of that source.
 pub fn withdraw(mirror: &Mirror, cluster: &Cluster) -> Vec<Record> {
-    let promoted = Vec::from_iter(
-        cluster.topics().filter(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted)),
-    );
+    let promoted = promoted_topics(cluster);
     let withdrawn = mirror.permits.acls.iter().filter(|acl| {
         has_added(&mirror.permits, acl)
             && !neighbours(mirror, cluster).any(|it| it.acls.contains(acl))
-            && !promoted.iter().any(|it| may_serve(acl, &it.name))
+            && !promoted.iter().any(|it| may_serve(acl, it))
     });
     let withdrawn = BTreeSet::from_iter(withdrawn);
     let staying = Vec::from_iter(cluster.access().acls().filter(|it| !withdrawn.contains(it)));
-    let revoked = withdrawn.into_iter().filter(|it| !limits_any(it, &staying));
-    let revoked = revoked.map(|it| Record::Access(AccessChange::RemoveAcl(it.clone()).into()));
-    revoked.chain(follow_quotas(mirror, cluster, &mut Permits::default(), true)).collect()
+    let (left, revoked): (Vec<_>, Vec<_>) =
+        withdrawn.into_iter().partition(|it| limits_any(it, &staying));
+    let revoked =
+        revoked.into_iter().map(|it| Record::Access(AccessChange::RemoveAcl(it.clone()).into()));
+    let left = (!left.is_empty() && cluster.remembers_left_denials()).then(|| {
+        let left = left.into_iter().filter(|it| cluster.access().has(it));
+        let denials =
+            left.chain(cluster.denials_left_by(&mirror.source_cluster)).cloned().collect();
+        Record::LeftDenials { source_cluster: mirror.source_cluster.clone(), denials }
+    });
+    revoked
+        .chain(left)
+        .chain(follow_quotas(mirror, cluster, &mut Permits::default(), true))
+        .collect()
+}
+
+/// Has a new mirror take over the denials that its source's earlier mirrors have left. Returns the record that says so.
+pub fn inherit(mirror: &mut Mirror, cluster: &Cluster) -> Option<Record> {
+    cluster.denials_left_by(&mirror.source_cluster).next().filter(|_| mirror.selection.acls)?;
+    let promoted = promoted_topics(cluster);
+    let left = cluster.denials_left_by(&mirror.source_cluster);
+    let left = left.filter(|acl| !promoted.iter().any(|it| may_serve(acl, it)));
+    mirror.permits.acls.extend(left.cloned());
+    let source_cluster = mirror.source_cluster.clone();
+    Some(Record::LeftDenials { source_cluster, denials: BTreeSet::new() })
+}
+
+fn promoted_topics(cluster: &Cluster) -> Vec<&str> {
+    let promoted =
+        cluster.topics().filter(|it| it.origin.as_ref().is_some_and(|it| it.is_promoted));
+    promoted.map(|it| &*it.name).collect()
 }
 
 /// The ACLs that hold here and not at the source, though the source had them, or they name a copy.

@@ -73,6 +73,10 @@ schema! {
         46 FolderPurged(folder: TopicFolder),
         55 Intent(intent: crate::metadata::Intent, value: Option<u32>) [since 5],
         60 Configs { 0 group: Option<String>, 1 values: BTreeMap<String, String> },
+        70 SetAside { 0 id: TopicId, 1 name: String } [since 6],
+        71 LeftDenials {
+            0 source_cluster: String, 1 denials: std::collections::BTreeSet<crate::metadata::Acl>,
+        } [since 6],
     }
 }
 

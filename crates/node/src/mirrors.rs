@@ -12,6 +12,7 @@
 //! | `mirror-permits` | on that same broker: follows ACLs and quotas |
 //! | `mirror-groups` | copies the offsets of the groups that this broker coordinates |
 //! | `mirror-troubles` | records in the metadata what the others keep failing at |
+//! | `mirror-strays` | in place of all those, after the promotion: notices writes at the source |
 //! | `mirror-restore` | in place of all those, if the source is the object store |
 //!
 //! # Invariant
@@ -27,6 +28,7 @@ mod permits;
 mod restoring;
 mod sampling;
 mod sealing;
+mod strays;
 mod topics;
 mod watching;
 mod worker;
@@ -42,7 +44,7 @@ use hawser_access::{Rights, Secret};
 use hawser_broker::Event;
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::progress::Lags;
-use hawser_model::metadata::{Cluster, MirrorState, Source};
+use hawser_model::metadata::{Cluster, Mirror, MirrorState, Source};
 use hawser_model::{Map, NodeId, PartitionId, Timestamp};
 use hawser_protocol::peer::admin::{self, MirrorChange, Rejection, Reply};
 use parking_lot::Mutex;
@@ -118,11 +120,16 @@ impl Mirrors {
         self.latest.send_replace(Arc::clone(cluster));
         let mut workers = self.workers.lock();
         workers.retain(|_, worker| worker.learn(cluster));
-        for mirror in cluster.mirrors().filter(|it| it.state != MirrorState::Promoted) {
+        let is_over = |it: &Mirror| it.state == MirrorState::Promoted && it.source.is_restore();
+        for mirror in cluster.mirrors().filter(|it| !is_over(it)) {
             workers.entry(mirror.name.clone()).or_insert_with(|| {
                 let worker = Arc::new(Worker::new(Arc::clone(&self.home), mirror, cluster));
                 if mirror.source.bootstrap.is_empty() {
                     restoring::start(&worker);
+                    return worker;
+                }
+                if worker.is_for_promoted() {
+                    worker.spawn("mirror-strays", strays::watch);
                     return worker;
                 }
                 worker.spawn("mirror-leaders", fetching::assign);
@@ -146,7 +153,11 @@ impl Mirrors {
     /// This looks at every mirrored partition, so call it only on demand.
     pub fn lags(&self) -> Vec<(String, Lags)> {
         let workers = self.workers.lock().clone();
-        workers.into_iter().map(|(name, worker)| (name, worker.lags())).collect()
+        let lags = workers.into_iter().filter_map(|(name, worker)| {
+            let lags = worker.lags();
+            (!worker.is_for_promoted() || lags.complaints > 0).then_some((name, lags))
+        });
+        lags.collect()
     }
 }
 

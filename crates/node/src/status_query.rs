@@ -128,7 +128,8 @@ impl StatusCollector {
         let shares = cluster.mirrors().map(|it| {
             let lag = lags.get(&it.name).copied().unwrap_or_default();
             let complaints = hawser_model::mirroring::complaints(it, &cluster);
-            json!({ "name": it.name, "state": it.state, "lag": lag, "complaints": complaints })
+            let topics = hawser_model::mirroring::complaints_by_topic(it, &cluster);
+            json!({ "name": it.name, "state": it.state, "lag": lag, "complaints": complaints, "topics": topics })
         });
         Some(Answer::Details(Value::from_iter(shares).to_string()))
     }

@@ -15,6 +15,7 @@ public class Totals {
         config.put("application.id", "totals");
         config.put("bootstrap.servers", args[0]);
         config.put("state.dir", args[1]);
+        config.put("group.protocol", args[2]);
         config.put("processing.guarantee", "exactly_once_v2");
         config.put("default.key.serde", Serdes.StringSerde.class);
         config.put("default.value.serde", Serdes.StringSerde.class);

@@ -61,7 +61,8 @@ pub fn describe(author: &Author, cluster: &Cluster, request: &Request) {
                 MirrorChange::Delete => "delete",
                 MirrorChange::Close { .. } => "close topics for",
                 MirrorChange::Reopen { .. } => "reopen the topics that were closed for",
-                MirrorChange::Discard { .. } => "delete the topics that were closed for",
+                MirrorChange::Discard { .. } => "set aside the topics that were closed for",
+                MirrorChange::Show { .. } => "plan a reversal for",
                 _ => "change",
             };
             asks!(author, "{verb} the mirror {name:?}");

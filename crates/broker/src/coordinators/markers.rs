@@ -195,7 +195,11 @@ impl Markers {
         let (view, entry, failure) =
             (env.view, Entry::Marker(marker), Outcome::Committed(Err(InDoubt::Unknown)));
         // A transaction can name a copy only once it is promoted, which this broker has yet to hear.
-        let is_copy = view.cluster.topic(partition.topic).is_some_and(|it| it.mirrored().is_some());
+        // One that was open in a topic that has been set aside must still end.
+        let is_copy = view
+            .cluster
+            .topic(partition.topic)
+            .is_some_and(|it| it.mirrored().is_some() && !it.is_set_aside());
         let leading = leading(view, replicas, partition);
         let leading = leading.filter(|it| !is_copy && shard::can_commit(replicas, *it));
         let Some(leading) = leading else {

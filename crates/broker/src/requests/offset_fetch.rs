@@ -196,7 +196,8 @@ fn without_repeats(mut topics: Vec<AskedTopic>) -> Vec<AskedTopic> {
 }
 
 fn all_topics(groups: &Groups, cluster: &Cluster, group: &str) -> Vec<AskedTopic> {
-    let topics = by_topic(groups.partitions_read(group), cluster).map(|(topic, indexes)| {
+    let topics = by_topic(groups.partitions_read(group), cluster);
+    let topics = topics.filter(|(topic, _)| !topic.is_set_aside()).map(|(topic, indexes)| {
         AskedTopic::default()
             .with_name(text(&topic.name).into())
             .with_topic_id(cluster.uuid_of(topic.id))

@@ -10,11 +10,13 @@ mod reversal;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::metadata::{
-    AccessChange, Acl, Findings, Halt, Mirror, MirrorState, Origin, Permission, Permits, Record,
-    Source, SourceTopicId, Topic,
+    AccessChange, Acl, Findings, Halt, Intent, Mirror, MirrorState, Origin, Permission, Permits,
+    Record, Source, SourceTopicId, Topic,
 };
 use hawser_model::mirroring;
-use hawser_model::{LeaderEpoch, PartitionId, TopicId, TopicSettings};
+use hawser_model::{
+    LeaderEpoch, PartitionId, ProducerId, TopicId, TopicSettings, TransactionSerial,
+};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::peer::admin::{
     CutOver, Judged, Layout, MOST_NEW_PARTITIONS, MirrorChange, NewPartitions, NewTopic,
@@ -30,6 +32,8 @@ use super::topics;
 
 /// Each costs every broker a few threads, and one more for each broker of its source.
 const MOST_MIRRORS: usize = 32;
+/// Each takes about 30 bytes of the metadata, for good.
+const MOST_TORN: usize = 100_000;
 const MOST_MIRROR_BYTES: usize = 1 << 20;
 
 /// Returns one outcome, or for [`MirrorChange::Follow`] one for each topic that it came to.
@@ -45,13 +49,21 @@ pub fn change(
     let (outcome, what) = match change {
         MirrorChange::Create(it) if it.source.is_sealed && !can_seal => return vec![too_early()],
         MirrorChange::Reseal { .. } if !can_seal => return vec![too_early()],
+        MirrorChange::Show { .. } | MirrorChange::Close { .. } | MirrorChange::Discard { .. }
+            if pending.cluster().feature_level() < Origin::REVERSED_FROM =>
+        {
+            return vec![too_early()];
+        }
         MirrorChange::Create(mirror) => (create(pending, name, *mirror), "created"),
         MirrorChange::Pause => (set_state(pending, name, MirrorState::Paused), "paused"),
         MirrorChange::Resume => (resume(pending, name), "resumed"),
         MirrorChange::Promote(cut_over) => (promote(pending, name, cut_over), "promoted"),
         MirrorChange::Delete => (delete(pending, name), "deleted"),
-        MirrorChange::Close { run, topics } => {
-            return vec![reversal::close(pending, name, run, &topics)];
+        MirrorChange::Show { topics, losses } => {
+            return vec![reversal::show(pending, &topics, losses)];
+        }
+        MirrorChange::Close { run, topics, losses } => {
+            return vec![reversal::close(pending, name, run, &topics, losses)];
         }
         MirrorChange::Reopen { run } => return vec![reversal::reopen(pending, name, run)],
         MirrorChange::Discard { run, revoked } => {
@@ -70,16 +82,22 @@ pub fn change(
             }
             return vec![Ok(())];
         }
-        MirrorChange::Reseal { old, mut new } => {
-            if let Some(mut mirror) =
-                pending.cluster().mirror(name).filter(|it| it.source == *old).cloned()
+        MirrorChange::Strays(strays) => {
+            if state == Some(MirrorState::Promoted) {
+                let strays = strays.into_iter().take(Findings::MOST_FAULTS).collect();
+                edit_and_announce(pending, name, |it| it.strays = strays);
+            }
+            return vec![Ok(())];
+        }
+        MirrorChange::Reseal { old, new } => {
+            if let Some(mut mirror) = pending
+                .cluster()
+                .mirror(name)
+                .filter(|it| it.source == *old && new.is_sealed >= old.is_sealed)
+                .cloned()
             {
-                mirror
-                    .source
-                    .secrets()
-                    .zip(new.secrets())
-                    .for_each(|(it, new)| std::mem::swap(it, new));
-                mirror.source.is_sealed = new.is_sealed;
+                let Source { login, tls, is_sealed, .. } = *new;
+                mirror.source = Source { login, tls, is_sealed, ..mirror.source };
                 // The removal has every disk drop the old secrets.
                 pending.record(Record::RemoveMirror(name.to_owned()));
                 pending.record(Record::Mirror(mirror.into()));
@@ -91,9 +109,10 @@ pub fn change(
         MirrorChange::Permit(permits) => return vec![permit(pending, name, permits)],
         MirrorChange::Fault(faults) => {
             let faults = faults.into_iter().take(Findings::MOST_FAULTS).collect();
-            edit_findings(pending, name, |it| it.faults = faults);
+            edit_and_announce(pending, name, |it| it.faults = faults);
             return vec![Ok(())];
         }
+        MirrorChange::Hide(torn) => return vec![hide(pending, name, &torn)],
         MirrorChange::Halt(halts) => return vec![halt(pending, name, halts)],
     };
     if outcome.is_ok() {
@@ -113,8 +132,10 @@ fn create(pending: &mut PendingImage, name: &str, mirror: Mirror) -> Outcome {
     } else if mirror.bytes() > MOST_MIRROR_BYTES && !mirror.source.is_restore() {
         "the mirror's patterns and certificates are too long".to_owned()
     } else {
-        let mirror = Mirror { name: name.to_owned(), state: MirrorState::Running, ..mirror };
+        let mut mirror = Mirror { name: name.to_owned(), state: MirrorState::Running, ..mirror };
+        let inherited = mirroring::inherit(&mut mirror, cluster);
         record_configs(pending, vec![Record::Mirror(mirror.into())])?;
+        inherited.into_iter().for_each(|it| pending.record(it));
         if !is_continued {
             disown_promoted(pending, name);
         }
@@ -165,6 +186,21 @@ fn edit_findings(pending: &mut PendingImage, name: &str, edit: impl FnOnce(&mut 
         && pending.cluster().feature_level().admits(&new)
     {
         pending.record(Record::Mirror(new.into()));
+    }
+}
+
+/// Logs an event for the topics that are in new trouble after the edit.
+fn edit_and_announce(pending: &mut PendingImage, name: &str, edit: impl FnOnce(&mut Findings)) {
+    let troubles = |pending: &PendingImage| {
+        let (cluster, line) = (pending.cluster(), |(topic, why)| format!("{topic}: {why}"));
+        let all = cluster.mirror(name).map(|it| mirroring::complaints_by_topic(it, cluster));
+        BTreeSet::from_iter(all.into_iter().flatten().map(line))
+    };
+    let before = troubles(pending);
+    edit_findings(pending, name, edit);
+    let new = &troubles(pending) - &before;
+    if let Some(first) = new.first() {
+        pending.log_event(EventText::mirror_troubled(name, new.len(), first));
     }
 }
 
@@ -283,6 +319,32 @@ fn permit(pending: &mut PendingImage, name: &str, permits: Permits) -> Outcome {
     record_configs(pending, records)
 }
 
+/// A source can name only its own transactions, so none with an id that this cluster may have issued is taken.
+fn hide(
+    pending: &mut PendingImage,
+    name: &str,
+    torn: &BTreeSet<(ProducerId, TransactionSerial)>,
+) -> Outcome {
+    let known = pending.cluster().intents().torn();
+    if known.len() + torn.len() > MOST_TORN {
+        return reject(
+            ErrorCode::InvalidRequest,
+            format!("a cluster hides up to {MOST_TORN} transactions"),
+        );
+    }
+    let new = Vec::from_iter(torn.difference(&known).filter(|it| !it.0.may_be_issued_here()));
+    for &&(producer, serial) in &new {
+        pending.record(Record::Intent(
+            Intent::Hide(producer, serial, PartitionId::default()),
+            Some(0),
+        ));
+    }
+    if !new.is_empty() {
+        pending.log_event(EventText::mirror_hides(name, new.len()));
+    }
+    Ok(())
+}
+
 fn halt(
     pending: &mut PendingImage,
     name: &str,
@@ -316,7 +378,8 @@ fn edit_origins(
     name: &str,
     mut edit: impl FnMut(TopicId, &mut Origin),
 ) -> bool {
-    let copies = pending.cluster().topics().filter_map(|it| Some((it.id, it.mirrored()?)));
+    let copies = pending.cluster().topics().filter(|it| !it.is_set_aside());
+    let copies = copies.filter_map(|it| Some((it.id, it.mirrored()?)));
     let copies = Vec::from_iter(copies.filter(|(_, it)| it.mirror == name));
     let has_topics = !copies.is_empty();
     let changed = Vec::from_iter(copies.into_iter().filter_map(|(id, old)| {

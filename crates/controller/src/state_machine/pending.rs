@@ -401,7 +401,9 @@ impl PendingImage {
             | Record::Throttle(_)
             | Record::Mirror(_)
             | Record::RemoveMirror(_)
+            | Record::LeftDenials { .. }
             | Record::Origin(..)
+            | Record::SetAside { .. }
             | Record::Quota(_) => {}
         }
         self.cluster.apply(record);

@@ -63,6 +63,11 @@ fn create_topic(
     if pending.cluster().topic_named(name).is_some() {
         return reject(ErrorCode::TopicAlreadyExists, format!("topic '{name}' already exists"));
     }
+    if Topic::is_set_aside_name(name) {
+        let why =
+            format!("only a reversal gives names that begin with {}", Topic::SET_ASIDE_PREFIX);
+        return reject(ErrorCode::InvalidTopicException, why);
+    }
     held.check(pending.cluster(), name)?;
     let mut overrides = settings.clone();
     if Topic::is_internal_name(name) {
@@ -188,7 +193,10 @@ fn alter_topic(
 /// Only its mirror changes a copy's partition count, and the configs that come from the source.
 fn refuse_if_mirrored(topic: &Topic) -> Outcome {
     let Some(Origin { mirror, .. }) = topic.mirrored() else { return Ok(()) };
-    let why = format!("the mirror '{mirror}' copies this topic; make the change at its source");
+    let why = match topic.is_set_aside() {
+        true => "a reversal has set this topic aside, so it can only be read or deleted".to_owned(),
+        false => format!("the mirror '{mirror}' copies this topic; make the change at its source"),
+    };
     reject(ErrorCode::PolicyViolation, why)
 }
 

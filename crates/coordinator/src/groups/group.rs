@@ -305,6 +305,7 @@ impl Group {
                 let idle_for =
                     self.unsubscribed.since(*topic).map(|it| now.age_of(it.max(offset.at)));
                 scope.cluster.was_deleted(*topic)
+                    || scope.cluster.topic(*topic).is_some_and(|it| it.is_set_aside())
                     || idle_for >= Some(offset.retention.unwrap_or(retention))
             });
         let slice = SWEEP_SLICE_BYTES / (OFFSET_BYTES + scope.group.len());

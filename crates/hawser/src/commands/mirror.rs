@@ -51,12 +51,15 @@ enum Command {
         /// Promote the copy as it is, as when the source is gone. Its open transactions are aborted
         #[arg(long, conflicts_with = "wait")]
         force: bool,
+        /// Go on although this share or Streams group cannot work here. It may be given several times
+        #[arg(long, value_name = "GROUP", conflicts_with = "force")]
+        leave_group: Vec<String>,
         #[command(flatten)]
         bans: bans::Choice,
     },
     /// After a failover, replace this site's topics with copies of those that took their place
     Reverse(Box<reverse::Arguments>),
-    /// Forget a mirror and its secrets. Its topics stay, read-only unless they were promoted
+    /// Forget a mirror and its secrets, and stop watching its source. Its topics stay, read-only unless they were promoted
     Delete { name: String },
 }
 
@@ -69,8 +72,8 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<ExitCode> {
         Command::Promote { name, force: true, bans, .. } => {
             return promote::by_force(&target, &name, &bans);
         }
-        Command::Promote { name, wait, bans, .. } => {
-            return promote::when_caught_up(&target, &name, wait, &bans);
+        Command::Promote { name, wait, bans, leave_group, .. } => {
+            return promote::when_caught_up(&target, &name, wait, &bans, &leave_group);
         }
         Command::Pause { name } => (name, MirrorChange::Pause, "paused"),
         Command::Resume { name } => (name, MirrorChange::Resume, "resumed"),

@@ -138,6 +138,16 @@ pub fn open_a_transaction_in(
         let granted = broker.call(&init, 4)?;
         ProducerId::from_wire(*granted.producer_id).context("no producer id")
     })?;
+    write_in_a_transaction(broker, (id, producer), topic, value)
+}
+
+/// The producer's first batch in that topic.
+pub fn write_in_a_transaction(
+    broker: &mut Connection,
+    (id, producer): (StrBytes, ProducerId),
+    topic: &str,
+    value: &str,
+) -> Result<ProducerId> {
     let stamp =
         Stamp { id: producer, epoch: ProducerEpoch::new(0), sequence: Some(Sequence::new(0)) };
     let batch = Builder::new().transactional(stamp);

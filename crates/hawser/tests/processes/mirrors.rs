@@ -5,6 +5,7 @@ mod comparisons;
 mod crossings;
 mod differences;
 mod hazards;
+mod hidden;
 mod losses;
 mod markers;
 mod ownership;
@@ -43,6 +44,13 @@ fn mirror_of(source: &Cluster) -> Result<Cluster> {
     let copy = one_broker().start()?;
     say(&copy, &format!("mirror create old --from {}", source.bootstrap()))?;
     catch_up(&copy).map(|()| copy)
+}
+
+/// A cluster without logins that can store a source's password.
+pub fn with_node_secret() -> Result<Cluster> {
+    let (_, path) = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR"))?.keep()?;
+    std::fs::write(&path, "sixteen or more bytes")?;
+    one_broker().set("security.node_secret_file", path.display()).start()
 }
 
 fn write(cluster: &Cluster, range: Range<u32>) -> Result<()> {

@@ -4,7 +4,9 @@ mod announced;
 mod config_bytes;
 mod failover;
 mod history;
+mod left_denials;
 mod producer_ranges;
+mod set_aside;
 mod snapshot;
 mod tiers;
 
@@ -17,6 +19,7 @@ use uuid::Uuid;
 
 use self::config_bytes::config_bytes_of;
 use self::history::History;
+use self::left_denials::LeftDenials;
 pub use self::producer_ranges::UsedRanges;
 use super::{
     Access, Broker, BrokerState, ClusterSecret, DiskState, Partition, Position, Quotas, Record,
@@ -60,6 +63,7 @@ pub struct Cluster {
     history: History,
     used_ranges: UsedRanges,
     mirrors: BTreeMap<String, Mirror>,
+    left_denials: LeftDenials,
     earlier_ranges: Option<UsedRanges>,
     dropped_folders: Vec<TopicFolder>,
     intents: Arc<Intents>,
@@ -128,6 +132,7 @@ impl Cluster {
                 self.reused_names.deleted(topic.name.clone());
                 self.catalog_version += 1;
             }
+            Record::SetAside { id, name } => self.set_aside(*id, name),
             Record::Mirror(it) => _ = self.mirrors.insert(it.name.clone(), Mirror::clone(it)),
             Record::RemoveMirror(name) => _ = self.mirrors.remove(name),
             Record::Origin(id, origin) => {
@@ -135,7 +140,13 @@ impl Cluster {
                 Arc::make_mut(topic).origin = Some(origin.clone());
             }
             Record::Intent(intent, value) => Arc::make_mut(&mut self.intents).set(*intent, *value),
-            Record::Access(change) => self.access.apply(change),
+            Record::LeftDenials { source_cluster, denials } => {
+                self.put_left_denials(source_cluster, denials)
+            }
+            Record::Access(change) => {
+                self.access.apply(change);
+                self.forget_left_denial(change);
+            }
             Record::Quota(quota) => self.quotas.apply(quota),
             Record::Throttle(throttle) => self.throttles.apply(*throttle),
             Record::Partition(id, partition) => self.put_partition(*id, partition.clone()),
@@ -394,7 +405,7 @@ impl Cluster {
         self.reused_names.may_have_deleted(name)
     }
 
-    /// How many changes of users or ACLs, and deletions of topics, there have been.
+    /// How many changes of users or ACLs there have been, and how many topics were deleted or set aside.
     pub fn revocations(&self) -> u64 {
         let deletions = u64::from(self.last_topic.get()).saturating_sub(self.topics().len() as u64);
         self.access().version().get() + deletions
@@ -413,6 +424,7 @@ impl Topic {
     pub const GROUPS: &str = "__consumer_offsets";
     /// Holds the state of transactions.
     pub const TRANSACTIONS: &str = "__transaction_state";
+    const LONGEST_NAME: usize = 249;
 
     /// Whether this is an internal topic, to which only coordinators may write. Such a topic is
     /// always compacted, never gains partitions and is never deleted.
@@ -422,7 +434,7 @@ impl Topic {
 
     /// Says what is wrong with a name for a topic, or for a mirror.
     pub fn check_name(name: &str) -> Result<(), String> {
-        const LONGEST: usize = 249;
+        const LONGEST: usize = Topic::LONGEST_NAME;
         let is_legal = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
         if matches!(name, "" | "." | "..") || name.len() > LONGEST || !name.chars().all(is_legal) {
             return Err(format!("a name is 1 to {LONGEST} letters, digits, '.', '_' or '-'"));

@@ -1,7 +1,7 @@
 //! What has been asked for beyond where the replicas are now. It is in the metadata that brokers store,
 //! so that a recovery brings it back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::LogStart;
 use crate::{DiskId, NodeId, PartitionId, ProducerId, TopicId, TransactionSerial};
@@ -17,7 +17,8 @@ pub enum Intent {
     Rebalance,
     /// The log is to start here, once half of the brokers have stored that.
     Start(PartitionId, LogStart),
-    /// This transaction has lost a batch in that partition, and is to be hidden in its others too.
+    /// This transaction has lost a batch in that partition, and is to be hidden in its others too. For one that a
+    /// mirror's source has torn, it is the default id, which no partition has.
     Hide(ProducerId, TransactionSerial, PartitionId),
 }
 
@@ -59,6 +60,15 @@ impl Intents {
             _ => None,
         });
         own.filter(|it| it.1 != here).map(|it| it.0).collect()
+    }
+
+    /// Every transaction that is hidden since it has lost a batch, here or at a mirror's source.
+    pub fn torn(&self) -> BTreeSet<(ProducerId, TransactionSerial)> {
+        let hidden = self.0.keys().rev().map_while(|intent| match *intent {
+            Intent::Hide(producer, serial, _) => Some((producer, serial)),
+            _ => None,
+        });
+        hidden.collect()
     }
 
     pub(super) fn set(&mut self, intent: Intent, value: Option<u32>) {

@@ -37,11 +37,24 @@ pub struct Findings {
     pub troubles: BTreeMap<NodeId, Vec<String>>,
     /// What the promotion said may be missing, once it has said so.
     pub missing: Option<Vec<String>>,
+    /// For each topic that the source has gone on writing since the promotion, the first partition and offset seen.
+    #[serde(default)]
+    pub strays: BTreeMap<String, (u32, Offset)>,
 }
 
 impl Findings {
     pub const MOST_FAULTS: usize = 500;
     pub const MOST_MISSING_BYTES: usize = 256 << 10;
+
+    /// Each topic of [`Self::strays`], with what has happened to it.
+    pub fn strays_in_words(&self) -> impl Iterator<Item = (&String, String)> {
+        self.strays.iter().map(|(topic, (index, at))| {
+            let what = format!(
+                "the source has taken writes since the promotion, as at offset {at} of partition {index}, and they are not copied"
+            );
+            (topic, what)
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +93,11 @@ impl Source {
     pub fn secrets(&mut self) -> impl Iterator<Item = &mut Concealed> {
         let key = self.tls.iter_mut().flat_map(|it| &mut it.identity).map(|(_, key)| key);
         self.login.iter_mut().map(|it| &mut it.password).chain(key)
+    }
+
+    /// Whether it has a password or a key that is stored in the clear. Only an earlier release stores one so.
+    pub fn is_exposed(&self) -> bool {
+        !self.is_sealed && (self.login.is_some() || self.tls.iter().any(|it| it.identity.is_some()))
     }
 
     pub fn is_restore(&self) -> bool {
@@ -167,7 +185,8 @@ impl From<SourceTopicId> for TopicFolder {
 /// Where a topic's records were copied from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The mirror's name. The mirror may have been deleted. A promoted topic's is empty once another has that name.
+    /// The mirror's name. The mirror may have been deleted. It is empty for a topic that is set aside, and for a
+    /// promoted one once another mirror has that name.
     pub mirror: String,
     pub source_id: SourceTopicId,
     pub is_promoted: bool,
@@ -214,8 +233,8 @@ impl Mirror {
         let texts = [&self.name, &self.source_cluster, topics, excluded_topics, groups].into_iter();
         let texts =
             texts.chain(bootstrap).chain(login.iter().flat_map(|it| [&it.mechanism, &it.user]));
-        let Findings { faults, troubles, missing } = &self.findings;
-        let texts = texts.chain(troubles.values().flatten());
+        let Findings { faults, troubles, missing, strays } = &self.findings;
+        let texts = texts.chain(troubles.values().flatten()).chain(strays.keys());
         let texts =
             texts.chain(faults.keys()).chain(faults.values()).chain(missing.iter().flatten());
         let identity = tls.iter().flat_map(|it| &it.identity).flat_map(|(chain, key)| [chain, key]);
@@ -225,12 +244,16 @@ impl Mirror {
             texts.map(String::len).chain(secrets.chain(identity).map(|it| 2 * it.0.len()));
         lengths.map(|bytes| bytes + size_of::<u64>()).sum::<usize>()
             + self.permits.bytes()
+            + size_of::<(u32, Offset)>() * strays.len()
             + 2 * size_of::<ManifestName>() * self.source.histories.len()
             + self.source.losses.iter().map(Loss::bytes).sum::<usize>()
     }
 }
 
 impl Origin {
+    /// The level from which a reversal sets topics aside. There is no reversal before it.
+    pub const REVERSED_FROM: FeatureLevel = FeatureLevel::new(6);
+
     /// The topic config that gives this as JSON, to a DescribeConfigs that asks for nothing else.
     pub const CONFIG: &str = "hawser.origin";
 
@@ -291,7 +314,7 @@ hawser_format::schema! {
     }
     struct Findings {
         0 faults: BTreeMap<String, String>, 1 troubles: BTreeMap<NodeId, Vec<String>>,
-        2 missing: Option<Vec<String>>,
+        2 missing: Option<Vec<String>>, 3 strays: BTreeMap<String, (u32, Offset)> [since 6],
     }
     enum MirrorState { 0 Running, 1 Paused, 2 Promoted }
     struct Source {

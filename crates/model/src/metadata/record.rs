@@ -1,12 +1,12 @@
 //! The entries of the metadata log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccessChange, Broker, ClusterSecret, Controller, Intent, LogStart, Mirror, Origin, Partition,
-    Quota, Throttle, Tiered, TopicFolder,
+    AccessChange, Acl, Broker, ClusterSecret, Controller, Intent, LogStart, Mirror, Origin,
+    Partition, Quota, Throttle, Tiered, TopicFolder,
 };
 use crate::{FeatureLevel, MetadataLogId, NodeId, PartitionId, TopicId, TopicSettings};
 
@@ -55,6 +55,12 @@ pub enum Record {
         settings: Box<TopicSettings>,
     },
     RemoveTopic(TopicId),
+    /// Gives a topic a name that marks it as [set aside](super::Topic::is_set_aside). Its old name is freed as by a
+    /// deletion.
+    SetAside {
+        id: TopicId,
+        name: String,
+    },
     Throttle(Throttle),
     Quota(Box<Quota>),
     /// Replaces a partition's state, or adds the next partition to its topic.
@@ -79,6 +85,11 @@ pub enum Record {
     /// Creates a mirror, or replaces the one of that name.
     Mirror(Box<Mirror>),
     RemoveMirror(String),
+    /// Replaces the [denials that deleted mirrors have left](super::Cluster::denials_left_by) of that source.
+    LeftDenials {
+        source_cluster: String,
+        denials: BTreeSet<Acl>,
+    },
     Origin(TopicId, Box<Origin>),
     /// Replaces a partition's pointer into the object store. The partition epoch stays as it is.
     Tiered(PartitionId, Box<Tiered>),

@@ -30,9 +30,10 @@ function total([name, shares]) {
 function mirrorTable(mirrors) {
   if (mirrors.length === 0) return empty("No mirror is copying. Try: hawser mirror create --help");
   const remarks = ({ complaints, unmeasured, uncompared }) => [
-    complaints.map((it) => badge("bad", `${it}: see hawser mirror status`)),
+    complaints.length > 0 && badge("bad", "in trouble"),
     unmeasured > 0 && badge("warn", `${number(unmeasured)} not measured`),
     uncompared > 0 && badge("idle", `${number(uncompared)} to be compared`),
+    complaints.map((it) => h("p.complaint", `${it}: see hawser mirror status`)),
   ];
   const ifMeasured = (show) => (it) => {
     const isKnown = it.unmeasured + it.halted + it.complaints.length === 0;

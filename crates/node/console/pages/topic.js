@@ -23,9 +23,11 @@ function paths({ brokers }, { id, name }, first) {
   return [`partitions/${id}/${first}`, `topic-usage/${name}`, `configs/${broker.id}/${name}`];
 }
 
+const mirrorPaths = ({ cluster }) => (cluster.troubled_mirrors.length > 0 ? ["mirror-lags"] : []);
+
 export function needs(state, id, first = 0) {
   const { topic, paths: own } = lookUp(state, id);
-  return topic ? [...own, ...paths(state.cluster, topic, first), "groups"] : own;
+  return topic ? [...own, ...paths(state.cluster, topic, first), "groups", ...mirrorPaths(state)] : own;
 }
 
 export function view(state, id, first = 0) {
@@ -56,7 +58,7 @@ export function view(state, id, first = 0) {
     h("p.more", whatIsMissing(state)),
   ]);
   return [
-    summary(topic, state.answers[usage]),
+    summary(topic, state.answers[usage], mirrorTrouble(state, topic)),
     listedMoves.length > 0 && moves({ moves: listedMoves, totals: topic, places }),
     h(
       "div.pair",
@@ -82,10 +84,17 @@ function configList(configs) {
   return h("div.columns", configs.toSorted((a, b) => b.is_set - a.is_set).map(item));
 }
 
-function summary(topic, usage) {
+function mirrorTrouble(state, { name }) {
+  const shares = mirrorPaths(state).flatMap((it) => state.answers[it]?.shares ?? []);
+  const mirror = shares.find((it) => Object.hasOwn(it.topics ?? {}, name));
+  return mirror && ["bad", `Mirror ${mirror.name}: ${mirror.topics[name]}`];
+}
+
+function summary(topic, usage, ofMirror) {
   const { name, partitions, replicas, bytes: size } = topic;
   const traffic = (way) => (usage ? rate((usage.topics[0]?.[way] ?? 0) / usage.seconds) : "–");
-  const [tone, words] = trouble(topic) ?? movement(topic) ?? ["good", "Every replica is in sync"];
+  const [tone, words] =
+    trouble(topic) ?? ofMirror ?? movement(topic) ?? ["good", "Every replica is in sync"];
   return h(
     "section.summary",
     h("div.verdict", { class: tone }, h("h1", name), h("p", words)),

@@ -7,6 +7,7 @@
 
 mod digests;
 mod groups;
+mod hidden;
 mod survey;
 
 use std::collections::BTreeMap;

@@ -79,9 +79,13 @@ async fn survey_source<const IS_FULL: bool>(
     let survey = answer(mirrors(&node, Some(Path(boot)))?.survey_source(name, IS_FULL).await)?;
     let needed =
         "this takes Alter on the cluster, or Describe on each of the mirror's topics and groups";
-    may_see(&rights, survey.topics.keys(), survey.groups.keys().chain(&survey.pending))
-        .then_some(survey)
-        .ok_or_else(|| forbid(author.is_denied(needed)))
+    may_see(
+        &rights,
+        survey.topics.keys(),
+        survey.groups.keys().chain(&survey.pending).chain(survey.unserved_groups.keys()),
+    )
+    .then_some(survey)
+    .ok_or_else(|| forbid(author.is_denied(needed)))
 }
 
 async fn create(

@@ -13,7 +13,7 @@ const SERIES: [Series; 6] = [
     (
         "mirror_troubles",
         "Kinds of trouble that keep the mirror from copying, such as a source that does not answer, a halted \
-         partition or a topic that is not copied. Every broker gives the same. `hawser mirror status` says more.",
+         partition or a topic that is not copied. After the promotion, writes at the source. Every broker gives the same. `hawser mirror status` says more.",
         |it| it.complaints as f64,
     ),
     (

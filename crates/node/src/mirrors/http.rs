@@ -10,9 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use hawser_mirror::calls::{Answer, Call};
 use hawser_mirror::history::{Digests, Wanted};
-use hawser_mirror::progress::{
-    About, DENIED_GROUPS, DENIED_TOPICS, NO_TOPIC, Report, TOPICS_DENIED_BY_NAME,
-};
+use hawser_mirror::progress::{About, DENIED_GROUPS, NO_TOPIC, Report};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::{self, Selector};
 use hawser_model::Offset;
@@ -31,7 +29,8 @@ impl Mirrors {
     pub async fn reports(self: &Arc<Self>) -> Result<Vec<Report>> {
         let (mirrors, cluster) = (Arc::clone(self), self.home.latest_metadata().await?);
         let report = move || {
-            let copies = cluster.topics().filter_map(|it| Some(&it.mirrored()?.mirror));
+            let copies = cluster.topics().filter(|it| !it.is_set_aside());
+            let copies = copies.filter_map(|it| Some(&it.mirrored()?.mirror));
             let names = BTreeSet::from_iter(cluster.mirrors().map(|it| &it.name).chain(copies));
             names.into_iter().map(|name| mirrors.report(&cluster, name)).collect()
         };
@@ -54,6 +53,7 @@ impl Mirrors {
                 closing: own.chain(hawser_mirror::bans::closing(&it.permits, &copies)).collect(),
                 surplus: mirroring::surplus(it, cluster),
                 findings: it.findings.clone(),
+                is_exposed: it.source.is_exposed(),
             }
         });
         let topics = topics::copies(cluster, name)
@@ -124,8 +124,9 @@ impl Mirrors {
             let takes_group = |it: &str| selector.takes_group(it);
             let (catalog, doubt) = source.agreed_catalog(takes_topic)?;
             let sight = source.check_sight_of_groups(&mirror.selection.groups);
-            let stored = source.check_stored_topics(&selector, &catalog);
-            let blind_spots = blind_spots(&mut source, &selector, (&stored, &sight))?;
+            let hidden = source.find_hidden_topics(&selector, &catalog);
+            let blind_spots = blind_spots(&hidden, &sight);
+            let unserved = source.unserved_groups(takes_group);
             // Before the offsets, so that those include whatever has ceased to be pending.
             let pending = sight.and_then(|_| match is_full {
                 true => source.pending_groups(&catalog, takes_group),
@@ -133,13 +134,12 @@ impl Mirrors {
             });
             let mut survey =
                 Survey { doubt, blind_spots, ..source.survey(takes_topic, takes_group)? };
-            match pending {
-                Ok(pending) => survey.pending = pending,
+            let pending = pending.map(|it| survey.pending = it);
+            match pending.and(unserved) {
+                Ok(unserved) => survey.unserved_groups = unserved,
                 Err(why) => _ = survey.groups_failure.get_or_insert(format!("{why:#}")),
             }
-            let configs = source
-                .check_sight_of_topics(&selector)
-                .and(stored)
+            let configs = hidden
                 .and_then(|_| source.check_agreed_retention(&catalog))
                 .and_then(|()| super::topics::check_configs(&mut source, cluster, &name));
             let settings_problem =
@@ -167,15 +167,13 @@ impl Mirrors {
     /// The caller must be a super user.
     pub async fn create(self: &Arc<Self>, new: NewMirror) -> Result<MirrorPlan> {
         self.ask_source(move |mirrors, cluster| {
-            let NewMirror { name, mut source, selection, is_plan } = new;
+            let NewMirror { name, source, selection, is_plan } = new;
             // The copies would bind every client, and nobody could log in to remove them.
             ensure!(
                 !selection.acls || mirrors.home.has_logins,
                 "ACLs need authentication, so leave out --acls"
             );
-            if mirrors.home.has_logins {
-                mirrors.home.seal.demand_for(&mut source)?;
-            }
+            mirrors.home.seal.demand_for(cluster, &source)?;
             Topic::check_name(&name).map_err(anyhow::Error::msg)?;
             let selector = Selector::new(&selection).map_err(anyhow::Error::msg)?;
             let mut remote = Remote::find(source.bootstrap.clone(), credentials(&source)?)?;
@@ -219,18 +217,10 @@ impl Mirrors {
     }
 }
 
-/// See [`Survey::blind_spots`]. Takes what [`Remote::check_stored_topics`] and [`Remote::check_sight_of_groups`] have found.
-fn blind_spots(
-    source: &mut Remote,
-    selector: &Selector,
-    (stored, sight): (&Result<bool>, &Result<bool>),
-) -> Result<Vec<String>> {
-    let topics = match matches!(stored, Ok(false)) && !selector.sample_topics.is_empty() {
-        true if source.first_hidden(&selector.sample_topics)?.is_some() => Some(DENIED_TOPICS),
-        may_hide => may_hide.then_some(TOPICS_DENIED_BY_NAME),
-    };
+/// See [`Survey::blind_spots`]. Takes what [`Remote::find_hidden_topics`] and [`Remote::check_sight_of_groups`] have found.
+fn blind_spots(hidden: &Result<Option<&str>>, sight: &Result<bool>) -> Vec<String> {
     let groups = matches!(sight, Ok(false)).then_some(DENIED_GROUPS);
-    Ok(topics.into_iter().chain(groups).map(str::to_owned).collect())
+    hidden.iter().flatten().copied().chain(groups).map(str::to_owned).collect()
 }
 
 fn plan(
@@ -274,11 +264,13 @@ fn plan(
         }
     }
     let sight = source.check_sight_of_groups(pattern);
-    let stored = source.check_stored_topics(selector, &catalog);
-    let unseen = blind_spots(source, selector, (&stored, &sight))?;
-    let hidden = source.check_sight_of_topics(selector).and(stored).err();
-    unseen.into_iter().chain(hidden.map(|why| format!("{why:#}"))).for_each(|it| remark(it, None));
-    let failure = failure.or(sight.err());
+    let hidden = source.find_hidden_topics(selector, &catalog);
+    let unseen =
+        blind_spots(&hidden, &sight).into_iter().chain(hidden.err().map(|why| format!("{why:#}")));
+    unseen.for_each(|it| remark(format!("this will hold up the promotion: {it}"), None));
+    let unserved = source.unserved_groups(|it| selector.takes_group(it));
+    unserved.iter().flatten().for_each(|(name, kind)| remark(kind.describe(name), None));
+    let failure = failure.or(sight.err()).or(unserved.err());
     failure.inspect(|why| remark(format!("some groups cannot be read: {why:#}"), None));
     let groups =
         groups.into_iter().filter(|(_, it)| it.keys().any(|name| topics.contains_key(name)));

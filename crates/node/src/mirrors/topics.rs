@@ -1,4 +1,4 @@
-//! Tells the controller of the source's new topics, new partitions and changed configs, and of the topics that
+//! Tells the controller of the source's new topics, new partitions, changed configs and torn transactions, and of the topics that
 //! cannot be copied.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use hawser_mirror::caution;
 use hawser_mirror::progress::NO_TOPIC;
 use hawser_mirror::survey::Catalog;
 use hawser_mirror::topics::{self, Selector};
+use hawser_mirror::torn::{self, Torn};
 use hawser_model::Offset;
 use hawser_model::metadata::{Cluster, Findings};
 use hawser_protocol::peer::admin::{MirrorChange, SourceTopic};
@@ -51,6 +52,10 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
             let why = topics::fault(origin, catalog.get(&topic.name).map(|it| it.id))?;
             Some((topic.name.clone(), why.to_owned()))
         }));
+        worker.note(
+            "following the source's torn transactions",
+            follow_torn(worker, &mut source, cluster, &catalog),
+        );
         catalog.retain(|topic, _| !faults.contains_key(topic));
         follow_each(worker, &mut source, cluster, &catalog, &mut faults)?;
         let faults = Faults::from_iter(faults.into_iter().take(Findings::MOST_FAULTS));
@@ -69,6 +74,33 @@ pub fn follow(worker: &Arc<Worker>, mut source: Remote, selector: Selector) {
         source.check_sight_of_topics(&selector)?;
         source.check_sight_of_groups(&worker.mirror.selection.groups).map(drop)
     });
+}
+
+fn follow_torn(
+    worker: &Worker,
+    source: &mut Remote,
+    cluster: &Cluster,
+    catalog: &Catalog,
+) -> Result<()> {
+    let torn = unhidden(source, cluster, catalog)?;
+    if torn.is_empty() {
+        return Ok(());
+    }
+    let change = MirrorChange::Hide(torn);
+    anyhow::ensure!(cluster.feature_level().admits(&change), "run `hawser features upgrade`");
+    worker
+        .change(cluster, change)?
+        .into_iter()
+        .try_for_each(|it| it.map_err(|why| anyhow!(why.message)))
+}
+
+/// The transactions that the source hides, and this cluster does not yet.
+fn unhidden(source: &mut Remote, cluster: &Cluster, catalog: &Catalog) -> Result<Torn> {
+    let Some(listed) = source.torn_transactions(catalog.keys().map(String::as_str))? else {
+        return Ok(Torn::new());
+    };
+    torn::unhidden(cluster, source.cluster(), &listed)
+        .context("its list of torn transactions is garbled")
 }
 
 /// See [`Findings::faults`].
@@ -132,7 +164,8 @@ fn hold_back_configs(
     history.unwrap_or(Ok(())).context("some copies have configs that keep more than the source's")
 }
 
-/// Fails if a copy lacks a config of its source, perhaps since the controller refuses it.
+/// Fails if a copy lacks a config of its source, perhaps since the controller refuses it, or may show a transaction that
+/// its source hides.
 pub fn check_configs(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Result<()> {
     let mut catalog = source.catalog(None)?;
     catalog.retain(|topic, it| topics::copy_of(cluster, mirror, topic, it).is_some());
@@ -144,6 +177,10 @@ pub fn check_configs(source: &mut Remote, cluster: &Cluster, mirror: &str) -> Re
             topic.name
         );
     }
+    anyhow::ensure!(
+        unhidden(source, cluster, &catalog)?.is_empty(),
+        "some transactions that the source has torn have yet to be hidden here"
+    );
     Ok(())
 }
 

@@ -34,9 +34,9 @@ pub type Assignment = BTreeMap<String, Tasks>;
 
 pub struct Worker {
     pub home: Arc<Home>,
-    /// Its state and permits are out of date. The rest never changes.
+    /// Its permits and findings are out of date, and so is whether it is paused. The rest never changes.
     pub mirror: Mirror,
-    /// `None` once the mirror has been promoted or deleted.
+    /// `None` once the mirror has been deleted, or promoted. Another worker then watches its source.
     cluster: Mutex<Option<Arc<Cluster>>>,
     /// Signalled when that changes, and when a fetcher wants the source's leaders to be listed again.
     pub news: Condvar,
@@ -76,11 +76,15 @@ impl Worker {
         }
     }
 
+    pub fn is_for_promoted(&self) -> bool {
+        self.mirror.state == MirrorState::Promoted
+    }
+
     /// Another mirror may have been created under its name.
     fn goes_on(&self, cluster: &Cluster) -> bool {
         cluster.mirror(&self.mirror.name).is_some_and(|it| {
             let Mirror { source, source_cluster, selection, .. } = &self.mirror;
-            it.state != MirrorState::Promoted
+            (it.state == MirrorState::Promoted) == self.is_for_promoted()
                 && (&it.source, &it.source_cluster, &it.selection)
                     == (source, source_cluster, selection)
         })

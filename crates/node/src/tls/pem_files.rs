@@ -23,6 +23,15 @@ pub fn certificates(file: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     Ok(found)
 }
 
+/// The file as it is, unless it has a private key.
+pub fn without_keys(file: &[u8]) -> Vec<u8> {
+    let (keys, rest): (Vec<_>, Vec<_>) = sections(file)
+        .unwrap_or_default()
+        .into_iter()
+        .partition(|it| it.tag().ends_with("PRIVATE KEY"));
+    if keys.is_empty() { file.to_vec() } else { pem::encode_many(&rest).into_bytes() }
+}
+
 /// A node takes more than rustls's client, which cannot show a certificate of version 1.
 pub fn ensure_client_can_show(chain: &[CertificateDer]) -> Result<()> {
     ensure!(

@@ -30,14 +30,19 @@ struct Search {
     unjudged: Option<Range<Offset>>,
 }
 
-/// The serial number of the transaction that this marker commits. An operator's marker and one that a mirror
-/// has copied have none that holds in other partitions.
+/// The serial number of the transaction that this marker commits, unless a mirror has copied it: Kafka's have none.
 pub(super) fn committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
+    any_committed_serial(header)
+        .filter(|_| header.contents.producer.is_some_and(|it| it.id.may_be_issued_here()))
+}
+
+/// An operator's marker has none that holds in other partitions.
+fn any_committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
     let Kind::Marker { outcome: Outcome::Commit, serial } = header.contents.kind else {
         return None;
     };
     let by = header.contents.producer?;
-    (by.id.may_be_issued_here() && by.epoch < ProducerEpoch::LAST).then_some(serial)
+    (by.epoch < ProducerEpoch::LAST).then_some(serial)
 }
 
 impl Log {
@@ -138,7 +143,7 @@ impl Search {
             return;
         }
         let mut ended = std::mem::replace(unjudged, header.end()..header.end());
-        if committed_serial(header).is_some_and(|it| self.torn.contains(&it)) {
+        if any_committed_serial(header).is_some_and(|it| self.torn.contains(&it)) {
             self.hidden.add(ended.clone());
         }
         if !self.torn.iter().any(|it| it.is_after(serial)) {

@@ -263,7 +263,11 @@ fn a_mirror_logs_in_to_kafka_and_needs_only_the_rights_that_the_runbook_lists() 
         "super.users=User:admin;User:ANONYMOUS",
         &jaas,
     ];
-    let (old, new) = (Subject::kafka_with(1, &settings)?, Subject::hawser(1)?);
+    let (old, secret) = (Subject::kafka_with(1, &settings)?, tempfile::NamedTempFile::new()?);
+    std::fs::write(&secret, "sixteen or more bytes")?;
+    let shape = hawser_harness::Cluster::builder().brokers(1).controllers(1);
+    let shape = shape.set("security.node_secret_file", secret.path().display());
+    let new = Subject::Hawser(Box::new(shape.start()?));
     let (from, config) = (old.bootstrap(), tempfile::NamedTempFile::new()?);
     std::fs::write(
         &config,
@@ -293,7 +297,7 @@ fn a_mirror_logs_in_to_kafka_and_needs_only_the_rights_that_the_runbook_lists() 
         "consumer.group.ConsumerGroupCommand",
         "--reset-offsets --group billing --topic scans --to-latest --execute",
     )?;
-    for rights in ["Read --operation DescribeConfigs --topic *", "Describe --group *"] {
+    for rights in ["Read --operation DescribeConfigs --topic *", "Describe --group * --cluster"] {
         as_admin(
             "AclCommand",
             &format!("--add --allow-principal User:reader --operation {rights}"),

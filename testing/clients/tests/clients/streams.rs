@@ -14,10 +14,15 @@ pub struct Instance {
 
 impl Instance {
     pub fn start(cluster: &Subject) -> Result<Self> {
+        Self::with_protocol(cluster, "classic")
+    }
+
+    pub fn with_protocol(cluster: &Subject, protocol: &str) -> Result<Self> {
         let state = TempDir::with_prefix("streams-")?;
         let mut java = tool("Totals")?;
         // RocksDB unpacks itself, and a killed JVM would leave that behind.
         java.env("ROCKSDB_SHAREDLIB_DIR", state.path()).arg(cluster.bootstrap()).arg(state.path());
+        java.arg(protocol);
         Ok(Self { program: Program::start(&mut java)?, _state: state })
     }
 

@@ -7,6 +7,7 @@ mod types;
 use hawser_access::Operation::DescribeConfigs;
 use hawser_access::{Resource, Rights};
 use hawser_mirror::topics::origin_config;
+use hawser_mirror::torn;
 use hawser_model::dynamic::{self, DynamicSetting, Field, Kind, LOG_LEVEL, Values};
 use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, SettingValue, TOPIC_SETTINGS, TopicSettings};
@@ -161,6 +162,9 @@ fn settings_of(
             Ok(match resource.configuration_keys.as_deref() {
                 Some([only]) if only.as_str() == Origin::CONFIG => {
                     topic.map(|it| setting(only, origin_config(it), Source::Default)).collect()
+                }
+                Some([only]) if only.as_str() == torn::CONFIG => {
+                    vec![setting(only, torn::config(&admin.view.cluster), Source::Default)]
                 }
                 Some([only]) if only.as_str() == Topic::EVER_COMPACTED => topic
                     .map(|it| setting(only, it.ever_compacted.to_string(), Source::Default))

@@ -101,7 +101,7 @@ pub fn describe_topic(view: &View, topic: &Topic, listener: ListenerId) -> Metad
     MetadataResponseTopic::default()
         .with_name(Some(TopicName(text(&topic.name))))
         .with_topic_id(view.cluster.uuid_of(topic.id))
-        .with_is_internal(topic.is_internal())
+        .with_is_internal(!topic.is_for_applications())
         .with_partitions(partitions.collect())
 }
 

@@ -84,7 +84,7 @@ fn describe(
     let partitions = indexes
         .map(|it| partition(view, &topic.partitions[it], listener).with_partition_index(it as i32));
     row.with_topic_id(view.cluster.uuid_of(topic.id))
-        .with_is_internal(topic.is_internal())
+        .with_is_internal(!topic.is_for_applications())
         .with_topic_authorized_operations(rights.operations(true, Resource::Topic(&topic.name)))
         .with_partitions(partitions.collect())
 }

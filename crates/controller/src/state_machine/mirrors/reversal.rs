@@ -1,36 +1,81 @@
-//! The steps by which a reversal gets rid of a site's old topics.
+//! The steps by which a reversal replaces a site's old topics.
 //!
 //! # Invariant
 //!
-//! A run deletes only topics that it has closed itself, and that have taken no write since. It deletes all or none.
+//! A run deletes nothing. It sets aside only topics that it has closed itself, and that have taken no write since, and
+//! either all of them or none. It closes none that would lose more than the last plan showed.
+
+use std::collections::BTreeMap;
 
 use hawser_model::metadata::{AccessChange, MirrorState, Permits, Quota, Record, SourceTopicId};
-use hawser_model::{TopicId, mirroring};
+use hawser_model::{PartitionId, TopicId, mirroring};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::peer::admin::Unshared;
 
 use super::{edit_origins, new_origin};
+use crate::loss::Loss;
+use crate::notes::Note;
 use crate::state_machine::held_names::HeldNames;
 use crate::state_machine::outcome::{Outcome, reject};
 use crate::state_machine::pending::PendingImage;
-use crate::state_machine::topics;
+use crate::state_machine::reporter::EventText;
+
+/// Remembers what a plan has said of each partition of these topics.
+pub fn show(
+    pending: &mut PendingImage,
+    topics: &[SourceTopicId],
+    losses: Vec<Unshared>,
+) -> Outcome {
+    let (found, mut losses) = (replaceable(pending, topics)?, by_partition(pending, losses));
+    let topics = found.into_iter().filter_map(|id| pending.cluster().topic(id));
+    for id in Vec::from_iter(topics.flat_map(|it| it.partitions().map(|(id, _)| id))) {
+        let loss = losses.remove(&id);
+        if pending.notes().unshared(id) != loss.as_ref() {
+            pending.note(Note::Unshared(id, loss));
+        }
+    }
+    Ok(())
+}
 
 pub fn close(
     pending: &mut PendingImage,
     name: &str,
     run: u64,
     topics: &[SourceTopicId],
+    losses: Vec<Unshared>,
 ) -> Outcome {
-    let found = topics.iter().map(|&id| {
-        let topic = pending.cluster().topic_with_uuid(id.into()).filter(|it| !it.is_internal())?;
-        topic.mirrored().is_none_or(|it| it.source_id.is_closure()).then_some(topic.id)
-    });
-    let Some(found) = found.collect::<Option<Vec<TopicId>>>() else {
-        let why = "one of those topics has just been deleted, or is the copy of another mirror";
-        return reject(ErrorCode::InvalidRequest, why);
-    };
+    let found = replaceable(pending, topics)?;
+    for (id, loss) in by_partition(pending, losses) {
+        let why = match pending.notes().unshared(id) {
+            Some(shown) if loss.is_within(shown) => continue,
+            Some(_) => "would now lose more than the last plan showed",
+            None => "would lose records that no plan has shown",
+        };
+        let partition = pending.name(id);
+        let why = format!("{partition} {why}, so nothing was done; first run this with --plan");
+        return reject(ErrorCode::PolicyViolation, why);
+    }
     let origin = new_origin(name, SourceTopicId::of_closure(run), Default::default());
     found.into_iter().for_each(|id| pending.record(Record::Origin(id, origin.clone().into())));
     Ok(())
+}
+
+fn replaceable(pending: &PendingImage, topics: &[SourceTopicId]) -> Outcome<Vec<TopicId>> {
+    let found = topics.iter().map(|&id| {
+        let topic =
+            pending.cluster().topic_with_uuid(id.into()).filter(|it| it.is_for_applications())?;
+        topic.mirrored().is_none_or(|it| it.source_id.is_closure()).then_some(topic.id)
+    });
+    let why = "one of those topics has just been deleted, or is the copy of another mirror";
+    found.collect::<Option<_>>().map_or_else(|| reject(ErrorCode::InvalidRequest, why), Ok)
+}
+
+fn by_partition(pending: &PendingImage, losses: Vec<Unshared>) -> BTreeMap<PartitionId, Loss> {
+    let loss = |Unshared { topic, partition: index, offsets }| {
+        let topic = pending.cluster().topic_with_uuid(topic.into())?.id;
+        Some((PartitionId { topic, index }, Loss { gaps: vec![offsets], ..Loss::default() }))
+    };
+    losses.into_iter().filter_map(loss).collect()
 }
 
 pub fn reopen(pending: &mut PendingImage, name: &str, run: u64) -> Outcome {
@@ -48,9 +93,11 @@ pub fn discard(
     revoked: Permits,
 ) -> Outcome {
     let (cluster, closure) = (pending.cluster(), SourceTopicId::of_closure(run));
+    let closed = cluster
+        .topics()
+        .filter(|it| it.mirrored().is_some_and(|it| it.source_id == closure) && !it.is_set_aside());
     let closed =
-        cluster.topics().filter(|it| it.mirrored().is_some_and(|it| it.source_id == closure));
-    let closed = Vec::from_iter(closed.map(|it| it.id));
+        Vec::from_iter(closed.map(|it| (it.id, it.name.clone(), it.name_once_set_aside())));
     if closed.is_empty() || cluster.mirror(name).is_none_or(|it| it.state == MirrorState::Promoted)
     {
         let why = format!(
@@ -68,5 +115,11 @@ pub fn discard(
     let mut mirror = cluster.mirror(name).expect("it was found above").clone();
     mirror.permits = mirroring::take_over(&mirror, cluster);
     pending.record(Record::Mirror(mirror.into()));
-    closed.into_iter().try_for_each(|id| topics::delete_topic(pending, held, id))
+    for (id, old, new) in closed {
+        held.hold(&old);
+        pending.log_event(EventText::topic_set_aside(&old, &new));
+        pending.record(Record::Origin(id, new_origin("", closure, Default::default()).into()));
+        pending.record(Record::SetAside { id, name: new });
+    }
+    Ok(())
 }

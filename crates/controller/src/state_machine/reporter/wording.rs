@@ -148,8 +148,24 @@ impl EventText {
         Self::new(Severity::Routine, format!("topic {name} was deleted"), "")
     }
 
+    pub fn topic_set_aside(old: &str, new: &str) -> Self {
+        Self::new(Severity::Routine, format!("topic {old} was set aside as {new}"), "")
+    }
+
     pub fn mirror_changed(name: &str, what: &str) -> Self {
         Self::new(Severity::Routine, format!("mirror {name} was {what}"), "")
+    }
+
+    pub fn mirror_troubled(name: &str, count: usize, first: &str) -> Self {
+        let text = format!("mirror {name} has trouble with {count} of its topics: {first}");
+        Self::new(Severity::Warning, text, "")
+    }
+
+    pub fn mirror_hides(name: &str, count: usize) -> Self {
+        let text = format!(
+            "mirror {name} hides {count} more of its transactions, which a loss has torn at its source"
+        );
+        Self::new(Severity::Warning, text, "")
     }
 
     pub fn mirror_halted(name: &str, count: usize, first: &str) -> Self {

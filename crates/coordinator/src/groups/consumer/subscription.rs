@@ -95,7 +95,8 @@ impl Compiled {
             workload.admits(cluster.topics().len() * 2 * TOPIC_WORK).then_some(())?;
             let matching = cluster.topics().filter(|topic| {
                 workload.spend(TOPIC_WORK + topic.name.len());
-                self.pattern.as_ref().is_some_and(|pattern| pattern.matches(&topic.name))
+                !topic.is_set_aside()
+                    && self.pattern.as_ref().is_some_and(|pattern| pattern.matches(&topic.name))
             });
             self.matching = Some((version, matching.map(|topic| topic.id).collect()));
         }

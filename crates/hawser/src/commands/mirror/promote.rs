@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! Unless it is forced, a promotion is asked for only once the source has stood still for a while, with no
-//! transaction open, and the copy has been seen to equal it. The promotion itself is one decision of the
+//! transaction open, and the copy has been seen to equal it. The source must be known to hide nothing, and the operator
+//! must have named each group that cannot work here. The promotion itself is one decision of the
 //! controller's, which refuses it if the mirror has changed since, and keeps what it says is missing. So this command
 //! may be killed and run again at any moment.
 
@@ -58,8 +59,8 @@ struct Promotion {
     surplus_acls: Vec<Acl>,
     /// They go on from the offsets that they have here, and not from the source's.
     groups_moved: Vec<String>,
-    /// See [`Survey::blind_spots`].
-    blind_spots: Vec<String>,
+    /// See [`Survey::unserved_groups`].
+    groups_left: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -74,6 +75,7 @@ pub fn when_caught_up(
     name: &str,
     wait: Duration,
     choice: &Choice,
+    left: &[String],
 ) -> Result<ExitCode> {
     let (began, reports) = (Instant::now(), status::reports(target, name)?);
     if state_of(&reports) == Some(MirrorState::Promoted) {
@@ -89,7 +91,12 @@ pub fn when_caught_up(
     ensure_running(name, &reports)?;
     let mut quiet = None;
     let look = loop {
-        let outcome = look_again(target, name, &mut quiet);
+        let mut outcome = look_again(target, name, &mut quiet);
+        if let Ok((look, _)) = &mut outcome {
+            look.progress.unserved_groups.retain(|it, _| !left.contains(it));
+            let is_hindered = look.progress.hindrances().next().is_some();
+            ensure!(!is_hindered, "nothing was promoted.\n{}", look.describe(name));
+        }
         let is_late = began.elapsed() > wait.max(SETTLING + QUIET);
         match outcome {
             Ok((look, true)) => break look,
@@ -121,8 +128,8 @@ pub fn when_caught_up(
     let promoted = promote(target, name, &look.reports, &look.copy, cut_over)?;
     let (missing, groups_moved) =
         (look_back(target, name, &forks, Some(&look.source)), look.progress.groups_moved);
-    let blind_spots = look.source.blind_spots;
-    print_unforced(target, name, &Promotion { missing, groups_moved, blind_spots, ..promoted })
+    let groups_left = look.source.unserved_groups.into_keys().collect();
+    print_unforced(target, name, &Promotion { missing, groups_moved, groups_left, ..promoted })
 }
 
 fn print_unforced(target: &Target, name: &str, promotion: &Promotion) -> Result<ExitCode> {
@@ -136,7 +143,7 @@ fn concluded(reports: &[Report]) -> Option<Vec<String>> {
     reports[0].about.as_ref()?.findings.missing.clone()
 }
 
-/// Nothing here can fence the source, so this is the last chance to notice a client that is still there.
+/// Nothing here can fence the source. From this look on, a broker watches it for clients that are still there.
 fn look_back(target: &Target, name: &str, forks: &Forks, before: Option<&Survey>) -> Vec<String> {
     let look = || {
         let after = status::survey_source_in_full(target, name)?;
@@ -302,8 +309,9 @@ fn beyond(forks: &Forks, source: &Survey) -> Vec<String> {
 }
 
 fn lacking(surveys: &Surveys, reports: &[Report], ends: &Forks) -> Vec<String> {
-    let Progress { groups_behind, groups_split, faults, problems, .. } =
-        Progress::of(surveys, reports);
+    let progress = Progress::of(surveys, reports);
+    let hindrances = Vec::from_iter(progress.hindrances());
+    let Progress { groups_behind, groups_split, faults, problems, .. } = progress;
     let groups = [groups_behind, groups_split].concat();
     let groups =
         (!groups.is_empty()).then(|| format!("the latest offsets of {}", groups.join(", ")));
@@ -311,7 +319,13 @@ fn lacking(surveys: &Surveys, reports: &[Report], ends: &Forks) -> Vec<String> {
     ends.retain(|name, _| {
         surveys.after.topics.get(name).is_some_and(|it| it.id == reports[0].topics[name].source_id)
     });
-    faults.into_iter().chain(beyond(&ends, surveys.after)).chain(groups).chain(problems).collect()
+    faults
+        .into_iter()
+        .chain(beyond(&ends, surveys.after))
+        .chain(groups)
+        .chain(problems)
+        .chain(hindrances)
+        .collect()
 }
 
 /// What this cluster knows without the source.
@@ -400,7 +414,7 @@ fn await_brokers(target: &Target, name: &str) {
 
 fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
     await_brokers(target, name);
-    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, blind_spots }| {
+    target.print(promotion, |Promotion { topics, missing, aborted, lifted_bans, kept_bans, surplus_acls, groups_moved, groups_left }| {
         let mut lines = vec![format!("The mirror '{name}' is promoted.")];
         lines.extend((!topics.is_empty()).then(|| format!("These topics take writes now: {}", some_of(topics))));
         for (fate, bans) in [("are undone here", lifted_bans), ("hold here too", kept_bans)] {
@@ -414,7 +428,10 @@ fn print(target: &Target, name: &str, promotion: &Promotion) -> ExitCode {
             let groups = hawser_model::text::escape_line(&some_of(groups_moved)).to_string();
             lines.push(format!("\nThese groups have members or commits here, and go on from where they are here: {groups}"));
         }
-        lines.extend(blind_spots.iter().map(|it| format!("\nThis could not be checked: {it}.")));
+        if !groups_left.is_empty() {
+            let groups = hawser_model::text::escape_line(&some_of(groups_left)).to_string();
+            lines.push(format!("\nThese share or Streams groups do not go on here as they are: {groups}"));
+        }
         if !missing.is_empty() {
             lines.push("\nThis may be missing here:".to_owned());
             lines.extend(missing.iter().map(|it| format!("- {}", hawser_model::text::escape_line(it))));

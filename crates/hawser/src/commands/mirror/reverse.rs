@@ -2,11 +2,11 @@
 //!
 //! # Invariant
 //!
-//! It deletes only topics of which the other cluster has a promoted copy, and only by the id that this copy names.
-//! It first closes them to writes, and deletes none unless each log still ends where it was compared. It may be killed
-//! and run again.
+//! It deletes nothing. It sets aside only topics of which the other cluster has a promoted copy, and only by the id that
+//! this copy names. It first closes them to writes, and replaces none unless each log still ends where it was compared.
+//! It may be killed and run again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -15,11 +15,11 @@ use hawser_mirror::history::{Digests, SharedHistory, Wanted};
 use hawser_mirror::progress;
 use hawser_mirror::survey::Survey;
 use hawser_model::Offset;
-use hawser_model::metadata::{MirrorState, Permits, Quota};
+use hawser_model::metadata::{MirrorState, Origin, Permits, Quota, SourceTopicId, Topic};
 use hawser_model::mirroring;
 use hawser_model::text::escape_line;
 use hawser_node::api::{self, MirrorPlan, NewMirror};
-use hawser_protocol::peer::admin::MirrorChange;
+use hawser_protocol::peer::admin::{MirrorChange, Unshared};
 use serde::Serialize;
 
 use super::promote::QUIET;
@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Arguments {
     #[command(flatten)]
     mirror: create::Arguments,
-    /// Go on although this cluster has records that the other lacks
+    /// Go on although this cluster has records that the other lacks, if the last plan showed them all
     #[arg(long, conflicts_with = "plan")]
     accept_loss: bool,
 }
@@ -45,6 +45,8 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Reversal {
     topics: Vec<String>,
+    /// The name under which each of them is kept, once it has been replaced.
+    set_aside: BTreeMap<String, String>,
     /// This cluster's other topics. The other cluster never had them, or has deleted them since.
     kept: Vec<String>,
     lost: Vec<Lost>,
@@ -65,6 +67,11 @@ struct Lost {
 }
 
 pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Result<()> {
+    ensure!(
+        target.status()?.features.level >= Origin::REVERSED_FROM,
+        "a reversal needs feature level {}, to keep what it replaces; run `hawser features upgrade` first",
+        Origin::REVERSED_FROM
+    );
     let new = mirror.new_mirror(target)?;
     let plan = create::submit(target, &NewMirror { is_plan: true, ..new.clone() })?;
     let survey = || {
@@ -94,12 +101,22 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
     let kept = Vec::from_iter(kept.into_keys());
     let [revoked, not_revoked] = divide(plan.surplus, &own, &kept);
     let is_done = !new.is_plan && (accept_loss || lost.is_empty());
-    if is_done {
-        replace(target, &new, earlier, &own, revoked.clone())?;
-    }
+    let losses = Vec::from_iter(lost.iter().map(|it| Unshared {
+        topic: own.topics[&it.topic].id,
+        partition: it.partition,
+        offsets: it.from..it.until.unwrap_or(Offset::MAX),
+    }));
+    let set_aside = if is_done {
+        replace(target, &new, earlier, (&own, losses), revoked.clone())?;
+        new_names(target, &own)
+    } else {
+        change(target, &new.name, MirrorChange::Show { topics: ids_of(&own), losses })?;
+        BTreeMap::new()
+    };
     let [revoked, not_revoked] = [revoked, not_revoked].map(lines_of);
     let reversal = Reversal {
         topics: own.topics.into_keys().collect(),
+        set_aside,
         kept,
         lost,
         revoked,
@@ -107,11 +124,20 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
         is_done,
     };
     target.print(&reversal, |it| describe(it, &new.name));
-    ensure!(
-        is_done || new.is_plan,
-        "save those records with `hawser consume`, and then give --accept-loss"
-    );
+    ensure!(is_done || new.is_plan, "give --accept-loss to go on without those records");
     Ok(())
+}
+
+fn ids_of(own: &Survey) -> Vec<SourceTopicId> {
+    own.topics.values().map(|it| it.id).collect()
+}
+
+/// Empty if no broker answers, since the reversal is done all the same.
+fn new_names(target: &Target, own: &Survey) -> BTreeMap<String, String> {
+    let listed = target.remote().and_then(|mut it| it.catalog(None)).unwrap_or_default();
+    let aside = listed.into_iter().filter(|(name, _)| Topic::is_set_aside_name(name));
+    let mut by_id = BTreeMap::from_iter(aside.map(|(name, it)| (it.id, name)));
+    own.topics.iter().filter_map(|(name, it)| Some((name.clone(), by_id.remove(&it.id)?))).collect()
 }
 
 /// An interrupted run may have left a mirror of that name, and so may an earlier failover to this site.
@@ -203,16 +229,12 @@ fn replace(
     target: &Target,
     new: &NewMirror,
     earlier: Option<MirrorState>,
-    own: &Survey,
+    (own, losses): (&Survey, Vec<Unshared>),
     revoked: Permits,
 ) -> Result<()> {
     let (name, run) = (&new.name, rand::random());
-    change(
-        target,
-        name,
-        MirrorChange::Close { run, topics: own.topics.values().map(|it| it.id).collect() },
-    )?;
-    // The mirror comes before the deletion, so that nothing is deleted unless it can be copied again.
+    change(target, name, MirrorChange::Close { run, topics: ids_of(own), losses })?;
+    // The mirror comes first, so that no topic is set aside unless it can be copied again.
     let prepared = check_ends(target, name, own).and_then(|()| match earlier {
         Some(MirrorState::Running | MirrorState::Paused) => Ok(()),
         Some(MirrorState::Promoted) => change(target, name, MirrorChange::Delete)
@@ -224,7 +246,7 @@ fn replace(
         reopened.with_context(|| {
             format!("{why:#}, and the topics are left read-only; run this again")
         })?;
-        return Err(why.context("nothing was deleted"));
+        return Err(why.context("nothing was replaced"));
     }
     change(target, name, MirrorChange::Discard { run, revoked })
 }
@@ -257,12 +279,12 @@ fn check_ends(target: &Target, name: &str, own: &Survey) -> Result<()> {
 }
 
 fn describe(
-    Reversal { topics, kept, lost, revoked, not_revoked, is_done }: &Reversal,
+    Reversal { topics, set_aside, kept, lost, revoked, not_revoked, is_done }: &Reversal,
     name: &str,
 ) -> String {
-    let (verb, fate) = if *is_done { ("are", "are gone") } else { ("would be", "would be lost") };
+    let verb = if *is_done { "are" } else { "would be" };
     let mut lines = vec![format!(
-        "These topics {verb} deleted here, with their configs and their groups' offsets, and copied from the other cluster: {}",
+        "These topics {verb} replaced by the other cluster's, with their configs and their groups' offsets: {}",
         some_of(topics)
     )];
     let row = |it: &Lost| {
@@ -272,10 +294,17 @@ fn describe(
     lines.push(match lost.is_empty() {
         true => "It has got all that was written to them here.".to_owned(),
         false => format!(
-            "It never got, has aborted, or cannot be shown to have got, records at these offsets, which {fate}:\n{}",
+            "It never got, has aborted, or cannot be shown to have got, records at these offsets, which {verb} left out of them:\n{}",
             show::table(["TOPIC", "PARTITION", "FROM", "UNTIL"], lost.iter().map(row))
         ),
     });
+    let names = match set_aside.is_empty() {
+        true => format!("{}TOPIC.NUMBER", Topic::SET_ASIDE_PREFIX),
+        false => some_of(&Vec::from_iter(set_aside.values().cloned())),
+    };
+    lines.push(format!(
+        "All their old records {verb} kept, and take disk space until you delete these topics: {names}"
+    ));
     lines.extend((!kept.is_empty()).then(|| {
         format!("These topics stay as they are, since it has no promoted copy of them. Delete any that it has deleted since: {}", kept.join(", "))
     }));

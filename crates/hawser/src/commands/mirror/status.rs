@@ -25,6 +25,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// A look asks both clusters about every partition, which slows the copying. So while records are missing, it is rare.
 const PAUSE_PER_LOOK: u32 = 10;
 
+const EXPOSED: &str = "an earlier release has stored its password or key in the clear; give the nodes a \
+                       security.node_secret_file, with which it is then encrypted";
+
 #[derive(Serialize)]
 struct Status<'a> {
     mirror: &'a str,
@@ -171,7 +174,9 @@ pub fn run(target: &Target, name: &str, wait: Duration) -> Result<ExitCode> {
         );
     }
     if state_of(&reports) == Some(MirrorState::Promoted) {
-        progress = Progress { caught_up: true, ..Progress::default() };
+        let strays = reports[0].about.iter().flat_map(|it| it.findings.strays_in_words());
+        let problems = Vec::from_iter(strays.map(|(topic, what)| format!("{topic}: {what}")));
+        progress = Progress { caught_up: problems.is_empty(), problems, ..Progress::default() };
     }
     target.print(&status(name, &reports, &progress), describe);
     Ok(if progress.caught_up { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -230,6 +235,8 @@ fn status<'a>(mirror: &'a str, reports: &'a [Report], progress: &'a Progress) ->
     troubles.retain(|it| !progress.caught_up && !progress.faults.contains(it));
     let missing = findings.flat_map(|it| it.missing.iter().flatten());
     troubles.extend(missing.map(|it| format!("may be missing: {it}")));
+    let is_exposed = reports[0].about.as_ref().is_some_and(|it| it.is_exposed);
+    troubles.extend(is_exposed.then(|| EXPOSED.to_owned()));
     let lag_seconds = reports.iter().map(|it| it.lag.seconds).fold(0.0, f64::max);
     Status {
         mirror,
@@ -283,7 +290,10 @@ fn describe(
     ];
     let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(lists.map(|(what, names)| format!("{what}: {}", some_of(names))));
-    let notes = progress.faults.iter().chain(&progress.problems).chain(troubles);
+    let hindrances = Vec::from_iter(
+        progress.hindrances().map(|it| format!("this holds up the promotion: {it}")),
+    );
+    let notes = progress.faults.iter().chain(&progress.problems).chain(&hindrances).chain(troubles);
     lines.extend(notes.map(|it| format!("- {}", hawser_model::text::escape_line(it))));
     if !progress.faults.is_empty() {
         lines.push(

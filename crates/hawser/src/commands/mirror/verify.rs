@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use hawser_mirror::progress::{Progress, Report, partition_fault};
 use hawser_mirror::survey::Survey;
 use hawser_mirror::topics::fault;
-use hawser_model::metadata::MirrorState;
+use hawser_model::metadata::{MirrorState, Topic};
 use hawser_model::text::escape_line;
 use hawser_node::api;
 
@@ -42,7 +42,9 @@ pub struct Findings {
 pub fn compare_with_sources(target: &Target, sizes: &BTreeMap<&str, usize>) -> Result<Findings> {
     let (mut mirrors, mut findings) = (BTreeMap::<_, Undecided>::new(), Findings::default());
     for (topic, origin) in target.remote()?.origins(&Vec::from_iter(sizes.keys().copied()))? {
-        if let Some(&partitions) = sizes.get(&*topic).filter(|_| !origin.is_promoted) {
+        if let Some(&partitions) =
+            sizes.get(&*topic).filter(|_| !origin.is_promoted && !Topic::is_set_aside_name(&topic))
+        {
             mirrors.entry(origin.mirror).or_default().insert(topic, partitions);
         }
     }
@@ -114,14 +116,17 @@ fn compare_rest(target: &Target, mirror: &str, found: &Findings) -> Result<Vec<S
     };
     let (before, began) = (status::survey_source(target, mirror)?, Instant::now());
     loop {
-        let Progress { groups_behind, groups_split, faults, problems, .. } =
+        let progress =
             Look::since(target, mirror, &before, status::survey_source_in_full)?.progress;
+        let hindrances = Vec::from_iter(progress.hindrances());
+        let Progress { groups_behind, groups_split, faults, problems, .. } = progress;
         if groups_behind.is_empty() && problems.is_empty() || began.elapsed() > CATCHING_UP {
             let groups = [groups_behind, groups_split].concat();
             let groups = (!groups.is_empty()).then(|| {
                 format!("these groups have other offsets at the source: {}", some_of(&groups))
             });
-            let lines = faults.into_iter().chain(problems).filter(is_new).chain(groups);
+            let lines =
+                faults.into_iter().chain(problems).filter(is_new).chain(groups).chain(hindrances);
             return Ok(lines.map(|it| escape_line(&it).to_string()).collect());
         }
         std::thread::sleep(ASK_AGAIN_AFTER);

@@ -49,7 +49,7 @@ fn a_source_that_compacted_a_topic_only_during_a_pause_is_not_taken_for_truncate
 #[test]
 fn verify_compares_the_other_topics_of_a_source_that_has_deleted_or_stopped_serving_some()
 -> Result<()> {
-    let (source, copy) = (Locked::start(one_broker())?, one_broker().start()?);
+    let (source, copy) = (Locked::start(one_broker())?, super::with_node_secret()?);
     let at_source = |words: &str| run(&mut source.hawser("admin", words));
     for topic in ["scans", "deleted", "renewed"] {
         at_source(&format!("topic create {topic} --partitions 2"))?;

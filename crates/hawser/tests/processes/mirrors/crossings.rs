@@ -161,9 +161,15 @@ fn a_failover_is_reversed_although_its_fork_has_left_both_sites_disks_for_the_ob
     say(&second, "mirror promote old --force")?;
     write(&first, 100..105).and_then(|()| leaves_the_disk(&first, 15))?;
     write(&second, 10..20).and_then(|()| leaves_the_disk(&second, 20))?;
-    let reverse = format!("mirror reverse old --accept-loss --from {}", second.bootstrap());
-    let lost = &ask(&first, &reverse)?["lost"][0];
-    assert_eq!([&lost["from"], &lost["until"]], [10, 15]);
+    let reverse = format!("mirror reverse old --from {}", second.bootstrap());
+    say(&first, &format!("{reverse} --plan"))?;
+    let done = ask(&first, &format!("{reverse} --accept-loss"))?;
+    assert_eq!([&done["lost"][0]["from"], &done["lost"][0]["until"]], [10, 15]);
+    let aside = done["set_aside"]["scans"].as_str().unwrap_or_default();
+    assert_eq!(
+        say(&first, &format!("consume {aside} --until end"))?,
+        numbers(0..10) + &numbers(100..105)
+    );
     say(&first, "mirror promote old")?;
     assert_eq!(
         (values(&first)?, records(&first, "scans")?),

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hawser_harness::{Cluster, PATIENCE, retry_for, run, wait_until};
+use hawser_harness::{Cluster, PATIENCE, retry_for, wait_until};
 use hawser_protocol::kafka::messages::txn_offset_commit_request::{
     TxnOffsetCommitRequestPartition, TxnOffsetCommitRequestTopic,
 };
@@ -12,12 +12,10 @@ use hawser_protocol::kafka::messages::{
     GroupId, TopicName, TransactionalId, TxnOffsetCommitRequest,
 };
 
-use super::access::administer;
 use super::hazards::copy_nodes;
 use super::troubles::expect_trouble;
 use super::{catch_up, delete_before, mirror_of, pair, position, write};
 use crate::client::{Connection, open_a_transaction_in};
-use crate::security::{Locked, password};
 use crate::shell::{command, feed, say};
 use crate::{complaint_of, one_broker};
 
@@ -104,59 +102,6 @@ fn a_group_that_has_moved_here_keeps_its_quiet_partitions_when_the_source_forget
 }
 
 #[test]
-fn a_hidden_topic_holds_up_the_promotion_if_it_is_named_and_else_is_said_to_be_possible()
--> Result<()> {
-    let source = source_with(&["describe --group *", "describe --topic bill --prefixed --deny"])?;
-    let copy = one_broker().start()?;
-    administer(&source, "topic create bills")?;
-
-    create_as_reader(&source, &copy, ".* --topics scans|bills")?;
-    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
-    assert!(complaint.contains("bills: --topics names it"), "{complaint}");
-
-    say(&copy, "mirror delete old")?;
-    let created = create_as_reader(&source, &copy, ".* --topics scans|bill.*")?;
-    let promoted = say(&copy, "mirror promote old")?;
-    assert!([created, promoted].iter().all(|it| it.contains("the source may hide topics")));
-    copy.finish().and(source.finish())
-}
-
-/// Tries to promote a mirror of all topics, whose user is denied `bills` and has this right too.
-fn promote_without_bills(right: &str) -> Result<(Locked, Cluster, Result<String>)> {
-    let source = source_with(&["describe --group *", "describe --topic bills --deny", right])?;
-    let copy = one_broker().start()?;
-    administer(&source, "topic create bills")?;
-    create_as_reader(&source, &copy, ".*")?;
-    let outcome = say(&copy, "mirror promote old --wait 20s");
-    Ok((source, copy, outcome))
-}
-
-#[test]
-fn a_hidden_topic_that_only_matches_holds_up_the_promotion() -> Result<()> {
-    let (source, copy, outcome) = promote_without_bills("describe --cluster")?;
-
-    let complaint = format!("{:#}", outcome.unwrap_err());
-    assert!(complaint.contains("bills: --topics matches it"), "{complaint}");
-    assert!(say(&copy, "mirror status old").is_err());
-
-    say(&copy, "mirror delete old")?;
-    create_as_reader(&source, &copy, ".* --exclude bills")?;
-    assert!(!say(&copy, "mirror promote old")?.contains("could not be checked"));
-    copy.finish().and(source.finish())
-}
-
-#[test]
-#[should_panic(expected = "a hidden topic is only said to be possible")]
-fn so_does_one_whose_user_may_not_describe_the_cluster() {
-    let (_source, _copy, outcome) = promote_without_bills("describe --group billing").unwrap();
-
-    if let Ok(said) = outcome {
-        assert!(said.contains("a single topic that the source hides"), "{said}");
-        panic!("a hidden topic is only said to be possible");
-    }
-}
-
-#[test]
 #[should_panic(expected = "the copy of a deleted topic holds up the promotion")]
 fn a_topic_that_the_source_has_deleted_is_gone_after_the_promotion() {
     let (source, copy) = pair().unwrap();
@@ -220,69 +165,6 @@ fn verify_of_one_topic_counts_its_sources_partitions() -> Result<()> {
     let said = String::from_utf8(command(&copy, "verify scans").output()?.stdout)?;
 
     assert!(said.contains("1 of its source's 4 partitions"), "{said}");
-    copy.finish().and(source.finish())
-}
-
-/// A source with the groups `billing`, `billing-1` and `hidden`, whose user `reader` has these rights besides those on topics.
-fn source_with(rights: &[&str]) -> Result<Locked> {
-    let source = Locked::start(one_broker())?;
-    feed(&mut source.hawser("admin", "user set reader"), password("reader"))?;
-    administer(&source, "topic create scans --partitions 1")?;
-    for group in ["billing", "billing-1", "hidden"] {
-        administer(&source, &format!("group reset {group} --topic scans --to 0"))?;
-    }
-    for right in ["read,describe-configs --topic *"].iter().chain(rights) {
-        administer(&source, &format!("acl add reader {right}"))?;
-    }
-    Ok(source)
-}
-
-fn create_as_reader(source: &Locked, copy: &Cluster, groups: &str) -> Result<String> {
-    let from = source.cluster.bootstrap();
-    let words = format!("mirror create old --from {from} --from-user reader --groups {groups}");
-    run(command(copy, &words).env("HAWSER_FROM_PASSWORD", password("reader")))
-}
-
-#[test]
-fn groups_that_may_be_hidden_hold_up_the_promotion_unless_the_mirror_names_its_own() -> Result<()> {
-    let (source, copy) = (source_with(&["describe --group billing"])?, one_broker().start()?);
-    let create = |groups| create_as_reader(&source, &copy, groups);
-
-    create(".*")?;
-    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
-    assert!(complaint.contains("may hide groups"), "{complaint}");
-    expect_trouble(&copy, "it has trouble following the source's topics")?;
-
-    say(&copy, "mirror delete old").and_then(|_| create("billing"))?;
-    assert!(!say(&copy, "mirror promote old")?.contains("by name"));
-    copy.finish().and(source.finish())
-}
-
-#[test]
-fn a_pattern_needs_only_the_right_to_its_own_prefix_and_says_what_that_cannot_show() -> Result<()> {
-    let (source, copy) =
-        (source_with(&["describe --group billing- --prefixed"])?, one_broker().start()?);
-
-    let created = create_as_reader(&source, &copy, "billing-[0-9]+")?;
-    let promoted = say(&copy, "mirror promote old")?;
-
-    assert!(say(&copy, "group list")?.contains("billing-1"));
-    assert!(
-        [created, promoted].iter().all(|it| it.contains("denies to the mirror's user by name"))
-    );
-    copy.finish().and(source.finish())
-}
-
-#[test]
-fn a_group_that_is_denied_by_name_holds_up_the_promotion() -> Result<()> {
-    let rights = ["describe --group * --cluster", "describe --group hidden --deny"];
-    let (source, copy) = (source_with(&rights)?, one_broker().start()?);
-
-    create_as_reader(&source, &copy, ".*")?;
-
-    let complaint = complaint_of(&mut command(&copy, "mirror promote old --wait 1s"));
-    assert!(complaint.contains("group hidden"), "{complaint}");
-    expect_trouble(&copy, "it has trouble copying groups' offsets")?;
     copy.finish().and(source.finish())
 }
 

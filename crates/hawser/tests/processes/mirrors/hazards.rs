@@ -31,7 +31,9 @@ fn records_that_expired_before_they_were_copied_stop_the_partition_until_it_is_c
     )?;
     assert!(complaint_of(&mut command(&copy, "mirror promote old")).contains("expired"));
     assert_eq!(values(&copy)?, numbers(0..10));
-    assert_eq!(copy.node(1).metrics()?.sum("hawser_mirror_partitions_halted"), Some(1.0));
+    // A mirror's threads are told of new metadata only ten times a second.
+    let halted = || copy.node(1).metrics().ok()?.sum("hawser_mirror_partitions_halted");
+    wait_until("the metric", || halted() == Some(1.0))?;
 
     say(&copy, "topic delete scans")?;
     catch_up(&copy)?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use hawser_harness::wait_until;
 use hawser_protocol::kafka::StrBytes;
-use hawser_protocol::kafka::messages::InitProducerIdRequest;
+use hawser_protocol::kafka::messages::{EndTxnRequest, InitProducerIdRequest};
 
 use super::{catch_up, delete_before, expect_status, mirror_of, pair, purge, values, write};
 use crate::client::{self, Connection, open_a_transaction_in};
@@ -87,6 +87,36 @@ fn a_copy_does_not_show_the_rest_of_a_transaction_that_its_source_hides() -> Res
     say(&copy, "mirror promote old")?;
     assert_eq!(values(&copy)?, numbers(0..4));
     copy.finish().and(source.finish())
+}
+
+#[test]
+fn nor_the_part_that_it_had_copied_before_the_loss() -> Result<()> {
+    let mut source = one_broker().start()?;
+    say(&source, "topic create scans --partitions 1").and_then(|_| write(&source, 0..2))?;
+    say(&source, "topic create bills --partitions 1")?;
+    let (mut broker, id) = (Connection::to(source.bootstrap())?, StrBytes::from("billing"));
+    let producer = client::open_a_transaction(&mut broker, &id, "debit")?;
+    client::write_in_a_transaction(&mut broker, (id.clone(), producer), "bills", "doomed")?;
+    let commit = EndTxnRequest::default().with_transactional_id(id.into()).with_committed(true);
+    assert_eq!(broker.call(&commit.with_producer_id(producer.to_wire().into()), 5)?.error_code, 0);
+    write(&source, 2..4).and_then(|()| feed(&mut command(&source, "produce bills"), "later\n"))?;
+    let copy = one_broker().start()?;
+    say(&copy, &format!("mirror create old --from {} --topics scans", source.bootstrap()))?;
+    wait_until("the debit", || values(&copy).is_ok_and(|it| it.contains("debit")))?;
+    let third = mirror_of(&copy)?;
+
+    source.down()?;
+    source.node(1).disks.iter().try_for_each(|disk| spoil(disk, b"doomed"))?;
+    source.up()?;
+    crate::shell::elect_unclean(|it| say(&source, it), "bills 0")?;
+
+    for site in [&source, &copy, &third] {
+        wait_until("it to be hidden", || values(site).is_ok_and(|it| it == numbers(0..4)))?;
+    }
+    say(&copy, "mirror promote old --force")?;
+    assert_eq!(values(&copy)?, numbers(0..4));
+    assert!(say(&copy, "consume scans --until end --uncommitted")?.contains("debit"));
+    third.finish().and(copy.finish()).and(source.finish())
 }
 
 /// The source's other brokers keep it in sight, so nothing else has the copy compared.

@@ -35,8 +35,9 @@ fn deleting_a_mirror_leaves_the_clusters_own_rights_and_quotas_as_they_were() ->
     copy.finish().and(source.finish())
 }
 
-/// The source lifts a denial after the mirror has been created anew. The copy has these rights of its own.
-fn lift_after_a_new_creation(own: &[&str]) -> Result<[bool; 3]> {
+/// The source lifts a denial after the mirror has been created anew. The copy has these rights of its own, and its
+/// operator does these things to the denial while there is no mirror.
+fn lift_after_a_new_creation(own: &[&str], verbs: &[&str]) -> Result<[bool; 3]> {
     let (source, copy) = pair_with_writers()?;
     let denial = "thief write --topic scans --deny";
     own.iter().try_for_each(|it| administer(&copy, &format!("acl add {it}")).map(drop))?;
@@ -44,6 +45,7 @@ fn lift_after_a_new_creation(own: &[&str]) -> Result<[bool; 3]> {
     administer(&copy, "mirror status scans --wait 60s")?;
     administer(&copy, "mirror delete scans")?;
     assert_eq!(administer(&copy, "acl list")?.contains("Deny"), !own.is_empty());
+    verbs.iter().try_for_each(|it| administer(&copy, &format!("acl {it} {denial}")).map(drop))?;
     administer(&copy, &format!("mirror create scans {}", from(&source)))?;
     administer(&copy, "mirror status scans --wait 60s")?;
 
@@ -56,15 +58,21 @@ fn lift_after_a_new_creation(own: &[&str]) -> Result<[bool; 3]> {
 
 #[test]
 fn a_mirror_that_is_created_anew_still_follows_the_denials_that_it_had_copied() -> Result<()> {
-    assert_eq!(lift_after_a_new_creation(&[])?, [true; 3]);
+    assert_eq!(lift_after_a_new_creation(&[], &[])?, [true; 3]);
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the lifted denial stays")]
-fn so_it_does_one_that_limits_a_right_of_the_clusters_own() {
-    let writes = lift_after_a_new_creation(&["thief write --topic *"]).unwrap();
-    assert_eq!(writes, [true; 3], "the lifted denial stays");
+fn so_it_does_one_that_limits_a_right_of_the_clusters_own() -> Result<()> {
+    assert_eq!(lift_after_a_new_creation(&["thief write --topic *"], &[])?, [true; 3]);
+    Ok(())
+}
+
+#[test]
+fn but_not_one_that_an_operator_has_made_anew_in_between() -> Result<()> {
+    let writes = lift_after_a_new_creation(&["thief write --topic *"], &["remove", "add"])?;
+    assert_eq!(writes, [true, true, false]);
+    Ok(())
 }
 
 #[test]

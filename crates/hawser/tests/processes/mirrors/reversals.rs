@@ -1,18 +1,22 @@
-//! The way back deletes nothing that it has not listed, and leaves no group behind.
+//! The way back deletes nothing, leaves out no record that it has not listed, and leaves no group behind.
 
 use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
 use hawser_model::Timestamp;
 use hawser_protocol::batch::Builder;
+use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::produce_request;
+use hawser_protocol::kafka::messages::EndTxnRequest;
 use serde_json::json;
 
+use super::access::{administer, pair_with_writers};
 use super::comparisons::write_the_same;
 use super::hazards::copy_nodes;
 use super::{catch_up, pair, values, write};
-use crate::client::Connection;
+use crate::client::{self, Connection};
 use crate::complaint_of;
-use crate::shell::{ask, command, feed, say};
+use crate::security::password;
+use crate::shell::{ask, command, feed, numbers, say};
 
 fn reversal_from(second: &Cluster) -> String {
     format!("mirror reverse old --from {}", second.bootstrap())
@@ -153,5 +157,73 @@ fn a_dead_member_does_not_cost_its_group_the_offsets() -> Result<()> {
     say(&first, "mirror promote old")?;
 
     assert!(describe()?.contains(" 7777 "), "{}", describe()?);
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_reversal_gives_up_no_more_than_its_last_plan_showed() -> Result<()> {
+    let (mut first, second) = pair()?;
+    say(&second, "mirror promote old").and_then(|_| write(&first, 100..101))?;
+    let [plan, accept] =
+        ["--plan", "--accept-loss"].map(|it| format!("{} {it}", reversal_from(&second)));
+
+    assert!(complaint_of(&mut command(&first, &accept)).contains("that no plan has shown"));
+    say(&first, &plan).and_then(|_| write(&first, 101..151))?;
+    assert!(complaint_of(&mut command(&first, &accept)).contains("more than the last plan showed"));
+    write(&first, 151..152)?;
+
+    say(&first, &plan)?;
+    first.down().and_then(|()| first.up()).and_then(|()| say(&first, "status --wait 60s"))?;
+    assert_eq!(ask(&first, &accept)?["lost"][0]["until"], 62);
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_replaced_topic_is_kept_whole_and_read_only_until_it_is_deleted() -> Result<()> {
+    let (mut first, second) = pair()?;
+    say(&second, "mirror promote old").and_then(|_| write(&second, 10..20))?;
+    write(&first, 100..105)?;
+    say(&first, "group reset stale --topic scans --to 15")?;
+    let mut broker = Connection::to(first.bootstrap())?;
+    let producer = client::open_a_transaction(&mut broker, "billing", "paid")?;
+    say(&first, &format!("{} --plan", reversal_from(&second)))?;
+
+    let done = ask(&first, &format!("{} --accept-loss", reversal_from(&second)))?;
+
+    let aside = done["set_aside"]["scans"].as_str().unwrap_or_default();
+    let commit = EndTxnRequest::default().with_transactional_id(StrBytes::from("billing").into());
+    let commit = commit.with_producer_id(producer.to_wire().into()).with_committed(true);
+    assert_eq!(broker.call(&commit, 5)?.error_code, 0);
+    first.down().and_then(|()| first.up()).and_then(|()| catch_up(&first))?;
+    let old = numbers(0..10) + &numbers(100..105) + "paid\n";
+    wait_until("the commit", || {
+        say(&first, &format!("consume {aside} --until end")).is_ok_and(|it| it == old)
+    })?;
+    assert!(feed(&mut command(&first, &format!("produce {aside}")), "late\n").is_err());
+    assert!(!say(&first, "mirror list")?.contains("deleted"));
+    assert!(!say(&first, "group describe stale").unwrap_or_default().contains("scans"));
+    say(&first, "verify").and_then(|_| say(&first, "mirror promote old"))?;
+    assert_eq!(values(&first)?, numbers(0..20));
+    say(&first, &format!("topic delete {aside}"))?;
+    assert!(say(&first, &format!("topic create {aside}")).is_err());
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn no_acl_opens_a_replaced_topic() -> Result<()> {
+    let (first, second) = pair_with_writers()?;
+    feed(&mut first.hawser("admin", "user set auditor"), password("auditor"))?;
+    administer(&first, "acl add auditor read --topic *")?;
+    administer(&first, "acl add auditor read --topic scans --deny")?;
+    administer(&second, "mirror promote scans")?;
+
+    let from = format!("--from {} --from-user admin", second.cluster.bootstrap());
+    let done = administer(&first, &format!("mirror reverse back {from} --json"))?;
+
+    let done: serde_json::Value = serde_json::from_str(&done)?;
+    let read =
+        format!("consume {} --until end", done["set_aside"]["scans"].as_str().unwrap_or_default());
+    administer(&first, &read)?;
+    complaint_of(&mut first.hawser("auditor", &read));
     first.finish().and(second.finish())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Cluster, History, Topic, UsedRanges};
+use super::{Cluster, History, LeftDenials, Topic, UsedRanges};
 use crate::metadata::{
     Access, Broker, ClusterSecret, Configs, Controller, Intents, Mirror, Position, Quotas,
     ReusedNames, Throttles, TopicFolder,
@@ -34,6 +34,7 @@ struct ClusterSnapshot {
     topic_defaults: Option<BTreeMap<String, String>>,
     configs: Configs,
     mirrors: Vec<Mirror>,
+    left_denials: LeftDenials,
     dropped_folders: Vec<TopicFolder>,
     intents: Arc<Intents>,
 }
@@ -57,6 +58,7 @@ hawser_format::schema! {
         45 dropped_folders: Vec<TopicFolder> [optional],
         55 intents: Arc<Intents> [since 5],
         60 configs: Configs [optional],
+        71 left_denials: LeftDenials [since 6],
     }
 }
 
@@ -87,6 +89,7 @@ impl From<&Cluster> for ClusterSnapshot {
             configs: cluster.configs.clone(),
             dropped_folders: cluster.dropped_folders.clone(),
             intents: Arc::clone(&cluster.intents),
+            left_denials: cluster.left_denials.clone(),
             mirrors: cluster.mirrors().cloned().collect(),
         }
     }
@@ -122,6 +125,7 @@ impl From<ClusterSnapshot> for Cluster {
             intents: snapshot.intents,
             topic_defaults: None,
             mirrors: snapshot.mirrors.into_iter().map(|it| (it.name.clone(), it)).collect(),
+            left_denials: snapshot.left_denials,
             config_bytes: 0,
         };
         let topic_defaults = cluster.work_out_topic_defaults();

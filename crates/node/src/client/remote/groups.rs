@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use hawser_mirror::samples::Samples;
-use hawser_mirror::survey::{Catalog, GroupOffsets};
+use hawser_mirror::survey::{Catalog, GroupKind, GroupOffsets};
 use hawser_model::metadata::{Operation, Topic};
 use hawser_model::{NodeId, Offset};
 use hawser_protocol::kafka::ErrorCode;
@@ -144,6 +144,23 @@ impl Remote {
         Ok(pending)
     }
 
+    /// Those of the kinds that Hawser does not serve.
+    pub fn unserved_groups(
+        &mut self,
+        takes_group: impl Fn(&str) -> bool,
+    ) -> Result<BTreeMap<String, GroupKind>> {
+        let mut found = BTreeMap::new();
+        for broker in Vec::from_iter(self.addresses().keys().copied()) {
+            let listed = self.call(broker, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
+            check(listed.error_code).with_context(|| format!("broker {broker}"))?;
+            let taken = listed.groups.iter().filter(|it| takes_group(&it.group_id));
+            found.extend(taken.filter_map(|it| {
+                Some((it.group_id.to_string(), GroupKind::of(&it.protocol_type)?))
+            }));
+        }
+        Ok(found)
+    }
+
     /// The broker's groups, and whether those are all.
     fn groups_of(
         &mut self,
@@ -152,7 +169,10 @@ impl Remote {
     ) -> Result<(Vec<GroupId>, Result<()>)> {
         let listed = self.call(broker, &ListGroupsRequest::default(), LIST_GROUPS_VERSION)?;
         // A share group has no offsets of this kind.
-        let groups = listed.groups.into_iter().filter(|it| it.protocol_type.as_str() != "share");
+        let groups = listed
+            .groups
+            .into_iter()
+            .filter(|it| GroupKind::of(&it.protocol_type) != Some(GroupKind::Share));
         Ok((
             groups.map(|it| it.group_id).filter(|it| takes_group(it)).collect(),
             check(listed.error_code),

@@ -1,13 +1,12 @@
 //! Asks a cluster for where its logs start and end, and for its topics' configs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
-use hawser_mirror::survey::{Catalog, End, ListedTopic, Survey, SurveyedTopic};
-use hawser_mirror::topics::Selector;
+use anyhow::{Context, Result, ensure};
+use hawser_mirror::survey::{Catalog, End, ListedTopic, Survey, SurveyedTopic, is_hawser};
+use hawser_mirror::torn;
 use hawser_model::metadata::{Origin, Topic};
 use hawser_model::{NodeId, Offset};
-use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::messages::describe_acls_response::DescribeAclsResource;
 use hawser_protocol::kafka::messages::describe_configs_request::DescribeConfigsResource;
 use hawser_protocol::kafka::messages::describe_configs_response::{
@@ -17,24 +16,21 @@ use hawser_protocol::kafka::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
 use hawser_protocol::kafka::messages::{
-    BrokerId, DescribeConfigsRequest, DescribeLogDirsRequest, ListOffsetsRequest, TopicName,
+    BrokerId, DescribeConfigsRequest, ListOffsetsRequest, TopicName,
 };
 
-use super::{METADATA_VERSION, Remote, metadata_request};
+use super::Remote;
 use crate::client::{Resource, all_acls, check};
 
 const DESCRIBE_CONFIGS_VERSION: i16 = 4;
-const DESCRIBE_ACLS_VERSION: i16 = 2;
-const DESCRIBE_LOG_DIRS_VERSION: i16 = 2;
-/// Logs of Kafka's own that Hawser does not have. Only a listing marks them as internal.
-const KAFKAS_OWN: [&str; 2] = ["__cluster_metadata", "__share_group_state"];
+pub(super) const DESCRIBE_ACLS_VERSION: i16 = 2;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Replica ids and isolation levels, for the high watermark, the last stable offset and Kafka's log end offset. In this
 /// order only an open transaction keeps the second below the first.
 const READERS: [(BrokerId, i8); 3] = [(BrokerId(-1), 0), (BrokerId(-1), 1), (BrokerId(-2), 0)];
 /// How many topics one request asks about.
-const NAMES_AT_ONCE: usize = 200;
+pub(super) const NAMES_AT_ONCE: usize = 200;
 const RETENTION_CONFIGS: [&str; 3] = ["cleanup.policy", "retention.bytes", "retention.ms"];
 
 /// By topic and partition, for those whose leader has answered.
@@ -98,7 +94,7 @@ impl Remote {
         found
     }
 
-    fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
+    pub fn ends(&mut self, catalog: &Catalog) -> BTreeMap<String, SurveyedTopic> {
         let starts = self.starts(catalog);
         let found: [_; 3] = self.offsets(catalog, LATEST);
         let surveyed = catalog.iter().map(|(name, topic)| {
@@ -119,53 +115,6 @@ impl Remote {
         surveyed.collect()
     }
 
-    /// Fails if the user may not describe a topic that the mirror names. A listing leaves it out without an error.
-    pub fn check_sight_of_topics(&mut self, selector: &Selector) -> Result<()> {
-        match self.first_hidden(&selector.named_topics)? {
-            Some(name) => bail!(
-                "{name}: --topics names it, but the mirror's user has no right to it at the source"
-            ),
-            None => Ok(()),
-        }
-    }
-
-    /// Fails if the source stores a topic that the mirror is to copy, and hides it from the user. Describe on the cluster
-    /// shows every topic on the disks. Returns false without that, or if some broker does not describe its disks.
-    pub fn check_stored_topics(&mut self, selector: &Selector, listed: &Catalog) -> Result<bool> {
-        if !self.may_describe_cluster()? {
-            return Ok(false);
-        }
-        let request = DescribeLogDirsRequest::default().with_topics(None);
-        let requests = self.addresses().keys().map(|it| (*it, request.clone())).collect();
-        let mut answers = self.call_each(&requests, DESCRIBE_LOG_DIRS_VERSION);
-        answers.retain(|_, it| !it.results.is_empty());
-        let stored = answers.values().flat_map(|it| &it.results).flat_map(|it| &it.topics);
-        let stored = BTreeSet::from_iter(stored.map(|it| it.name.as_str()));
-        let unlisted = stored.into_iter().filter(|name| {
-            !listed.contains_key(*name) && !KAFKAS_OWN.contains(name) && selector.takes_name(name)
-        });
-        // It may only have been created or deleted since the listing.
-        for names in Vec::from_iter(unlisted.map(str::to_owned)).chunks(NAMES_AT_ONCE) {
-            if let Some(name) = self.first_hidden(names)? {
-                bail!(
-                    "{name}: --topics matches it, but the mirror's user has no right to it at the source; allow \
-                     that, or create the mirror anew with --exclude"
-                );
-            }
-        }
-        Ok(answers.len() == requests.len())
-    }
-
-    pub fn first_hidden(&mut self, topics: &[String]) -> Result<Option<String>> {
-        if topics.is_empty() {
-            return Ok(None);
-        }
-        let request = metadata_request(Some(&Vec::from_iter(topics.iter().map(String::as_str))));
-        let mut listed = self.call_any(&request, METADATA_VERSION)?.topics.into_iter();
-        let hidden = listed.find(|it| it.error_code == ErrorCode::TopicAuthorizationFailed.code());
-        Ok(hidden.and_then(|it| it.name).map(|it| it.to_string()))
-    }
-
     pub fn acls(&mut self) -> Result<Vec<DescribeAclsResource>> {
         let answer = self.call_any(&all_acls(), DESCRIBE_ACLS_VERSION)?;
         check(answer.error_code).context(answer.error_message.unwrap_or_default())?;
@@ -180,6 +129,26 @@ impl Remote {
             Some((it.resource_name.to_string(), origin))
         });
         Ok(origins.collect())
+    }
+
+    /// The value of [`hawser_mirror::torn::CONFIG`], unless the cluster has none. Any of these topics will do to ask for it.
+    pub fn torn_transactions<'a>(
+        &mut self,
+        topics: impl Iterator<Item = &'a str>,
+    ) -> Result<Option<String>> {
+        if !is_hawser(self.cluster()) {
+            return Ok(None);
+        }
+        let mut refusal = Ok(());
+        for topic in topics {
+            let found = self.describe_topics(&[topic], Some(&[torn::CONFIG]))?.remove(0);
+            refusal = check(found.error_code);
+            if refusal.is_ok() {
+                let row = found.configs.into_iter().find(|it| it.name.as_str() == torn::CONFIG);
+                return Ok(row.and_then(|it| Some(it.value?.to_string())));
+            }
+        }
+        refusal.map(|()| None)
     }
 
     /// One result for each topic, which may be an error.

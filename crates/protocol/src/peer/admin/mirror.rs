@@ -1,9 +1,10 @@
 //! What operators and brokers ask the controller about a mirror.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hawser_model::metadata::{Acl, Halt, Mirror, Permits, Source, SourceTopicId};
-use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId};
+use hawser_model::{LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, TransactionSerial};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +23,8 @@ pub enum MirrorChange {
     Halt(Vec<(PartitionId, (LeaderEpoch, Halt))>),
     /// From a broker: the source has these ACLs and quotas now.
     Permit(Permits),
-    /// From a broker: the same source, with its secrets sealed anew. Ignored unless the mirror has `old`.
+    /// From a broker: the same source, with its secrets sealed anew. Ignored unless the mirror has `old`, or if it
+    /// would unseal them.
     Reseal {
         old: Box<Source>,
         new: Box<Source>,
@@ -34,22 +36,42 @@ pub enum MirrorChange {
         broker: NodeId,
         activities: Vec<String>,
     },
+    /// From a broker: see [`hawser_model::metadata::Findings::strays`].
+    Strays(BTreeMap<String, (u32, Offset)>),
+    /// From a broker: the source hides these transactions, since they have lost a batch.
+    Hide(BTreeSet<(ProducerId, TransactionSerial)>),
     /// The look at the source after the promotion has found this to be missing.
     Conclude(Vec<String>),
-    /// That run of a reversal makes the topics with these ids read-only.
+    /// A reversal's plan has shown the operator that the topics with these ids would lose that much.
+    Show {
+        topics: Vec<SourceTopicId>,
+        losses: Vec<Unshared>,
+    },
+    /// That run of a reversal makes the topics with these ids read-only, unless they lose more than was shown.
     Close {
         run: u64,
         topics: Vec<SourceTopicId>,
+        #[serde(default)]
+        losses: Vec<Unshared>,
     },
     /// It gives up, and makes those that it has closed writable again.
     Reopen {
         run: u64,
     },
-    /// It deletes them, together with those rights and quotas, so that the mirror copies them afresh.
+    /// It sets them aside, so that the mirror copies them afresh, and removes those rights and quotas.
     Discard {
         run: u64,
         revoked: Permits,
     },
+}
+
+/// Offsets of a partition that the other site cannot be shown to have got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unshared {
+    /// The id that the topic has here.
+    pub topic: SourceTopicId,
+    pub partition: u32,
+    pub offsets: Range<Offset>,
 }
 
 /// What a promotion has judged. It is refused if any of this has changed since.
@@ -92,11 +114,15 @@ hawser_format::schema! {
         5 Follow(topics: Vec<SourceTopic>),
         6 Halt(halts: Vec<(PartitionId, (LeaderEpoch, Halt))>), 7 Permit(permits: Permits),
         20 Fault(faults: BTreeMap<String, String>) [since 5], 21 Conclude(missing: Vec<String>) [since 5],
-        22 Close { 0 run: u64, 1 topics: Vec<SourceTopicId> } [since 5],
+        22 Close { 0 run: u64, 1 topics: Vec<SourceTopicId>, 2 losses: Vec<Unshared> [since 6] } [since 5],
         23 Reopen { 0 run: u64 } [since 5], 24 Discard { 0 run: u64, 1 revoked: Permits } [since 5],
         25 Trouble { 0 broker: NodeId, 1 activities: Vec<String> } [since 5],
         30 Reseal { 0 old: Box<Source>, 1 new: Box<Source> } [since 5],
+        31 Show { 0 topics: Vec<SourceTopicId>, 1 losses: Vec<Unshared> } [since 6],
+        32 Strays(topics: BTreeMap<String, (u32, Offset)>) [since 6],
+        33 Hide(torn: BTreeSet<(ProducerId, TransactionSerial)>) [since 6],
     }
+    struct Unshared { 0 topic: SourceTopicId, 1 partition: u32, 2 offsets: Range<Offset> }
     struct CutOver {
         0 forks: BTreeMap<String, Vec<Offset>>, 1 lifted: Vec<Acl>,
         2 judged: Option<Judged> [since 5, ignorable], 3 missing: Option<Vec<String>> [since 5, ignorable],

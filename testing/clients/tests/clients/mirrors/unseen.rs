@@ -123,3 +123,35 @@ fn records_that_kafka_has_acknowledged_under_min_isr_are_waited_for() -> Result<
     assert_eq!(super::records(&new, "scans")?.len(), 1);
     new.finish()
 }
+
+#[test]
+fn share_and_streams_groups_hold_up_the_promotion_until_they_are_named() -> Result<()> {
+    let settings = [
+        "share.coordinator.state.topic.replication.factor=1",
+        "share.coordinator.state.topic.min.isr=1",
+        "share.coordinator.state.topic.num.partitions=1",
+    ];
+    let (old, new) =
+        (Subject::kafka_with(1, &[&QUICK, &settings[..]].concat())?, Subject::hawser(1)?);
+    old.admin().create_topic("scans", 1).and_then(|()| old.admin().create_topic("totals", 1))?;
+    let words = "--reset-offsets --group printers --topic scans --to-earliest --execute";
+    administer(&old, "consumer.group.ShareGroupCommand", words)?;
+    let totals = crate::streams::Instance::with_protocol(&old, "streams")?;
+    retry(|| old.admin().end_offsets("totals-counts-changelog"))?;
+    totals.close()?;
+    let create = format!("create old --from {}", old.bootstrap());
+
+    let plan = mirror(&new, &format!("{create} --plan"))?;
+    mirror(&new, &create)?;
+
+    assert!(
+        plan.contains("share group printers") && plan.contains("Streams group totals"),
+        "{plan}"
+    );
+    expect_refusal(&new, "the share group printers is left behind")?;
+    let said = format!("{:#}", mirror(&new, "promote old --leave-group printers").unwrap_err());
+    assert!(said.contains("Streams group totals") && !said.contains("share group"), "{said}");
+    let said = mirror(&new, "promote old --wait 3m --leave-group printers --leave-group totals")?;
+    assert!(said.contains("as they are: printers, totals"), "{said}");
+    new.finish()
+}

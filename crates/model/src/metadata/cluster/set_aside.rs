@@ -1,0 +1,73 @@
+//! The topics that a reversal has replaced. They keep their records, under another name, until an operator deletes them.
+//!
+//! # Invariant
+//!
+//! To a client that knows only the old name, a topic that is set aside has been deleted. No ACL applies to the new name,
+//! since the denials that protected the old one do not, and no pattern subscription matches it.
+
+use std::sync::Arc;
+
+use super::{Cluster, Topic};
+use crate::TopicId;
+
+impl Cluster {
+    pub(super) fn set_aside(&mut self, id: TopicId, name: &str) {
+        let topic = self.topics.get_mut(&id).expect("only a known topic is set aside");
+        let old = std::mem::replace(&mut Arc::make_mut(topic).name, name.to_owned());
+        self.topic_ids.remove(&old);
+        self.topic_ids.insert(name.to_owned(), id);
+        self.reused_names.deleted(old);
+        self.catalog_version += 1;
+        // Each id without a topic counts among the revocations.
+        self.last_topic = self.last_topic.next();
+    }
+}
+
+impl Topic {
+    pub const SET_ASIDE_PREFIX: &str = "__replaced.";
+
+    #[inline]
+    pub fn is_set_aside_name(name: &str) -> bool {
+        name.starts_with(Self::SET_ASIDE_PREFIX)
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        Self::is_set_aside_name(&self.name)
+    }
+
+    /// Whether it is for applications. Clients are told that any other is internal.
+    pub fn is_for_applications(&self) -> bool {
+        !self.is_internal() && !self.is_set_aside()
+    }
+
+    /// Its id keeps it apart from other topics of its name that were set aside.
+    pub fn name_once_set_aside(&self) -> String {
+        let (prefix, suffix) = (Self::SET_ASIDE_PREFIX, format!(".{}", self.id.get()));
+        let kept = self.name.len().min(Self::LONGEST_NAME - prefix.len() - suffix.len());
+        format!("{prefix}{}{suffix}", &self.name[..kept])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metadata::Record;
+
+    #[test]
+    fn a_topic_that_is_set_aside_frees_its_name_as_a_deletion_does() {
+        for name in ["scans".to_owned(), "s".repeat(Topic::LONGEST_NAME)] {
+            let (mut cluster, id) = (Cluster::default(), TopicId::new(1));
+            let create = |id| Record::Topic { id, name: name.clone(), settings: Box::default() };
+            cluster.apply(&create(id));
+            let aside = cluster.topic(id).unwrap().name_once_set_aside();
+
+            cluster.apply(&Record::SetAside { id, name: aside.clone() });
+
+            assert_eq!((Topic::check_name(&aside), cluster.revocations()), (Ok(()), 1));
+            assert!(cluster.topic_named(&aside).is_some_and(Topic::is_set_aside));
+            assert!(cluster.topic_named(&name).is_none() && !cluster.was_deleted(id));
+            cluster.apply(&create(cluster.next_topic()));
+            assert!(cluster.topic_named(&name).unwrap().recreation.is_some());
+        }
+    }
+}
