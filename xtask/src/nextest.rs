@@ -20,7 +20,8 @@ const SLOTS_PER_CORE: u64 = 2;
 const SLOT_BYTES: u64 = 1 << 30;
 
 const WITH_CLUSTERS: &str = "package(=hawser) | package(=hawser-bench) | package(=hawser-clients) \
-                             | package(=hawser-known-bugs) | package(=hawser-torture)";
+                             | package(=hawser-known-bugs) | package(=hawser-torture) \
+                             | package(=hawser-fuzz) & test(hostile::clients_that_stall)";
 
 #[derive(Clone, Copy)]
 pub enum Part {
