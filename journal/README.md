@@ -27,6 +27,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Tiered storage: one kind of object, with the manifest in its head](tiered-objects.md)
 - [Tiered storage: one pointer in the metadata, and a log that starts on its disk](tiering-in-the-cores.md)
 - [Whose store is it? A roll call of signs](store-ownership.md)
+- [A restore leaves in doubt what it cannot prove whole](restores-in-doubt.md)
 - [The Raft library, and voters that forget](raft-library.md)
 - [The Raft library is `noraft`](noraft.md)
 - [Changing the voters while the cluster runs](changing-voters.md)

@@ -2,7 +2,7 @@
 
 Status: open
 
-Open in part. Fixed at feature level 5 where a header survives, except in some compacted partitions. The rest is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
+Open in part. Fixed at feature levels 5 and 6 where a header and the marker survive. The rest is a [limit of the guarantees](../../docs/guarantees.md#transactions-in-doubt).
 What [hiding it in one partition](given-up-batch-tears-a-transaction.md) had left. Found by a developer or a reviewer, and shown on processes by a tester.
 
 **How it showed.** A transaction writes a debit to one partition and a credit to another, and commits. Every replica of the credit is lost, and an operator gives it up. A `read_committed` consumer still got the debit.
@@ -26,16 +26,17 @@ Keeping the hidden records through compaction was dropped on paper: one would ou
 **Cost.** An unclean election in a compacted topic waits for a read of the headers, and its hidden records can be read only until compaction. A reader of another partition gets empty answers for a tick or more, once for each replica and restart. The metadata keeps about 30 bytes for each torn transaction, for good.
 The offsets that the transaction committed stay, so a job that reads, processes and writes must make up for all of its output, and not only for the lost part.
 
+**At level 6.** In another partition that is compacted, the replica whose reader meets the transaction reports its offsets, and the controller puts them in doubt. Each replica deciding for itself would let one remove the torn value and another the earlier one, and a backfill from both would lose the key.
+The search there begins at the log's start, so that the operator decides on the whole transaction, and passes the holes that compaction has left. Compaction does not wait for it.
+A committed transaction in doubt keeps its serial number, so an operator's abort hides it everywhere. Brokers put the list into the object store, and [a restore leaves those in doubt](../restores-in-doubt.md).
+
 **What is left.**
 
 | case | why |
 |---|---|
 | Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
 | All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
-| Its marker is lost, or it is only in doubt and an operator aborts it | No serial number is reported. Where the marker survives, the same search would serve |
-| Another of its partitions is compacted | The election does not know how far that one has been compacted, and its replicas hear of the loss at different goals. Each deciding for itself would let one remove the torn value and another the earlier one, and a backfill from both would lose the key. Its leader would have to report the range to the controller first. That is not built |
-| A header is lost in a compacted topic | Compaction leaves holes in the sequence numbers too, so nothing is put in doubt for one |
-| A restore from the object store, and a mirror that had copied it | Neither has the list |
+| Its marker is lost | It is in doubt where it has lost batches, but no serial number is known, so an abort there leaves its other partitions as they are |
 
 **Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and `a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator`.
-`a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_hidden_in_another_partition_that_is_compacted` is expected to fail.
+`a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted`, `a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partitions_too`.

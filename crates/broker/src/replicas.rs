@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use hawser_model::metadata::Cluster;
-use hawser_model::metadata::Partition;
+use hawser_model::metadata::{Partition, TornTransaction};
 use hawser_model::{
     Instant, LeaderEpoch, LeaderGaps, NodeId, Nonce, Offset, PartitionId, ProducerId, ReplicaId,
     Retention,
@@ -104,6 +104,8 @@ pub struct Replicas {
     followers_read_until: Cell<Instant>,
     /// The batches at which readers have stopped, since they may be of a transaction that is torn elsewhere.
     unjudged: RefCell<std::collections::BTreeMap<(ReplicaId, ProducerId), Offset>>,
+    /// See [`hawser_protocol::peer::admin::DoubtReport::torn_elsewhere`].
+    torn_elsewhere: std::cell::RefCell<Vec<(PartitionId, TornTransaction)>>,
 }
 
 impl Hosted {
@@ -246,12 +248,25 @@ impl Replicas {
         self.unjudged.borrow_mut().insert((replica_id, producer), offset);
     }
 
+    pub fn note_torn_elsewhere(&self, found: (PartitionId, TornTransaction)) {
+        let mut all = self.torn_elsewhere.borrow_mut();
+        if !all.contains(&found) {
+            all.push(found);
+        }
+    }
+
+    pub fn take_torn_elsewhere(&self) -> Vec<(PartitionId, TornTransaction)> {
+        self.torn_elsewhere.take()
+    }
+
     /// Begins the searches that readers wait for.
     pub fn seek_unjudged(&mut self, cluster: &Cluster) {
         for ((replica_id, producer), offset) in self.unjudged.take() {
             if let Some(Hosted { replica, .. }) = self.edit(replica_id) {
                 let torn = cluster.intents().torn_elsewhere(producer, replica.partition);
-                replica.log.seek_torn_elsewhere(producer, torn, offset);
+                let is_compacted =
+                    cluster.topic(replica.partition.topic).is_some_and(|it| it.ever_compacted);
+                replica.log.seek_torn_elsewhere(producer, torn, offset, is_compacted);
             }
         }
     }

@@ -25,7 +25,7 @@ use hawser_model::metadata::{Partition, Tiered, Topic, TopicFolder, Uploaded};
 use hawser_model::{LeaderEpoch, Offset, PartitionId, ReplicaId, Timestamp};
 use hawser_protocol::peer::admin::UploadLag;
 use hawser_storage::ReadError;
-use hawser_tiering::{Command, Failure, Reply};
+use hawser_tiering::{Command, Failure, Horizons, Reply};
 
 use self::expiry::Expiry;
 use self::lag::LagSurvey;
@@ -205,7 +205,15 @@ impl Tier {
     }
 
     pub fn tick(&mut self, env: &mut Env, replicas: &Replicas, disks: &Disks) {
-        self.lag.tick(env.view, replicas, &self.uploads);
+        let (broker, partitions) =
+            (env.view.config.id, self.lag.tick(env.view, replicas, &self.uploads));
+        if !partitions.is_empty() {
+            let horizons = Horizons {
+                partitions,
+                torn: env.view.cluster.intents().torn().into_iter().collect(),
+            };
+            self.store.call(env, Command::Vouch { broker, horizons }, Waiter::Nobody);
+        }
         let time = env.view.clock.cluster_now().earliest;
         if time < std::mem::replace(&mut self.time, time) {
             for leader in

@@ -208,6 +208,7 @@ impl StateMachine {
             return;
         }
         self.progress.transactions.take(id, heartbeat);
+        in_doubt::add_torn_elsewhere(pending, &heartbeat.transactions);
         self.progress.uploads.insert(id, heartbeat.upload_lag.clone());
         self.progress.tunnels.insert(id, heartbeat.tunnels.clone());
         self.progress.take_reports(pending, id, &heartbeat.replicas);

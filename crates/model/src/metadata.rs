@@ -49,4 +49,4 @@ pub use record::{Change, Position, Record, Witness};
 pub use reused_names::ReusedNames;
 pub use secret::ClusterSecret;
 pub use throttles::{Flow, Throttle, Throttles};
-pub use tier::{Loss, ManifestName, Tiered, TopicFolder, Unended, Uploaded};
+pub use tier::{Doubts, Loss, ManifestName, Tiered, TopicFolder, Unended, Uploaded};

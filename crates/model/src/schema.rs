@@ -162,6 +162,8 @@ schema! {
         5 committed: Vec<TornTransaction> [optional],
         6 markers_before: Vec<(Offset, crate::TransactionSerial)> [since 5],
         7 uncompacted: Vec<Offset> [since 5],
+        8 serials: Vec<(Offset, crate::TransactionSerial)> [since 6],
+        9 torn_elsewhere: Vec<TornTransaction> [since 6],
     }
     struct TornTransaction { 0 producer: ProducerId, 1 offsets: Range<Offset> }
     struct Truncation { 0 at: Offset, 1 epoch: LeaderEpoch }

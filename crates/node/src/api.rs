@@ -61,6 +61,8 @@ pub const STORED_TOPICS: &str = "/api/stored-topics";
 pub const RESTORES: &str = "/api/restores";
 /// POST to a broker: the operator's word that no copy of the cluster uses the object store. Answers whether it has one.
 pub const STORE_CLAIM: &str = "/api/store-claim";
+/// POST a [`RestorePlan`] to a broker: the `Doubts` of each partition that has any.
+pub const RESTORE_DOUBTS: &str = "/api/restore-doubts";
 /// GET from a broker: the `Loss` by which a restore gets past an [`Obstacle`], unless that can be read.
 pub const RESTORE_LOSS: &str = "/api/restore-loss/{mirror}/{partition}/{offset}";
 /// GET from a broker: each [`StoredHistory`] of a partition of a [`StoredTopic::id`], and the damaged manifests that
@@ -120,8 +122,14 @@ pub struct StoredHistory {
     pub is_of_copy: bool,
     /// Its transactions in doubt, if any.
     pub in_doubt: Option<hawser_model::metadata::Loss>,
-    /// The producer and the first offset of each committed transaction whose end was not uploaded.
-    pub unended: Vec<(hawser_model::ProducerId, Offset)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestorePlan {
+    pub id: hawser_model::metadata::SourceTopicId,
+    pub source: hawser_model::metadata::Source,
+    /// Whether any of the topic's partitions has several histories.
+    pub is_forked: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,10 +9,11 @@ mod bucket;
 mod dropped;
 mod folder;
 mod receipts;
+mod returned;
 mod roll;
 mod signer;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,7 @@ use hawser_tiering::{
     object_key, topic_folder,
 };
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
 use self::bucket::Bucket;
 use self::dropped::Dropped;
@@ -63,10 +64,13 @@ struct Running {
     /// The checksum of `tiering.url`.
     url: u64,
     begun: Arc<OnceLock<Begun>>,
+    is_heir: Arc<AtomicBool>,
     claims: mpsc::Sender<Claim>,
     roll: watch::Sender<Option<Roll>>,
     /// The index in the metadata log as of which `roll` is.
     learned: AtomicU64,
+    /// When [`returned`] objects were last looked for. It is locked meanwhile.
+    looked_at: Arc<Mutex<Instant>>,
 }
 
 impl Running {
@@ -140,6 +144,7 @@ impl Tiering {
             (Signer::new(config, boot, bucket.clone()), watch::channel(None));
         let (url, learned) = (signer.url(), AtomicU64::default());
         let (begun, (claims, claimed)) = (signer.begun.clone(), mpsc::channel(1));
+        let is_heir = signer.is_heir.clone();
         thread.spawn(signer.run(rolls, claimed));
         let running = Running {
             inputs: inputs.clone(),
@@ -148,9 +153,11 @@ impl Tiering {
             boot,
             url,
             begun,
+            is_heir,
             claims,
             roll,
             learned,
+            looked_at: Arc::new(Instant::now().into()),
         };
         std::thread::Builder::new().name("tiering".to_owned()).spawn(move || {
             runtime.block_on(serve(
@@ -163,8 +170,28 @@ impl Tiering {
         Ok(Self(Some(running.into())))
     }
 
-    /// Costs nothing unless the metadata has changed.
+    /// The running broker with the lowest id does this for all.
+    fn look_for_returned(&self, cluster: &Cluster) {
+        let Some(running) = &self.0 else { return };
+        let Ok(mut looked_at) = running.looked_at.clone().try_lock_owned() else { return };
+        if looked_at.elapsed() < returned::LOOK_EVERY {
+            return;
+        }
+        *looked_at = Instant::now();
+        let first = cluster.brokers().find(|it| it.is_up() && it.has_object_store);
+        if first.is_some_and(|it| it.boot == running.boot) {
+            let (tiering, own, cluster) = (self.clone(), running.clone(), cluster.clone());
+            running.thread.spawn(async move {
+                // The next look tries again.
+                _ = returned::purge(&tiering, &own, cluster).await;
+                drop(looked_at);
+            });
+        }
+    }
+
+    /// Costs next to nothing unless the metadata has changed.
     pub fn learn(&self, cluster: &Cluster) {
+        self.look_for_returned(cluster);
         let index = cluster.position.index;
         if let Some(it) = &self.0
             && it.learned.swap(index, Ordering::Relaxed) != index
@@ -190,15 +217,20 @@ impl Tiering {
             Command::Write(_) => (false, Vec::new()),
             Command::Purge { .. } => (true, used_folders(cluster)),
             Command::Sweep { .. } => (true, Vec::new()),
+            // A copy of the cluster must not speak for the original's partitions.
+            Command::Vouch { .. } if !running.is_heir.load(Ordering::Relaxed) => {
+                return then(Ok(Reply::Done));
+            }
             _ => return self.submit(command, then),
         };
         let dropped = Dropped::of(cluster, &command);
         let (thread, tiering) = (running.thread.clone(), self.clone());
         let checked = async move {
-            if matches!(command, Command::Purge { .. }) {
+            if let Command::Purge { folder } = command {
                 // The purge itself may have to wait.
                 let (_, signs) = running.call_roll(true).await?;
                 dropped.mark(&running.bucket, &signs, running.boot).await?;
+                running.bucket.mark(returned::purge_mark(folder)).await?;
             }
             let (roll, signs) = match deletes {
                 true => running.call_owners().await?,

@@ -164,6 +164,14 @@ impl Submitted {
 }
 
 impl BatchHeader {
+    /// A marker's serial number. An operator's marker, and one that a mirror has copied, have none that holds in
+    /// other partitions.
+    pub fn serial(&self) -> Option<TransactionSerial> {
+        let Kind::Marker { serial, .. } = self.contents.kind else { return None };
+        let by = self.contents.producer?;
+        (by.id.may_be_issued_here() && by.epoch < ProducerEpoch::LAST).then_some(serial)
+    }
+
     #[inline]
     pub fn end(&self) -> Offset {
         self.base + u64::from(self.contents.span)

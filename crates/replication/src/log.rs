@@ -390,8 +390,8 @@ impl Log {
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
-            if let Some(tier) = self.tier.as_mut().filter(|it| batch.header.base >= it.new_from) {
-                tier.new_bytes += batch.size() as u64;
+            if let Some(tier) = &mut self.tier {
+                tier.note_commit(batch);
             }
         }
         self.drop_needless_spares();

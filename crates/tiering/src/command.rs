@@ -3,14 +3,18 @@
 //! # Invariant
 //!
 //! A command is one attempt, and gets exactly one reply or failure, in any order. Every command may
-//! be repeated. Only [`Command::Sweep`] and [`Command::Purge`] delete anything.
+//! be repeated. Only [`Command::Sweep`] and [`Command::Purge`] delete records.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_format::FeatureLevel;
-use hawser_model::metadata::{Loss, ManifestName, TopicFolder, TornTransaction, Uploaded};
-use hawser_model::{LeaderEpoch, LogPosition, Offset, ProducerId, Timestamp};
+use hawser_model::metadata::{
+    Doubts, Loss, ManifestName, Source, TopicFolder, TornTransaction, Uploaded,
+};
+use hawser_model::{
+    LeaderEpoch, LogPosition, NodeId, Offset, ProducerId, Timestamp, TransactionSerial,
+};
 use hawser_protocol::batch::Batch;
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::checksum::long_checksum;
@@ -82,6 +86,18 @@ pub enum Command {
     },
     /// Lists the topics that have objects, of every cluster.
     Topics,
+    /// Stores a broker's newest horizons. It never fails, since they only shorten the list of [`Self::Doubts`].
+    Vouch {
+        broker: NodeId,
+        horizons: Horizons,
+    },
+    /// Finds the transactions that a restore by this plan must leave in doubt.
+    Doubts {
+        folder: TopicFolder,
+        plan: Box<Source>,
+        /// Whether any of its partitions has several histories.
+        is_forked: bool,
+    },
 }
 
 /// Writes a manifest that lists what `base` has from `start` on, and the new object if there is
@@ -99,6 +115,24 @@ pub struct Write {
     pub object: Option<NewObject>,
     pub topic: TopicDescription,
     pub withheld: Withheld,
+}
+
+/// A leader's word that every transactional batch and marker which its partition had committed by the cluster time
+/// `at` is before `uploaded_end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Horizon {
+    pub folder: TopicFolder,
+    pub partition: u32,
+    pub uploaded_end: Offset,
+    pub at: Timestamp,
+}
+
+/// What one broker tells a restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Horizons {
+    pub partitions: Vec<Horizon>,
+    /// The committed transactions that have lost a batch in any partition of the cluster, tiered or not.
+    pub torn: Vec<(ProducerId, TransactionSerial)>,
 }
 
 /// The transactions that losses have torn, or may have. Their objects do not show that.
@@ -216,6 +250,7 @@ pub enum Reply {
         damage: Option<String>,
     },
     Topics(Vec<FolderSummary>),
+    Doubts(BTreeMap<u32, Doubts>),
     Done,
 }
 
@@ -247,5 +282,7 @@ hawser_format::schema! {
     struct Withheld {
         0 hidden: Vec<TornTransaction>, 1 in_doubt: Vec<TornTransaction>, 2 marked_from: Offset [optional],
     }
+    struct Horizons { 0 partitions: Vec<Horizon>, 1 torn: Vec<(ProducerId, TransactionSerial)> }
+    fixed Horizon { folder: TopicFolder, partition: u32, uploaded_end: Offset, at: Timestamp }
     fixed Aborted { producer: ProducerId, first: Offset, marker: Offset }
 }

@@ -8,10 +8,11 @@ use futures::executor::LocalPool;
 use hawser_model::Nonce;
 
 use crate::command::{Command, Failure, Reply};
+use crate::horizons::Vouched;
 use crate::objects::{Limits, Objects, histories, listing};
 use crate::read_ahead::{ReadAhead, spawn};
 use crate::store::{Call, Request, Response, StoreError};
-use crate::{losses, read, search, unended, write};
+use crate::{doubts, horizons, losses, read, search, unended, write};
 
 /// Pairs a command with its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +29,8 @@ pub struct Tiering {
     tasks: LocalPool,
     objects: Rc<Objects>,
     read_ahead: Rc<ReadAhead>,
+    /// `None` while it is being replaced.
+    vouched: Rc<RefCell<Option<Vouched>>>,
     done: Rc<RefCell<Vec<Output>>>,
 }
 
@@ -40,15 +43,16 @@ impl Tiering {
             tasks,
             objects: Rc::new(Objects::new(limits, boot)),
             read_ahead,
+            vouched: Rc::new(Some(Vouched::default()).into()),
             done: Rc::default(),
         }
     }
 
     pub fn submit(&mut self, job: Job, command: Command) {
         let (objects, read_ahead) = (self.objects.clone(), self.read_ahead.clone());
-        let done = self.done.clone();
+        let (vouched, done) = (self.vouched.clone(), self.done.clone());
         spawn(&self.tasks.spawner(), async move {
-            let result = execute(&objects, &read_ahead, command).await;
+            let result = execute(&objects, &read_ahead, &vouched, command).await;
             done.borrow_mut().push(Output::Done(job, result));
         });
     }
@@ -96,6 +100,7 @@ impl Tiering {
 async fn execute(
     objects: &Rc<Objects>,
     read_ahead: &ReadAhead,
+    vouched: &RefCell<Option<Vouched>>,
     command: Command,
 ) -> Result<Reply, Failure> {
     match command {
@@ -128,6 +133,13 @@ async fn execute(
             listing::sweep(objects, manifest).await.map(|()| Reply::Done)
         }
         Command::Verify { manifest, at } => losses::verify_at(objects, manifest, at).await,
+        Command::Vouch { broker, horizons } => {
+            horizons::vouch(objects, vouched, broker, horizons).await;
+            Ok(Reply::Done)
+        }
+        Command::Doubts { folder, plan, is_forked } => {
+            Box::pin(doubts::find(objects, folder, &plan, is_forked)).await.map(Reply::Doubts)
+        }
         Command::Topics => listing::topics(objects).await.map(Reply::Topics),
         Command::Purge { folder } => listing::purge(objects, folder).await.map(|()| Reply::Done),
     }

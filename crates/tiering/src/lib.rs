@@ -15,7 +15,9 @@
 mod cache;
 mod command;
 mod condition;
+mod doubts;
 mod engine;
+mod horizons;
 mod keys;
 mod losses;
 mod manifest;
@@ -29,7 +31,7 @@ mod store;
 mod unended;
 mod write;
 
-pub use command::{Aborted, Command, Failure, NewObject, ObjectSummary, Reply};
+pub use command::{Aborted, Command, Failure, Horizon, Horizons, NewObject, ObjectSummary, Reply};
 pub use command::{FolderSummary, History, TopicDescription, UNKNOWN_TIME, Withheld, Write};
 pub use engine::{Job, Output, Tiering};
 pub use keys::{copy_mark, drop_mark, fork_mark, object_key, signs_folder, topic_folder};

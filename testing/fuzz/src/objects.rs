@@ -42,6 +42,8 @@ fn run(input: &[u8]) {
         next = chunk.range.end;
     }
     let find = |query| Command::FindTime { manifest, range: start..end, query };
+    let histories = [(partition, Some(manifest)), (partition ^ 1, None)].into();
+    let plan = hawser_model::metadata::Source { histories, ..Default::default() };
     for command in [
         find(TimeQuery::Greatest),
         find(TimeQuery::AtOrAfter(Timestamp::new(2))),
@@ -52,6 +54,7 @@ fn run(input: &[u8]) {
         Command::Swept { manifest, start },
         Command::Histories { folder, partition },
         Command::Topics,
+        Command::Doubts { folder, plan: plan.into(), is_forked: false },
         write(folder, Some(manifest), Offset::new(end.get() / 2), None),
         Command::Sweep { manifest },
     ] {

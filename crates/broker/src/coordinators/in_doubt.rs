@@ -59,6 +59,8 @@ pub struct InDoubt {
 struct Case {
     leader: (ReplicaId, LeaderEpoch),
     first_offset: Offset,
+    /// Its outcome, if the object store knows that.
+    stored: Option<batch::Outcome>,
     finding: Finding,
 }
 
@@ -116,6 +118,7 @@ impl InDoubt {
             let case = Case {
                 leader: (replica_id, leader.epoch()),
                 first_offset,
+                stored: log.was_uploaded_as_aborted(producer).then_some(batch::Outcome::Abort),
                 finding: Finding::Unasked,
             };
             if self.lossy_loads > 0 || leader.spans_loss(log, producer) {
@@ -192,13 +195,14 @@ impl InDoubt {
                 Claim::Marking => _ = self.unanswered.insert(index),
                 Claim::Retired { transactional_id, outcome } => {
                     let transactional_id = Some(transactional_id);
-                    case.finding = Finding::InDoubt { transactional_id, decided: outcome };
+                    case.finding =
+                        Finding::InDoubt { transactional_id, decided: case.stored.or(outcome) };
                 }
             }
         }
         if self.unanswered.is_empty() {
             for case in self.cases.values_mut().filter(|it| it.finding == Finding::Asked) {
-                case.finding = Finding::InDoubt { transactional_id: None, decided: None };
+                case.finding = Finding::InDoubt { transactional_id: None, decided: case.stored };
             }
             self.unmarked.finish();
             env.controller.request_heartbeat();
@@ -219,6 +223,7 @@ impl InDoubt {
     pub fn report(&self, view: &View, replicas: &Replicas) -> DoubtReport {
         let (mut report, mut bytes) = (DoubtReport::default(), 0);
         report.is_searching = self.unmarked.questions().next().is_some();
+        report.torn_elsewhere = replicas.take_torn_elsewhere();
         report.unmarked =
             self.unmarked.known().take(MOST_LISTED_BYTES / LISTED_BYTES).cloned().collect();
         let open = self.cases.iter().filter(|(key, it)| it.leading(replicas, key.1).is_some());

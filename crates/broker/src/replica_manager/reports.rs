@@ -233,14 +233,10 @@ fn reported_torn(view: &View, replica: &LocalReplica) -> Torn {
     let found = replica.log.torn_transactions();
     let if_storable =
         |list| if view.cluster.brokers_store_everything() { list } else { Vec::new() };
-    let is_compacted =
-        view.cluster.topic(replica.partition.topic).is_some_and(|it| it.ever_compacted);
-    // Compaction leaves holes in the sequence numbers, which would put whole transactions in doubt.
-    let suspected = if is_compacted { Vec::new() } else { replica.log.suspected_transactions() };
     Torn {
         is_unknown: found.is_none(),
         transactions: found.unwrap_or_default(),
-        suspected,
+        suspected: replica.log.suspected_transactions(),
         compaction_goal: replica.log.compaction_goal_at_gaps(),
         serials: if_storable(replica.log.torn_serials()),
         markers_before: if_storable(replica.log.markers_before_unmarked()),

@@ -66,6 +66,29 @@ impl DoubtReports {
     }
 }
 
+/// To hide such a transaction unasked might leave keys without a value, since it may have replaced theirs.
+pub fn add_torn_elsewhere(pending: &mut PendingImage, report: &DoubtReport) {
+    for (id, found) in &report.torn_elsewhere {
+        let is_new = |it: &Partition| {
+            !it.written_off.iter().flat_map(|it| &it.torn_elsewhere).any(|it| it.meets(found))
+        };
+        let cluster = pending.cluster();
+        if cluster.feature_level() >= WriteOff::TEARS_LEVEL
+            && cluster.partition(*id).is_some_and(is_new)
+        {
+            pending.revise(*id, |partition, _| {
+                let WriteOff { torn_elsewhere, in_doubt, hidden, .. } =
+                    &mut **partition.written_off.get_or_insert_default();
+                torn_elsewhere.push(found.clone());
+                // It may have lost a batch here too.
+                if !in_doubt.iter().chain(&*hidden).any(|it| it.meets(found)) {
+                    in_doubt.push(found.clone());
+                }
+            });
+        }
+    }
+}
+
 /// Shows an ended transaction that is in doubt to `read_committed` consumers, or hides it.
 pub fn decide_transaction(
     pending: &mut PendingImage,
@@ -81,9 +104,11 @@ pub fn decide_transaction(
     }
     let is_hidden = outcome == batch::Outcome::Abort;
     let is_storable = pending.cluster().brokers_store_everything();
+    let mut serial = None;
     pending.revise(id, |partition, _| {
-        let WriteOff { in_doubt, hidden, unmarked, committed, uncompacted, .. } =
+        let WriteOff { in_doubt, hidden, unmarked, committed, uncompacted, serials, .. } =
             &mut **partition.written_off.get_or_insert_default();
+        serial = serials.extract_if(.., |it| it.0 == first_offset).last().map(|it| it.1);
         if is_hidden
             && is_storable
             && in_doubt.iter().any(is_meant)
@@ -95,6 +120,9 @@ pub fn decide_transaction(
         let decided = if is_hidden { hidden } else { committed };
         decided.extend(unmarked.extract_if(.., |it| is_meant(it)));
     });
+    if let Some(serial) = serial.filter(|_| is_hidden) {
+        pending.record(Record::Intent(Intent::Hide(producer, serial, id), Some(0)));
+    }
     Ok(format!("the transaction of {name} is {}", if is_hidden { "hidden" } else { "shown" }))
 }
 
@@ -106,6 +134,8 @@ pub struct Tearing {
     unmarked: Vec<TornTransaction>,
     /// Those of the `hidden` that can be found in their other partitions.
     serials: Vec<(ProducerId, TransactionSerial)>,
+    /// See [`WriteOff::serials`].
+    doubted_serials: Vec<(Offset, TransactionSerial)>,
     markers_before: Vec<(Offset, TransactionSerial)>,
     /// The first offsets of the `hidden`, if the feature level lets compaction take them for aborted.
     uncompacted: Vec<Offset>,
@@ -140,7 +170,19 @@ impl Tearing {
         let is_storable = cluster.brokers_store_everything();
         let uncompacted =
             hidden.iter().filter(|_| is_storable).map(|it| it.offsets.start).collect();
-        Self { hidden, in_doubt, unmarked: Vec::new(), serials, markers_before, uncompacted }
+        let doubted = in_doubt.iter().filter(|_| cluster.feature_level() >= WriteOff::TEARS_LEVEL);
+        let doubted_serials = doubted
+            .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
+            .collect();
+        Self {
+            hidden,
+            in_doubt,
+            unmarked: Vec::new(),
+            serials,
+            doubted_serials,
+            markers_before,
+            uncompacted,
+        }
     }
 
     pub fn hides_any(&self) -> bool {
@@ -204,7 +246,13 @@ impl Tearing {
         let hidden: Vec<_> = merge(earlier.hidden, &self.hidden);
         let committed = merge(earlier.committed, &[]);
         let unmarked: Vec<_> = merge(earlier.unmarked, &self.unmarked);
-        let in_doubt = merge(earlier.in_doubt, &self.in_doubt);
+        let in_doubt: Vec<_> = merge(earlier.in_doubt, &self.in_doubt);
+        let known =
+            BTreeMap::from_iter(self.doubted_serials.iter().copied().chain(earlier.serials));
+        let serials = in_doubt
+            .iter()
+            .filter_map(|it| Some((it.offsets.start, *known.get(&it.offsets.start)?)))
+            .collect();
         let known =
             BTreeMap::from_iter(self.markers_before.iter().copied().chain(earlier.markers_before));
         let markers_before = unmarked
@@ -214,7 +262,16 @@ impl Tearing {
         let spared = BTreeSet::from_iter(earlier.uncompacted.iter().chain(&self.uncompacted));
         let starts = BTreeSet::from_iter(hidden.iter().map(|it| it.offsets.start));
         let uncompacted = starts.into_iter().filter(|it| spared.contains(it)).collect();
-        WriteOff { hidden, in_doubt, unmarked, committed, markers_before, uncompacted, ..earlier }
+        WriteOff {
+            hidden,
+            in_doubt,
+            unmarked,
+            committed,
+            markers_before,
+            uncompacted,
+            serials,
+            ..earlier
+        }
     }
 
     fn describe_hiding_elsewhere(&self) -> String {
@@ -222,7 +279,7 @@ impl Tearing {
         let producers = Vec::from_iter(producers.iter().map(ProducerId::to_string)).join(", ");
         format!(
             "the transactions of producer id {producers} that lose records are hidden in their other \
-             partitions too, unless those are compacted, but the offsets that they committed stay; "
+             partitions too, or in doubt if those are compacted, but the offsets that they committed stay; "
         )
     }
 
@@ -233,7 +290,7 @@ impl Tearing {
         };
         let mut text = format!(
             "{}if any of them are part of {} transaction, read_committed consumers are still shown the rest \
-             of it in its other partitions, and perhaps in a compacted topic",
+             of it in its other partitions",
             if self.serials.is_empty() { String::new() } else { self.describe_hiding_elsewhere() },
             if self.serials.is_empty() { "a" } else { "any other" },
         );

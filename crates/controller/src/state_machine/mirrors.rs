@@ -253,6 +253,7 @@ fn promote(pending: &mut PendingImage, name: &str, cut_over: CutOver) -> Outcome
         Some((pending.cluster().topic_named(&topic)?.id, (forks, tails)))
     };
     let mut forks = BTreeMap::from_iter(forks.into_iter().filter_map(by_id));
+    super::tiers::keep_in_doubt(pending, name);
     let level = pending.cluster().feature_level();
     let has_topics = edit_origins(pending, name, |id, origin| {
         (origin.forks, origin.tails) = forks.remove(&id).unwrap_or_default();

@@ -126,6 +126,10 @@ pub fn check_restore(cluster: &Cluster, mirror: &str, plan: &Source) -> Outcome<
             "a restore records its losses from feature level 5 on; see `hawser features upgrade`";
         return reject(ErrorCode::InvalidRequest, why);
     }
+    if !plan.doubts.is_empty() && !cluster.feature_level().admits(plan) {
+        let why = "a restore keeps transactions in doubt from feature level 6 on; see `hawser features upgrade`";
+        return reject(ErrorCode::InvalidRequest, why);
+    }
     if let Some(old) = cluster.mirror(mirror) {
         return Ok(old.state != MirrorState::Promoted && plan.continues(&old.source));
     }
@@ -138,6 +142,23 @@ pub fn check_restore(cluster: &Cluster, mirror: &str, plan: &Source) -> Outcome<
             ),
         ),
         None => Ok(false),
+    }
+}
+
+/// Before a mirror is promoted: what a restore could not prove whole is left to an operator.
+pub fn keep_in_doubt(pending: &mut PendingImage, mirror: &str) {
+    let cluster = pending.cluster();
+    let is_copy = |it: &&Topic| it.mirrored().is_some_and(|it| it.mirror == mirror);
+    let doubts = cluster.mirror(mirror).map(|it| it.source.doubts.clone()).unwrap_or_default();
+    let Some(topic) = cluster.topics().find(is_copy).map(|it| it.id) else { return };
+    for (index, doubts) in doubts.into_iter().filter(|it| !it.1.transactions.is_empty()) {
+        let id = PartitionId { topic, index };
+        let listed = doubts.transactions.into_iter();
+        let listed = listed.map(|(producer, offsets)| TornTransaction { producer, offsets });
+        if pending.cluster().partition(id).is_some() {
+            pending
+                .revise(id, |it, _| it.written_off.get_or_insert_default().in_doubt.extend(listed));
+        }
     }
 }
 

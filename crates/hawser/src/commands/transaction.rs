@@ -29,14 +29,14 @@ enum Command {
     /// List the transactions in doubt, with a line for each of their partitions
     List,
     /// Show what is left of a transaction in doubt to read_committed consumers
-    #[command(mut_arg("producer_id", |it| it.required(true)))]
+    #[command(mut_arg("producer_id", |it| it.required_unless_present("restored")))]
     Commit(Choice),
     /// Hide a transaction in doubt, or all of them, from read_committed consumers
     Abort {
         #[command(flatten)]
         choice: Choice,
         /// Every transaction in doubt that is not known to have been committed
-        #[arg(long, conflicts_with = "producer_id", required_unless_present = "producer_id")]
+        #[arg(long, conflicts_with = "producer_id", required_unless_present_any = ["producer_id", "restored"])]
         in_doubt: bool,
     },
 }
@@ -45,6 +45,9 @@ enum Command {
 struct Choice {
     /// The transaction's producer id, as `hawser transaction list` shows it
     producer_id: Option<u64>,
+    /// Every transaction in doubt that a restore or a mirror has brought from another cluster
+    #[arg(long, conflicts_with = "producer_id")]
+    restored: bool,
     /// Only in this topic
     #[arg(long)]
     topic: Option<String>,
@@ -103,7 +106,7 @@ fn decide_all(target: &Target, choice: &Choice, outcome: Outcome) -> Result<()> 
     let (mut decided, mut progress_at) = (Vec::<TransactionInDoubt>::new(), Instant::now());
     // To hide a part of a committed transaction, the operator must name it.
     let is_spared = |it: &TransactionInDoubt| {
-        choice.producer_id.is_none() && it.decided == Some(Outcome::Commit)
+        choice.producer_id.is_none() && !choice.restored && it.decided == Some(Outcome::Commit)
     };
     let is_chosen = |it: &TransactionInDoubt| choice.has(it) && !is_spared(it);
     let mut spared;
@@ -194,6 +197,7 @@ fn decide(
 impl Choice {
     fn has(&self, it: &TransactionInDoubt) -> bool {
         self.producer_id.is_none_or(|id| id == it.producer_id.get())
+            && !(self.restored && it.producer_id.may_be_issued_here())
             && self.topic.as_ref().is_none_or(|topic| *topic == it.topic)
             && self.partition.is_none_or(|index| index == it.partition.index)
             && self.offset.is_none_or(|offset| offset == it.first_offset.get())
@@ -242,6 +246,10 @@ pub fn advice(Status { transactions, .. }: &Status) -> String {
              --in-doubt`",
             show::count(transactions.in_doubt, "transaction")
         );
+    }
+    if transactions.listed.iter().any(|it| !it.producer_id.may_be_issued_here()) {
+        text += "\n`hawser transaction abort --restored` hides all those that a restore has brought, and \
+                 `hawser transaction commit --restored` shows what there is of them";
     }
     if transactions.listed.len() < transactions.in_doubt as usize {
         text += &format!(

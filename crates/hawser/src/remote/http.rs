@@ -94,6 +94,17 @@ impl Client {
         self.call(self.agent.post(self.url(path)), |request| request.send_json(body))
     }
 
+    pub fn post_within<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<T> {
+        let request =
+            self.agent.post(self.url(path)).config().timeout_global(Some(timeout)).build();
+        self.call(request, |request| request.send_json(body))
+    }
+
     fn url(&self, path: &str) -> String {
         format!("{}://{}{path}", self.scheme, self.address)
     }

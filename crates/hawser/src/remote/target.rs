@@ -211,6 +211,17 @@ impl Target {
         self.call_at(port, |broker| broker.post(&path, body))
     }
 
+    pub fn post_within<T: DeserializeOwned>(
+        &self,
+        port: &HttpPort,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<T> {
+        let path = api::meant_for(path, &port.owner.boot);
+        self.call_at(port, |broker| broker.post_within(&path, body, timeout))
+    }
+
     pub fn get<T: DeserializeOwned>(
         &self,
         port: &HttpPort,

@@ -17,6 +17,7 @@ mod documents;
 mod duplicate_id;
 mod escapes;
 mod full_file_system;
+mod hidden;
 mod limits;
 mod listeners;
 mod local_cluster;

@@ -12,8 +12,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::{Loss, ManifestName, Permits, TopicFolder};
-use crate::{FeatureLevel, MetadataLogId, NodeId, Offset, SettingValue, TopicId, TopicSetting};
+use super::{Doubts, Loss, ManifestName, Permits, TopicFolder};
+use crate::{
+    FeatureLevel, MetadataLogId, NodeId, Offset, ProducerId, SettingValue, TopicId, TopicSetting,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -84,6 +86,9 @@ pub struct Source {
     /// What those are restored without.
     #[serde(default)]
     pub losses: Vec<Loss>,
+    /// What each partition has in doubt once it is promoted.
+    #[serde(default)]
+    pub doubts: BTreeMap<u32, Doubts>,
 }
 
 impl Source {
@@ -106,6 +111,16 @@ impl Source {
 
     pub fn losses_of(&self, partition: u32) -> impl Iterator<Item = &Loss> {
         self.losses.iter().filter(move |it| it.partition == partition)
+    }
+
+    /// The producers whose commit markers a restore appends to what the partition's manifest has.
+    pub fn unended_in(&self, partition: u32) -> &[ProducerId] {
+        self.doubts.get(&partition).map_or(&[], |it| &it.unended)
+    }
+
+    /// Where a restored partition ends.
+    pub fn end_of(&self, manifest: ManifestName) -> Offset {
+        manifest.end + self.unended_in(manifest.partition).len() as u64
     }
 
     /// Whether this is the same restore as `earlier`, with at least its losses.
@@ -246,6 +261,12 @@ impl Mirror {
             + self.permits.bytes()
             + size_of::<(u32, Offset)>() * strays.len()
             + 2 * size_of::<ManifestName>() * self.source.histories.len()
+            + self
+                .source
+                .doubts
+                .values()
+                .map(|it| 2 * size_of_val(&it.transactions[..]))
+                .sum::<usize>()
             + self.source.losses.iter().map(Loss::bytes).sum::<usize>()
     }
 }
@@ -321,6 +342,7 @@ hawser_format::schema! {
         0 bootstrap: Vec<String>, 1 login: Option<SourceLogin>, 2 tls: Option<SourceTls>,
         3 skips_damage: bool [optional], 4 histories: BTreeMap<u32, Option<ManifestName>> [optional],
         20 losses: Vec<Loss> [since 5], 21 is_sealed: bool [since 5],
+        22 doubts: BTreeMap<u32, Doubts> [since 6],
     }
     struct SourceLogin { 0 mechanism: String, 1 user: String, 2 password: Concealed }
     struct SourceTls { 0 authorities: Concealed, 1 identity: Option<(Concealed, Concealed)> }

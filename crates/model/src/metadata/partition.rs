@@ -89,9 +89,18 @@ pub struct WriteOff {
     /// operator has aborted. Compaction takes these for aborted. In a compacted topic the others are shown,
     /// since they may have replaced their keys' earlier values.
     pub uncompacted: Vec<Offset>,
+    /// The serial numbers of those `in_doubt` whose markers have survived, by their first offsets. One that an
+    /// operator aborts is hidden in its other partitions too.
+    pub serials: Vec<(Offset, crate::TransactionSerial)>,
+    /// In a compacted topic, the transactions that were put in doubt because they have lost a batch in another
+    /// partition. They stay listed here once they are decided.
+    pub torn_elsewhere: Vec<TornTransaction>,
 }
 
 impl WriteOff {
+    /// The feature level that has `serials` and `torn_elsewhere`.
+    pub const TEARS_LEVEL: crate::FeatureLevel = crate::FeatureLevel::new(6);
+
     /// The hidden transactions, if the topic was never compacted, and else those that stay hidden.
     pub fn hidden_if(&self, is_compacted: bool) -> impl Iterator<Item = &TornTransaction> {
         self.hidden.iter().filter(move |it| {
@@ -174,6 +183,10 @@ impl ReplicaState {
 }
 
 impl TornTransaction {
+    pub fn meets(&self, other: &Self) -> bool {
+        self.producer == other.producer && self.overlaps(&other.offsets)
+    }
+
     pub fn overlaps(&self, offsets: &Range<Offset>) -> bool {
         self.offsets.start < offsets.end && offsets.start < self.offsets.end
     }

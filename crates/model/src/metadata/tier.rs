@@ -96,6 +96,17 @@ pub struct Loss {
     pub is_expired: bool,
 }
 
+/// The committed transactions of a partition that a restore cannot prove whole, with the copy's producer ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubts {
+    /// The offsets cover the batches of one transaction, or of several that follow each other.
+    pub transactions: Vec<(ProducerId, Range<Offset>)>,
+    /// The producers of those whose markers were not uploaded. The copy ends with a commit marker for each.
+    pub unended: Vec<ProducerId>,
+    /// Whether some objects could not be read. They may be put back, so the list is made again before the promotion.
+    pub is_partial: bool,
+}
+
 impl Loss {
     /// At least its size in bytes when it is encoded.
     pub fn bytes(&self) -> usize {
@@ -139,6 +150,7 @@ hawser_format::schema! {
         3 ended_by: LogPosition,
     }
     struct Tiered { 0 uploaded: Uploaded, 1 local_start: Offset, 2 expired_end: Offset [since 5] }
+    struct Doubts { 0 transactions: Vec<(ProducerId, Range<Offset>)>, 1 unended: Vec<ProducerId>, 2 is_partial: bool }
     struct Loss {
         0 partition: u32, 1 offsets: Range<Offset>, 2 transactions: Vec<(ProducerId, Range<Offset>)>, 3 why: String,
         4 is_expired: bool,

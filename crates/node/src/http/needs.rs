@@ -58,7 +58,7 @@ fn stated(route: &str) -> Option<Need> {
         }
         STORE_CLAIM => Need::SuperUser("only a super user may claim the object store"),
         // The store may hold other clusters' topics, which no ACL covers.
-        STORED_TOPICS | STORED_HISTORIES | RESTORES | RESTORE_LOSS => {
+        STORED_TOPICS | STORED_HISTORIES | RESTORES | RESTORE_DOUBTS | RESTORE_LOSS => {
             Need::SuperUser("only a super user may restore topics")
         }
         _ => return None,

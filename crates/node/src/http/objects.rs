@@ -1,5 +1,6 @@
 //! The routes by which the command line looks into the object store, whose credentials only brokers have.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -7,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::try_join_all;
 use hawser_model::metadata::{
-    Cluster, Loss, ManifestName, MirrorState, SourceTopicId, Tiered, Uploaded,
+    Cluster, Doubts, Loss, ManifestName, MirrorState, SourceTopicId, Tiered, Uploaded,
 };
 use hawser_model::{Offset, PartitionId, TopicId};
 use hawser_tiering::{
@@ -15,7 +16,7 @@ use hawser_tiering::{
 };
 
 use super::{Http, Node, Refusal, refuse};
-use crate::api::{self, CheckedObjects, Restore, StoredHistory, StoredTopic};
+use crate::api::{self, CheckedObjects, Restore, RestorePlan, StoredHistory, StoredTopic};
 
 /// One request checks objects at once up to either limit, which leaves the store room for consumers.
 const MOST_CHECKED: u32 = 64;
@@ -29,6 +30,7 @@ pub fn routes() -> Router<Arc<Http>> {
         .route(&api::meant_for(api::LATER_UPLOADS, "{boot}"), get(later_uploads))
         .route(&api::meant_for(api::RESTORES, "{boot}"), get(restores))
         .route(&api::meant_for(api::RESTORE_LOSS, "{boot}"), get(loss))
+        .route(&api::meant_for(api::RESTORE_DOUBTS, "{boot}"), post(doubts))
         .route(&api::meant_for(api::STORE_CLAIM, "{boot}"), post(claim))
 }
 
@@ -105,8 +107,6 @@ async fn histories(
             why: "a transaction is in doubt, and may have lost records".into(),
             is_expired: false,
         });
-        let unended = uploaded.unended.iter().filter(|it| it.ended_by.end > manifest.end);
-        let unended = unended.map(|it| (it.producer, it.offsets.start)).collect();
         told.push(StoredHistory {
             manifest,
             topic,
@@ -116,7 +116,6 @@ async fn histories(
             greatest_time,
             is_of_copy,
             in_doubt,
-            unended,
         });
     }
     Ok(Json((told, unreadable.into_iter().map(|it| (it, object_key(it))).collect())))
@@ -192,6 +191,19 @@ async fn restores(
         })
     });
     Ok(Json(restores.collect()))
+}
+
+async fn doubts(
+    State(node): Node,
+    Path(boot): Path<String>,
+    Json(RestorePlan { id, source, is_forked }): Json<RestorePlan>,
+) -> Result<Json<BTreeMap<u32, Doubts>>, Refusal> {
+    node.ensure_is(Some(Path(boot)))?;
+    let command = Command::Doubts { folder: id.into(), plan: source.into(), is_forked };
+    let Reply::Doubts(doubts) = node.tiering.ask(command).await.map_err(refuse)? else {
+        unreachable!("each command has its own reply")
+    };
+    Ok(Json(doubts))
 }
 
 async fn loss(

@@ -18,8 +18,8 @@ use hawser_mirror::calls::{Answer, Call, CopiedLog, Led, Run};
 use hawser_mirror::topics;
 use hawser_mirror::transactions::{OpenTransactions, SourceLog};
 use hawser_model::metadata::{ManifestName, TopicFolder, TornTransaction};
-use hawser_model::{Map, Offset};
-use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind};
+use hawser_model::{Map, Offset, ProducerId};
+use hawser_protocol::batch::{Ages, Batch, Copied, Dating, Kind, Outcome};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_tiering::{Aborted, Command, Failure, Reply, Withheld, topic_folder};
 
@@ -44,6 +44,8 @@ struct Part {
     folder: TopicFolder,
     /// What the plan has for it. Only that of an earlier release may leave a partition out.
     stored: Option<Option<ManifestName>>,
+    /// Where the copy is to end.
+    end: Offset,
     /// The offsets of the copy, while they are known.
     copied: Option<Range<Offset>>,
     transactions: OpenTransactions,
@@ -68,7 +70,9 @@ fn restore(worker: &Worker) {
             let stored = worker.mirror.source.histories.get(&led.partition.index).copied();
             let (folder, (copied, transactions, failures, backlog_bytes)) =
                 (source.into(), Default::default());
-            let new = Part { led, folder, stored, copied, transactions, failures, backlog_bytes };
+            let end = stored.flatten().map_or(Offset::ZERO, |it| worker.mirror.source.end_of(it));
+            let new =
+                Part { led, folder, stored, end, copied, transactions, failures, backlog_bytes };
             parts.push(known.remove(&(led.partition, led.epoch)).unwrap_or(new));
         }
         parts.sort_by_key(|it| it.failures);
@@ -193,7 +197,7 @@ async fn allow_for_losses(
 impl Part {
     fn is_done(&self) -> bool {
         let Some((stored, copied)) = self.stored.zip(self.copied.as_ref()) else { return false };
-        stored.is_none_or(|it| copied.start >= it.start && copied.end >= it.end)
+        stored.is_none_or(|it| copied.start >= it.start && copied.end >= self.end)
     }
 
     /// Also returns whether it has come any further.
@@ -232,6 +236,15 @@ impl Part {
             (end, source) =
                 (chunk.range.end, SourceLog { end: manifest.end, marked_from, ..source });
         }
+        let is_at_end =
+            |it: &ManifestName| search_from.is_none() && (it.end..self.end).contains(&from);
+        if let Some(manifest) = stored.filter(is_at_end) {
+            let due = &worker.mirror.source.unended_in(manifest.partition)
+                [(from - manifest.end) as usize..];
+            let batches =
+                (0..).zip(due).map(|(place, &it)| commit_marker(from + place, it)).collect();
+            return Ok((Run { batches, ..empty_run(led, from, start) }, true));
+        }
         // Not by the cluster: the source may itself have been restored there, and have these producers under such ids.
         let copied = Copied::read(records.into(), (at, None), &topic_folder(folder))
             .and_then(|it| Ok([it.batches, Copied::up_to_start(it.end, end)?.batches].concat()));
@@ -246,16 +259,25 @@ impl Part {
         let Ok(batches) = self.transactions.admit(batches, source) else {
             bail!("the transactions that are open at offset {at} cannot be ended; restore it anew");
         };
-        let run = Run {
-            led,
-            from,
-            batches,
-            source_start: start,
-            passes_deletion,
-            has_holes: false,
-            // Otherwise an old backup would expire as soon as it had been restored.
-            dating: Dating::Told(Ages::default()),
-        };
-        Ok((run, end > at))
+        Ok((Run { batches, passes_deletion, ..empty_run(led, from, start) }, end > at))
     }
+}
+
+fn empty_run(led: Led, from: Offset, source_start: Offset) -> Run {
+    Run {
+        led,
+        from,
+        batches: Vec::new(),
+        source_start,
+        passes_deletion: false,
+        has_holes: false,
+        // Otherwise an old backup would expire as soon as it had been restored.
+        dating: Dating::Told(Ages::default()),
+    }
+}
+
+/// Stands for one that was not uploaded. Without it, the promotion would abort the transaction.
+fn commit_marker(at: Offset, producer: ProducerId) -> Batch {
+    let mut hole = Copied::up_to_start(at, at + 1).expect("one offset is a small hole").batches;
+    hole.remove(0).substitute(producer, Outcome::Commit).0
 }

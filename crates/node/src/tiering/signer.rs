@@ -6,6 +6,7 @@
 //! until the other brokers show that its cluster is no copy, and removes no sign of the original's.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct Signer {
     bucket: Arc<Bucket>,
     /// Unset until this process has looked for the signs of an earlier one.
     pub begun: Arc<OnceLock<Begun>>,
+    /// Whether its latest renewal has succeeded, and as an heir.
+    pub is_heir: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +68,16 @@ impl Signer {
     pub fn new(config: &Config, boot: Nonce, bucket: Arc<Bucket>) -> Self {
         let url = config.tiering.url.clone().unwrap_or_default();
         let (host, disks) = (config.advertised_peer().host.clone(), config.disks.clone());
-        Self { own: config.id, boot, url, host, disks, bucket, begun: Arc::default() }
+        Self {
+            own: config.id,
+            boot,
+            url,
+            host,
+            disks,
+            bucket,
+            begun: Arc::default(),
+            is_heir: Arc::default(),
+        }
     }
 
     /// See [`Sign::url`].
@@ -95,6 +107,7 @@ impl Signer {
                     Some(state) => self.renew(&roll, state).await.ok(),
                     None => None,
                 };
+                self.is_heir.store(standing == Some(Standing::Heir), Ordering::Relaxed);
                 pause = match standing {
                     Some(Standing::Heir) => RENEW_EVERY,
                     Some(_) => undecided_pause,
@@ -152,6 +165,9 @@ impl Signer {
         } else if last.is_none() && !is_blank {
             // The operator says that the cluster is alone, and may have put backups back.
             self.bucket.mark(fork_mark(roll.cluster)).await.ok()?;
+        }
+        if last.is_some() && !has_signed {
+            self.bucket.mark(super::returned::move_mark(roll.cluster)).await.ok()?;
         }
         self.bucket.anchor.get_or_init(|| first);
         let wait = if last.is_some() && stored > 0 { WATCH_FOR_ORIGINAL } else { Duration::ZERO };

@@ -5,8 +5,11 @@
 //! To everything else in this crate, a tiered log simply starts where its disk's records do. It gives
 //! up a record that is still retained only below the local start that the controller has committed.
 
+use std::ops::Range;
+
 use hawser_model::Offset;
 use hawser_model::metadata::{Partition, Unended};
+use hawser_protocol::batch::{Batch, Kind};
 
 use super::Log;
 
@@ -20,6 +23,8 @@ pub struct Tier {
     /// Where the log resumed after its latest skip.
     pub(super) resumed_at: Offset,
     pub(super) unended: Vec<Unended>,
+    /// Whether the store has outlived the log, and stands for all before its latest skip.
+    stands_for_log: bool,
     /// The disk has reported the records before this offset as past the local retention.
     pub expired_end: Offset,
     /// The size of the batches that were committed from `new_from` on. The uploader sets both.
@@ -27,6 +32,22 @@ pub struct Tier {
     pub new_from: Offset,
     /// The uploader waits for `new_bytes` to reach this.
     pub awaited_bytes: Option<u64>,
+    /// The latest run of batches that this process has seen committed, none of them a transaction's.
+    plain: Range<Offset>,
+}
+
+impl Tier {
+    pub(super) fn note_commit(&mut self, batch: &Batch) {
+        let header = &batch.header;
+        if header.base >= self.new_from {
+            self.new_bytes += batch.size() as u64;
+        }
+        self.plain = match header.contents.kind {
+            Kind::Plain if self.plain.end == header.base => self.plain.start..header.end(),
+            Kind::Plain => header.base..header.end(),
+            _ => header.end()..header.end(),
+        };
+    }
 }
 
 impl Log {
@@ -44,6 +65,22 @@ impl Log {
     /// Whether the record at this offset must be read from the object store.
     pub fn is_remote(&self, offset: Offset) -> bool {
         offset < self.start && offset >= self.earliest()
+    }
+
+    /// No committed batch from this offset on is a transaction's, or a marker.
+    pub fn transactional_end(&self) -> Offset {
+        let plain = self.tier().map(|it| &it.plain).filter(|it| it.end == self.committed);
+        plain.map_or(self.committed, |it| it.start)
+    }
+
+    /// Whether the producer's open transaction begins in the object store, which has it as aborted. This log has
+    /// then lost the marker: only transactions that have ended are uploaded.
+    pub fn was_uploaded_as_aborted(&self, producer: hawser_model::ProducerId) -> bool {
+        let Some((tier, first)) = self.tier().zip(self.open_since(producer)) else { return false };
+        let has_all_uploaded = !tier.stands_for_log;
+        has_all_uploaded
+            && (tier.earliest..tier.uploaded_end).contains(&first)
+            && tier.unended.iter().all(|it| it.producer != producer)
     }
 
     pub fn tier(&self) -> Option<&Tier> {
@@ -68,6 +105,8 @@ impl Log {
         let uploaded = partition.tiered.as_ref().map(|it| &it.uploaded);
         (tier.uploaded_end, tier.unended) =
             uploaded.map(|it| (it.end, it.unended.clone())).unwrap_or_default();
+        tier.stands_for_log =
+            partition.tiered.as_ref().is_some_and(|it| it.local_start > it.uploaded.end);
         tier.resumed_at = partition.skips.last().map_or(Offset::ZERO, |it| it.to);
         self.drop_spared();
         self.forget_uploaded_transactions();

@@ -110,7 +110,7 @@ impl Log {
         (search.has_reached_end && search.gaps == gaps).then(|| search.torn.clone())
     }
 
-    /// Those of the torn transactions, by their first offsets.
+    /// Those of the torn and the suspected transactions, by their first offsets.
     pub fn torn_serials(&self) -> Vec<(Offset, TransactionSerial)> {
         self.torn_search.as_ref().map(|it| it.serials.clone()).unwrap_or_default()
     }
@@ -248,6 +248,7 @@ impl TornSearch {
         } else if may_have_committed
             && (open.has_batch_in_gap || open.may_lack_batch || may_lack_end)
         {
+            self.serials.extend(serial.map(|it| (found.offsets.start, it)));
             self.in_doubt.push(found);
         }
     }

@@ -5,8 +5,8 @@
 //!
 //! # Invariant
 //!
-//! A batch is hidden only if every offset between it and the marker has a header, since a lost marker may
-//! have ended it. So the verdict does not depend on where a search began.
+//! A batch is hidden only if every offset between it and the marker has a header, or was emptied by compaction,
+//! since a lost marker may have ended it. So the verdict does not depend on where a search began.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,12 +28,15 @@ struct Search {
     hidden: OffsetSet,
     /// What has been read since the producer's last marker, while a search is under way.
     unjudged: Option<Range<Offset>>,
+    /// The offsets of the producer's batches there.
+    open: Option<Range<Offset>>,
+    /// Set in a compacted topic: the only offsets without a header that may have had a marker which matters.
+    given_up: Option<Vec<Range<Offset>>>,
 }
 
 /// The serial number of the transaction that this marker commits, unless a mirror has copied it: Kafka's have none.
 pub(super) fn committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
-    any_committed_serial(header)
-        .filter(|_| header.contents.producer.is_some_and(|it| it.id.may_be_issued_here()))
+    any_committed_serial(header).and(header.serial())
 }
 
 /// An operator's marker has none that holds in other partitions.
@@ -46,32 +49,42 @@ fn any_committed_serial(header: &BatchHeader) -> Option<TransactionSerial> {
 }
 
 impl Log {
-    /// Whether the producer's batch at this offset is of one of its `torn` transactions. `None` until it has
-    /// been searched for.
-    pub fn is_torn_elsewhere(
+    /// The offsets of the transaction of the producer's batch at this offset, if that is one of its `torn` ones.
+    /// `None` until it has been searched for.
+    pub fn torn_elsewhere_at(
         &self,
         producer: ProducerId,
         torn: &[TransactionSerial],
         offset: Offset,
-    ) -> Option<bool> {
+    ) -> Option<Option<Range<Offset>>> {
         let search = self.torn_elsewhere.as_ref()?.0.get(&producer)?;
         (search.torn == torn && search.judged.contains(offset))
-            .then(|| search.hidden.contains(offset))
+            .then(|| search.hidden.ranges().iter().find(|it| it.contains(&offset)).cloned())
     }
 
-    /// Begins a search at this batch, unless one is under way.
+    /// Begins a search at this batch, unless one is under way. In a compacted topic it begins at the first
+    /// batch without a verdict, since an operator is to decide on the whole of a transaction.
     pub fn seek_torn_elsewhere(
         &mut self,
         producer: ProducerId,
         torn: Vec<TransactionSerial>,
-        offset: Offset,
+        mut offset: Offset,
+        is_compacted: bool,
     ) {
+        let (earliest, given_up) =
+            (self.earliest(), is_compacted.then(|| self.given_up().to_vec()));
         let search = self.torn_elsewhere.get_or_insert_default().0.entry(producer).or_default();
         if search.torn != torn {
             *search = Search { torn, ..Search::default() };
         }
-        if !search.judged.contains(offset) {
-            search.unjudged.get_or_insert(offset..offset);
+        search.given_up = given_up;
+        if is_compacted {
+            let judged = search.judged.ranges().iter().find(|it| it.contains(&earliest));
+            offset = judged.map_or(earliest, |it| it.end).min(offset);
+        }
+        if !search.judged.contains(offset) && search.unjudged.is_none() {
+            search.open = None;
+            search.unjudged = Some(offset..offset);
         }
     }
 
@@ -128,7 +141,12 @@ impl Search {
     /// Moves on to `end`, past offsets that have no header.
     fn pass_over(&mut self, end: Offset) {
         if let Some(unjudged) = self.unjudged.as_mut().filter(|it| it.end < end) {
+            let is_passed = |it: &Range<Offset>| it.start < end && unjudged.end < it.end;
+            if self.given_up.as_ref().is_some_and(|it| !it.iter().any(is_passed)) {
+                return unjudged.end = end;
+            }
             self.judged.add(std::mem::replace(unjudged, end..end).start..end);
+            self.open = None;
         }
     }
 
@@ -138,13 +156,17 @@ impl Search {
             return;
         };
         unjudged.end = header.end();
-        let Kind::Marker { serial, .. } = header.contents.kind else { return };
         if header.contents.producer.is_none_or(|it| it.id != producer) {
             return;
         }
+        let Kind::Marker { serial, .. } = header.contents.kind else {
+            return self.open.get_or_insert(header.base..header.base).end = header.end();
+        };
         let mut ended = std::mem::replace(unjudged, header.end()..header.end());
-        if any_committed_serial(header).is_some_and(|it| self.torn.contains(&it)) {
-            self.hidden.add(ended.clone());
+        if let Some(batches) = self.open.take()
+            && any_committed_serial(header).is_some_and(|it| self.torn.contains(&it))
+        {
+            self.hidden.add(batches);
         }
         if !self.torn.iter().any(|it| it.is_after(serial)) {
             ended.end = Offset::MAX;

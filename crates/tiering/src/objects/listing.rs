@@ -6,7 +6,7 @@
 //! a folder that was given up. That no manifest lists it is never a reason. A key that Hawser did not
 //! make is left alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::rc::Rc;
 
@@ -36,7 +36,7 @@ struct Pages {
     after: Option<String>,
 }
 
-async fn keys(objects: &Objects, request: Request) -> Result<Vec<String>, Failure> {
+pub async fn keys(objects: &Objects, request: Request) -> Result<Vec<String>, Failure> {
     match objects.port.call(request).await? {
         Response::Keys(keys) => Ok(keys),
         _ => Err(Failure::Unavailable("it answered a listing with no list".into())),
@@ -153,7 +153,7 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
         for topic in within(cluster).await? {
             let partitions = within(topic).await?.into_iter();
             let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
-            let mut heads = Vec::from_iter(heads.iter().flatten());
+            let mut heads = Vec::from_iter(heads.iter().flatten().map(|(_, it)| it));
             heads.sort_by_key(|it| (&it.topic.name, it.topic.partitions, it.own.last_appended_at));
             for heads in heads.chunk_by(|a, b| a.topic.name == b.topic.name) {
                 let sizes =
@@ -177,7 +177,35 @@ pub async fn topics(objects: &Objects) -> Result<Vec<FolderSummary>, Failure> {
     Ok(topics)
 }
 
-async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head>>, Failure> {
+/// Every partition of the other topics that this one's cluster has in the store and has not given up, each with its
+/// furthest manifest.
+pub async fn partitions_beside(
+    objects: &Objects,
+    own: TopicFolder,
+) -> Result<Vec<(TopicFolder, u32, Option<ManifestName>)>, Failure> {
+    let within = |folder| keys(objects, Request::Folders { folder });
+    let (forks, mut all) = (Forks::of(objects, own.cluster).await?, Vec::new());
+    for topic in
+        within(format!("{}/", own.cluster)).await?.into_iter().filter(|it| *it != topic_folder(own))
+    {
+        let partitions = within(topic).await?.into_iter();
+        let heads = try_join_all(partitions.map(|it| newest_head(objects, it))).await?;
+        let heads = || heads.iter().flatten();
+        let Some((_, widest)) = heads().max_by_key(|(_, it)| it.topic.partitions) else { continue };
+        if !forks.has_original_dropped(widest.folder) {
+            let names = BTreeMap::from_iter(heads().map(|(it, _)| (it.partition, *it)));
+            all.extend(
+                (0..widest.topic.partitions).map(|it| (widest.folder, it, names.get(&it).copied())),
+            );
+        }
+    }
+    Ok(all)
+}
+
+async fn newest_head(
+    objects: &Objects,
+    folder: String,
+) -> Result<Option<(ManifestName, Rc<Head>)>, Failure> {
     let mut newest: Option<(ManifestName, Rc<Head>)> = None;
     for name in newest_names(objects, folder).await? {
         // Manifests that differ only in their configs have the same offsets, and are in no order.
@@ -187,7 +215,7 @@ async fn newest_head(objects: &Objects, folder: String) -> Result<Option<Rc<Head
         let head = unless_lost(objects.head(name).await)?.map(|it| (name, it));
         newest = newest.into_iter().chain(head).max_by_key(|(_, it)| (it.depth, it.attempt));
     }
-    Ok(newest.map(|(_, head)| head))
+    Ok(newest)
 }
 
 /// A page of a partition's names, newest first.

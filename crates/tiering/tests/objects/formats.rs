@@ -13,6 +13,11 @@ fn the_format_of_heads_is_unchanged() {
 }
 
 #[test]
+fn the_format_of_horizons_is_unchanged() {
+    hawser_golden::check::<hawser_tiering::Horizons>("horizons");
+}
+
+#[test]
 fn the_keys_and_the_layout_of_objects_are_unchanged() {
     let mut rig = Rig::new(0, SMALL);
     for offset in (0..2).map(Offset::new) {

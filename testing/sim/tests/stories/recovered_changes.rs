@@ -272,9 +272,11 @@ fn a_deletion_of_records_that_no_disk_can_store_is_neither_shown_nor_acknowledge
     sim.run_for(seconds(10));
     assert_eq!((sim.partition(scans).start.offset, pending.is_answered()), (Offset::ZERO, false));
     bays.iter().for_each(|&bay| sim.heal_disk(bay));
-    sim.run_until(|sim| {
-        sim.partition(scans).start.offset == Offset::new(1) && pending.is_answered()
-    });
+    // The lead may go to the first replica that has space again, and the client then repeats its request.
+    sim.run_until_settled();
+    let request = requests::delete_records(&sim.target(scans), Offset::new(1));
+    let answer = sim.request(sim.leader(scans).unwrap(), &request, 2).unwrap();
+    assert_eq!(answer.topics[0].partitions[0].low_watermark, 1);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //! the log. One that may be whole is left to the operator.
 //! Here the partition keeps its leader; `last_replica` has those that lose it.
 
+mod doubted;
+
 use std::collections::BTreeSet;
 
 use hawser_model::{Offset, ProducerIdentity, Sequence};
@@ -454,19 +456,6 @@ fn a_torn_transaction_is_hidden_in_its_other_partitions_too() {
             .iter()
             .any(|it| it.header.base.get() == torn && !it.is_empty())
     );
-}
-
-// A known bug: journal/bugs/torn-transaction-shows-in-other-partitions.md
-#[test]
-#[should_panic(expected = "a compacted topic shows its part")]
-fn a_torn_transaction_is_hidden_in_another_partition_that_is_compacted() {
-    let (mut sim, mut truck) = truck_with(Protocol::V2, &[("cleanup.policy", "compact")]);
-    let credits = sim.create_partition([A, B, C]);
-
-    let [_, torn, _] = tear_a_transfer(&mut sim, &mut truck, credits);
-
-    let served = fetch_until_served(&mut sim, truck.scans, torn);
-    assert!(served > torn, "a compacted topic shows its part");
 }
 
 #[test]

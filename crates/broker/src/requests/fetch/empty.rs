@@ -7,6 +7,7 @@
 //! over a hole to the next record. But KafkaJS never moves by an empty batch, and kafka-go panics at
 //! two in a row.
 
+use hawser_model::metadata::{TornTransaction, WriteOff};
 use hawser_model::{Offset, ProducerId};
 use hawser_protocol::batch::{Batch, BatchHeader, Kind, up_to_bytes};
 use hawser_replication::is_given_up;
@@ -79,7 +80,8 @@ fn is_hidden(cx: &Context, records: &Records, Batch { header, .. }: &Batch) -> b
     })
 }
 
-/// `None` until the log has been searched, which this asks for. The consumer then fetches again.
+/// `None` until the log has been searched, which this asks for. The consumer then fetches again. In a compacted topic,
+/// what is found is put in doubt, and that is `None` too until an operator has decided.
 fn is_torn_elsewhere(
     cx: &Context,
     records: &Records,
@@ -87,7 +89,12 @@ fn is_torn_elsewhere(
 ) -> Option<bool> {
     let Some(by) = shunned_producer(records, header) else { return Some(false) };
     let torn = cx.view.cluster.intents().torn_elsewhere(by, records.partition);
-    if torn.is_empty() || !can_hide(cx, records) {
+    let cluster = &cx.view.cluster;
+    let can_doubt = || {
+        cluster.feature_level() >= WriteOff::TEARS_LEVEL
+            && cluster.topic(records.partition.topic).is_some_and(|it| !it.is_internal())
+    };
+    if torn.is_empty() || !can_hide(cx, records) && !can_doubt() {
         return Some(false);
     }
     let log = cx.replicas().log(records.replica_id)?;
@@ -95,11 +102,20 @@ fn is_torn_elsewhere(
     if log.open_since(by).is_some_and(|first| first <= header.base) {
         return Some(false);
     }
-    let verdict = log.is_torn_elsewhere(by, &torn, header.base);
-    if verdict.is_none() {
+    let Some(verdict) = log.torn_elsewhere_at(by, &torn, header.base) else {
         cx.replicas().note_unjudged(records.replica_id, by, header.base);
+        return None;
+    };
+    let Some(offsets) = verdict.clone().filter(|_| !can_hide(cx, records)) else {
+        return Some(verdict.is_some());
+    };
+    let (found, partition) =
+        (TornTransaction { producer: by, offsets }, cluster.partition(records.partition)?);
+    if !partition.written_off.iter().flat_map(|it| &it.torn_elsewhere).any(|it| it.meets(&found)) {
+        cx.replicas().note_torn_elsewhere((records.partition, found));
+        return None;
     }
-    verdict
+    (!partition.transactions_in_doubt().any(|it| it.meets(&found))).then_some(false)
 }
 
 /// The producer of a batch that this consumer must not see if its transaction is torn.

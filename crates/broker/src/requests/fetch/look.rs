@@ -113,7 +113,9 @@ fn look_at(
             let (replica_id, log) = readable_follower(cx, named, reader).ok_or(code)?;
             cx.replicas().note_read_of_follower(cx.view.now());
             let has_it = (log.earliest()..=log.end()).contains(&offset) && log.is_complete();
-            return has_it.then(|| from(offset, named, replica_id, log, reader)).ok_or(code);
+            return has_it
+                .then(|| from(cx.view, offset, named, replica_id, log, reader))
+                .ok_or(code);
         }
     };
     let log = leading.log;
@@ -128,20 +130,28 @@ fn look_at(
             Fetched { bounds: log.bounds(), read_from: Some(nearer), ..Fetched::default() };
         return Ok(Look::Now(Ok(redirect)));
     }
-    Ok(match from(offset, named, leading.replica_id, log, reader) {
+    Ok(match from(cx.view, offset, named, leading.replica_id, log, reader) {
         Look::Nothing { .. } if !leading.leader.knows_high_watermark(log) => Look::NotYet(named.id),
         look => look,
     })
 }
 
-fn from(offset: Offset, named: Named, replica_id: ReplicaId, log: &Log, reader: &Reader) -> Look {
+fn from(
+    view: &View,
+    offset: Offset,
+    named: Named,
+    replica_id: ReplicaId,
+    log: &Log,
+    reader: &Reader,
+) -> Look {
     let (partition, bounds) = (named.id, log.bounds());
     let settled_end = if reader.is_mirror { named.partition.marked_from() } else { Offset::ZERO };
     let needs_outcomes = reader.committed_only || bounds.last_stable < settled_end;
     let last = if needs_outcomes { bounds.last_stable } else { bounds.high_watermark };
     let end = if reader.shuns_torn {
-        let ahead = named.partition.transactions_in_doubt().filter(|it| it.offsets.end > offset);
-        ahead.map(|it| it.offsets.start).fold(last, Offset::min)
+        let in_doubt = named.partition.transactions_in_doubt().map(|it| &it.offsets);
+        let in_doubt = in_doubt.chain(view.cluster.restoring_in_doubt(named.topic, named.id.index));
+        in_doubt.filter(|it| it.end > offset).map(|it| it.start).fold(last, Offset::min)
     } else {
         last
     };

@@ -6,6 +6,7 @@
 //! that is accepted. So the command may be killed and run again, the copy goes on meanwhile, and the last run reports
 //! all. The topic takes no writes until it equals the plan.
 
+mod doubts;
 mod histories;
 mod progress;
 
@@ -66,12 +67,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     all.retain(|it| it.name == *wanted || it.folder == *wanted);
     let name = arguments.name.as_ref().or(all.first().map(|it| &it.name)).unwrap_or(wanted).clone();
     let begun: Vec<Restore> = target.get(&port, api::RESTORES, PATIENCE)?;
-    let Restore { mut mirror, configs, .. } = match begun.into_iter().find(|it| it.topic == name) {
-        Some(restore) => go_on(&arguments, &all, restore)?,
-        None => begin(&arguments, wanted, all, name.clone())?,
-    };
+    let Restore { mut mirror, configs, source_id, .. } =
+        match begun.into_iter().find(|it| it.topic == name) {
+            Some(restore) => go_on(&arguments, &all, restore)?,
+            None => begin(&arguments, wanted, all, name.clone())?,
+        };
 
-    let partitions = progress::wait(target, &mut mirror, &name, arguments.accept_loss)?;
+    let partitions =
+        progress::wait(target, (&mut mirror, source_id), &name, arguments.accept_loss)?;
     change(target, &mirror.name, MirrorChange::Promote(Default::default()))?;
     // Each broker hears of the promotion before it reports, and only then takes writes.
     _ = status::reports(target, &mirror.name);
@@ -113,8 +116,9 @@ fn begin(
     let Some(mut stored) = all.pop() else {
         bail!("the object store has no topic '{wanted}'; `hawser restore` lists them");
     };
-    let source = histories::choose(target, &mut stored, history)?;
+    let (mut source, is_forked) = histories::choose(target, &mut stored, history)?;
     source.losses.iter().try_for_each(|it| progress::ensure_accepted(it, *accept_loss))?;
+    source.doubts = doubts::find(target, stored.id, &source, is_forked)?;
     let mirror = Mirror {
         name: format!("restore-{name:.200}"),
         source,
@@ -169,13 +173,8 @@ fn report(target: &Target, topic: &str, partitions: &[Range<Offset>], mirror: &M
     for loss in losses {
         eprintln!("Given up: {}: {}.", progress::describe(loss), escape_line(&loss.why));
     }
-    if partitions.len() > 1 {
-        eprintln!(
-            "Each partition was uploaded at its own pace, so the last transactions may show in only some."
-        );
-    }
-    let result =
-        json!({ "topic": topic, "folder": folder, "partitions": partitions, "losses": losses });
+    doubts::advise(topic, &mirror.source);
+    let result = json!({ "topic": topic, "folder": folder, "partitions": partitions, "losses": losses, "in_doubt": doubts::count(&mirror.source) });
     target.print(&result, |_| {
         let rows = (0..).zip(partitions).map(|(index, it)| [index, it.start.get(), it.end.get()].map(|it| it.to_string()));
         format!(

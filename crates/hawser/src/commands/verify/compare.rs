@@ -23,6 +23,8 @@ use crate::show;
 const DEBUGGING_CONSUMER_ID: BrokerId = BrokerId(-2);
 /// The first that names a topic by its id.
 const FETCH_VERSION: i16 = 13;
+const READ_UNCOMMITTED: i8 = 0;
+const READ_COMMITTED: i8 = 1;
 const FETCH_BYTES: i32 = 4 << 20;
 const FETCH_WAIT_MS: i32 = 2000;
 
@@ -67,7 +69,7 @@ fn compare_as(
     if range.is_empty() {
         // The bounds were asked for by name, so they may be a namesake's.
         let leader = brokers.connection(partition.leader_id)?;
-        fetch(leader, topic, partition.partition_index, range.end, 0)?;
+        fetch(leader, topic, partition.partition_index, (range.end, READ_UNCOMMITTED), 0)?;
     }
     loop {
         let error = match compare_from(brokers, topic, partition, range.clone(), is_compacted) {
@@ -89,39 +91,60 @@ fn compare_from(
     range: Range<Offset>,
     is_compacted: bool,
 ) -> Result<Finding> {
+    let mut latest = is_compacted.then(|| LatestRecords::new(partition.isr_nodes.len()));
+    let finding = compare_range(
+        brokers,
+        topic,
+        partition,
+        (range.clone(), READ_UNCOMMITTED),
+        latest.as_mut(),
+    )?;
+    let (Finding::Agree { .. }, Some(latest)) = (&finding, latest) else { return Ok(finding) };
+    let lack = find_lack(brokers, topic, partition, (range.end, READ_UNCOMMITTED), latest)?;
+    let Some(lack) = lack else { return Ok(finding) };
+    // Compaction also removes the transactions that a loss has hidden, although their markers commit them.
+    // Only a reader of committed records is spared those.
+    let mut latest = LatestRecords::new(partition.isr_nodes.len());
+    let again = compare_range(brokers, topic, partition, (range.clone(), READ_COMMITTED), Some(&mut latest))
+        .and_then(|_| find_lack(brokers, topic, partition, (range.end, READ_COMMITTED), latest))
+        .with_context(|| format!("{lack}, unless a loss has hidden that; no transaction may stay open or in doubt to tell"))?;
+    Ok(again.map_or(finding, Finding::Differ))
+}
+
+/// What a replica of a compacted partition lacks, given the `latest` records before `end`.
+fn find_lack(
+    brokers: &mut Brokers,
+    topic: &Subject,
+    partition: &MetadataResponsePartition,
+    (end, isolation): (Offset, i8),
+    mut latest: LatestRecords,
+) -> Result<Option<String>> {
     let (index, replicas) = (partition.partition_index, &partition.isr_nodes);
-    let mut latest = is_compacted.then(|| LatestRecords::new(replicas.len()));
-    let finding = compare_range(brokers, topic, partition, range.clone(), latest.as_mut())?;
-    let (Finding::Agree { .. }, Some(mut latest)) = (&finding, latest) else { return Ok(finding) };
     for (marker, replica, record) in latest.unmarked() {
         if has_record(brokers.connection(replicas[replica])?, topic, index, record)? {
             let broker = replicas[replica].0;
-            return Ok(Finding::Differ(format!(
+            return Ok(Some(format!(
                 "at offset {marker}, broker {broker} lacks the marker of a transaction that it has"
             )));
         }
     }
     latest.keep_suspects();
     if latest.first_missing().is_none() {
-        return Ok(finding);
+        return Ok(None);
     }
-    let since = range.end..brokers.bounds(topic.name, index)?.end;
-    let later = compare_range(brokers, topic, partition, since, Some(&mut latest))?;
+    let since = end..brokers.bounds(topic.name, index)?.end;
+    let later = compare_range(brokers, topic, partition, (since, isolation), Some(&mut latest))?;
     latest.drop_compacted(|replica, offset| {
         has_record(brokers.connection(replicas[replica])?, topic, index, offset)
     })?;
-    Ok(latest.first_missing().map_or(later.unless_agreed(finding), |(offset, lacking)| {
+    let lack = latest.first_missing().map(|(offset, lacking)| {
         let brokers = show::list(lacking.into_iter().map(|replica| replicas[replica].0));
-        Finding::Differ(format!(
-            "at offset {offset}, these brokers lack a key's latest record: {brokers}"
-        ))
-    }))
-}
-
-impl Finding {
-    fn unless_agreed(self, otherwise: Self) -> Self {
-        if matches!(self, Self::Agree { .. }) { otherwise } else { self }
-    }
+        format!("at offset {offset}, these brokers lack a key's latest record: {brokers}")
+    });
+    Ok(match later {
+        Finding::Differ(how) => lack.or(Some(how)),
+        Finding::Agree { .. } => lack,
+    })
 }
 
 /// `latest` is given for a compacted topic.
@@ -129,7 +152,7 @@ fn compare_range(
     brokers: &mut Brokers,
     topic: &Subject,
     partition: &MetadataResponsePartition,
-    Range { start, end }: Range<Offset>,
+    (Range { start, end }, isolation): (Range<Offset>, i8),
     mut latest: Option<&mut LatestRecords>,
 ) -> Result<Finding> {
     let index = partition.partition_index;
@@ -139,7 +162,8 @@ fn compare_range(
     loop {
         for cursor in cursors.iter_mut().filter(|it| it.batches.is_empty() && it.next < end) {
             let broker = brokers.connection(cursor.broker)?;
-            cursor.batches = fetch(broker, topic, index, cursor.next, FETCH_BYTES)?.into();
+            cursor.batches =
+                fetch(broker, topic, index, (cursor.next, isolation), FETCH_BYTES)?.into();
             let last = cursor.batches.back().context("a replica lags")?;
             cursor.next = last.header.end();
             cursor.batches.retain(|batch| batch.header.base < end);
@@ -201,7 +225,7 @@ fn has_record(
     index: i32,
     offset: Offset,
 ) -> Result<bool> {
-    let batches = fetch(broker, topic, index, offset, 1)?;
+    let batches = fetch(broker, topic, index, (offset, READ_UNCOMMITTED), 1)?;
     let records = batches.first().context("a replica lags")?.records()?;
     Ok(records.iter().any(|it| it.offset == offset))
 }
@@ -210,7 +234,7 @@ fn fetch(
     broker: &mut Connection,
     topic: &Subject,
     index: i32,
-    from: Offset,
+    (from, isolation): (Offset, i8),
     max_bytes: i32,
 ) -> Result<Vec<Batch>> {
     let wanted = FetchPartition::default()
@@ -220,6 +244,7 @@ fn fetch(
     let topic = FetchTopic::default().with_topic_id(topic.uuid).with_partitions(vec![wanted]);
     let request = FetchRequest::default()
         .with_replica_id(DEBUGGING_CONSUMER_ID)
+        .with_isolation_level(isolation)
         .with_min_bytes(max_bytes.min(1))
         .with_max_wait_ms(FETCH_WAIT_MS)
         .with_topics(vec![topic]);

@@ -125,6 +125,37 @@ fn a_restored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Resul
 }
 
 #[test]
+fn a_restore_has_in_doubt_only_what_is_newer_than_the_uploads_of_some_topic() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let source = start(store.path())?;
+    say(&source, &format!("topic create scans -p 3 {TIERED}"))?;
+    upload_numbers(&source, "bills", 1)?;
+    let commit = |value: &str| {
+        end(&source, &open(&source, "a", value)?.with_committed(true))?;
+        await_upload(store.path(), value.as_bytes())
+    };
+    commit("old and whole")?;
+    let copy = start(store.path())?;
+    let mut names = 0..;
+    let mut count_doubts = || -> Result<serde_json::Value> {
+        let name = format!("copy-{}", names.next().unwrap_or_default());
+        let told =
+            ask(&copy, &format!("restore {} --as {name}", folder_of(&copy, "scans", false)?))?;
+        Ok(told["in_doubt"].clone())
+    };
+    // The other partitions are idle, and two have no object.
+    wait_until("the horizons", || count_doubts().is_ok_and(|it| it == 0))?;
+
+    say(&source, "topic settings bills --set remote.log.copy.disable=true")?;
+    let mut broker = connect(&source, 1)?;
+    client::open_a_transaction_in(&mut broker, ("b", "bills"), "never uploaded")?;
+    commit("may have a part in the other topic")?;
+
+    assert_eq!(count_doubts()?, 1);
+    copy.finish().and(source.finish())
+}
+
+#[test]
 fn a_mirrored_transaction_keeps_its_outcome_though_its_marker_is_lost() -> Result<()> {
     let store = tempfile::tempdir()?;
     let (source, copy) = (with_lost_markers(store.path(), |_| Ok(None))?, one_broker().start()?);

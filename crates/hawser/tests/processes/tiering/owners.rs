@@ -123,6 +123,28 @@ fn the_runbook_moves_a_cluster_to_another_store_while_it_uploads() -> Result<()>
 }
 
 #[test]
+fn a_topic_that_is_deleted_amid_a_change_of_stores_leaves_no_object() -> Result<()> {
+    let (old, new) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut cluster = with_two_objects(old.path())?;
+    upload_numbers(&cluster, "bills", 1)?;
+    upload_numbers(&cluster, "kept", 1)?;
+    let copy_store = || retry_for(PATIENCE, || copy(old.path(), new.path()));
+    copy_store()?;
+    say(&cluster, "topic delete scans")?;
+    wait_until("the purge of the old store", || whole_objects(old.path()) == 2)?;
+    point_at(&mut cluster, 1, new.path())?;
+    let bills = new.path().join(folder_of(&cluster, "bills", true)?);
+    say(&cluster, "topic delete bills")?;
+    wait_until("the purge of the new one", || objects(&bills).is_empty())?;
+
+    copy_store()?;
+
+    wait_until("the objects to go again", || whole_objects(new.path()) == 1)?;
+    say(&cluster, "verify kept")?;
+    cluster.finish()
+}
+
+#[test]
 fn a_purge_takes_what_a_killed_upload_has_staged() -> Result<()> {
     let store = tempfile::tempdir()?;
     let cluster = with_two_objects(store.path())?;

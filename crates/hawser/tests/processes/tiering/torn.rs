@@ -143,16 +143,51 @@ fn a_second_restore_gives_a_producer_another_id_than_the_first_did() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "half of the transaction shows")]
-fn a_restore_shows_a_transaction_in_all_its_partitions_or_in_none() {
-    let restore = || -> Result<String> {
+fn a_transaction_whose_object_is_put_back_amid_the_restore_is_in_doubt_too() -> Result<()> {
+    let store = tempfile::tempdir()?;
+    let log = [record(1), commit(1), record(2), commit(2)];
+    upload_partition(store.path(), 0, &log, 0, &Withheld::default())?;
+    upload_partition(store.path(), 1, &[commit(3)], 0, &Withheld::default())?;
+    let first = main_keys(store.path()).remove(0);
+    let intact = fs::read(&first)?;
+    fs::remove_file(&first)?;
+    let cluster = start(store.path())?;
+    assert!(crate::complaint_of(&mut command(&cluster, "restore scans")).contains("--accept-loss"));
+
+    fs::write(first, intact)?;
+
+    assert_eq!(ask(&cluster, "restore scans")?["in_doubt"], 2);
+    cluster.finish()
+}
+
+#[test]
+fn a_restore_shows_a_transaction_in_all_its_partitions_or_in_none() -> Result<()> {
+    for (decision, shown) in [("abort", ""), ("commit", "scan\nscan\n")] {
         let store = tempfile::tempdir()?;
         upload_partition(store.path(), 0, &[record(1), commit(1)], 0, &Withheld::default())?;
         upload_partition(store.path(), 1, &[record(1)], 1, &Withheld::default())?;
-        let cluster = start(store.path())?;
-        say(&cluster, "restore scans")?;
-        let shown = say(&cluster, "consume scans --until end")?;
-        cluster.finish().map(|()| shown)
-    };
-    assert!(restore().unwrap().lines().count() != 1, "half of the transaction shows");
+        let mut cluster = start(store.path())?;
+
+        assert_eq!(ask(&cluster, "restore scans")?["in_doubt"], 2);
+
+        cluster.kill(1).and_then(|()| cluster.restart(1))?;
+        let row = FetchPartition::default().with_partition_max_bytes(1 << 20);
+        let topic = FetchTopic::default().with_topic(TopicName("scans".into()));
+        let topic = topic.with_partitions(vec![row.clone(), row.with_partition(1)]);
+        let request = FetchRequest::default().with_topics(vec![topic]).with_isolation_level(1);
+        let rows = at_leader(&cluster, |broker| {
+            let rows = broker.call(&request, 4)?.responses.remove(0).partitions;
+            ensure!(
+                rows.iter().all(|it| it.error_code == 0 && it.last_stable_offset == 2),
+                "{rows:?}"
+            );
+            Ok(rows)
+        })?;
+        assert!(rows.iter().flat_map(|it| &it.records).all(|it| it.is_empty()), "a part shows");
+        assert!(say(&cluster, "transaction abort --in-doubt").is_err());
+        say(&cluster, &format!("transaction {decision} --restored"))?;
+        assert_eq!(say(&cluster, "consume scans --until end")?, shown);
+        cluster.finish()?;
+    }
+    Ok(())
 }

@@ -28,6 +28,17 @@ impl Cluster {
             && !topic.settings.tiering.is_copy_disabled
     }
 
+    /// The offsets of the transactions that a partition will have in doubt once its restore has ended.
+    pub fn restoring_in_doubt(
+        &self,
+        topic: &Topic,
+        index: u32,
+    ) -> impl Iterator<Item = &std::ops::Range<crate::Offset>> {
+        let doubts =
+            topic.mirrored().and_then(|it| self.mirror(&it.mirror)?.source.doubts.get(&index));
+        doubts.into_iter().flat_map(|it| &it.transactions).map(|it| &it.1)
+    }
+
     /// The oldest first.
     pub fn dropped_folders(&self) -> &[TopicFolder] {
         &self.dropped_folders

@@ -1,6 +1,6 @@
 //! The transactions that a loss has left for an operator to decide.
 
-use hawser_model::metadata::{Partition, Position};
+use hawser_model::metadata::{Partition, Position, TornTransaction};
 use hawser_model::{NodeId, Offset, PartitionId, ProducerEpoch, ProducerId};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub struct DoubtReport {
     pub is_searching: bool,
     /// The unmarked ones whose outcomes a coordinator has told.
     pub unmarked: Vec<TransactionInDoubt>,
+    /// Those for [`hawser_model::metadata::WriteOff::torn_elsewhere`] that readers have met since the last report.
+    pub torn_elsewhere: Vec<(PartitionId, TornTransaction)>,
 }
 
 impl TransactionStatus {
@@ -130,5 +132,6 @@ hawser_format::schema! {
     struct DoubtReport {
         0 in_doubt: u32, 1 listed: Vec<TransactionInDoubt>, 2 is_searching: bool,
         3 unmarked: Vec<TransactionInDoubt> [since 5, ignorable],
+        4 torn_elsewhere: Vec<(PartitionId, TornTransaction)> [since 6, ignorable],
     }
 }

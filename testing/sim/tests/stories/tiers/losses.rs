@@ -350,6 +350,29 @@ fn a_transaction_that_is_uploaded_with_its_end_is_not_in_doubt_on_a_stale_leader
 }
 
 #[test]
+fn a_stale_leader_knows_that_an_uploaded_transaction_was_aborted() {
+    let mut setup = with_store(never_sorting(crate::groups::setup()));
+    setup.controller.repair_grace = seconds(3600);
+    let (mut sim, mut aborted) = truck_in(setup, Protocol::V2, &TIERED);
+    let scans = aborted.scans;
+    crate::stage::reassign(&mut sim, aborted.log, [A, B, C]);
+    aborted.write(&mut sim, "debit").unwrap();
+    let mut holder = crate::transactions::Truck::new(&mut sim, "holder", Protocol::V2, scans);
+    holder.write(&mut sim, "ends the upload").unwrap();
+    sim.run_for(seconds(2));
+    sim.kill(C, Crash);
+    sim.run_for(seconds(5));
+    aborted.end(&mut sim, hawser_protocol::batch::Outcome::Abort).unwrap();
+    sim.run_until(|sim| uploaded_end(sim, scans) == 1);
+
+    crate::write_offs::elect_the_stale_replica(&mut sim, scans);
+
+    let listed = sim.transactions_in_doubt();
+    let own = listed.iter().find(|it| it.producer_id == aborted.identity.id).unwrap();
+    assert_eq!(own.decided, Some(hawser_protocol::batch::Outcome::Abort), "{listed:?}");
+}
+
+#[test]
 fn records_that_a_backup_has_brought_back_are_uploaded_again_though_their_objects_were_swept() {
     let [(mut later, scans, written), (mut sim, _, _)] = [(); 2].map(|()| {
         let (mut sim, scans, mut truck) = tiered(&[("local.retention.ms", "-2")]);

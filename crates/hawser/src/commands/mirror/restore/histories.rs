@@ -26,28 +26,32 @@ pub fn allows(
     let has = |id: &String| plan.histories.values().flatten().any(|&it| id_of(it) == *id);
     let is_word = |id: &String| id == NEWEST || id == ORIGINAL;
     match topic.filter(|_| given.iter().any(is_word)) {
-        Some(it) => {
-            choose(target, &mut it.clone(), given).is_ok_and(|it| it.histories == plan.histories)
-        }
+        Some(it) => choose(target, &mut it.clone(), given)
+            .is_ok_and(|(it, _)| it.histories == plan.histories),
         None => given.iter().all(|id| is_word(id) || has(id)),
     }
 }
 
-/// Returns the plan, with the losses that are known already. The listing may describe the topic by another history, so
-/// it gets the configs and partitions of the chosen.
-pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Result<Source> {
+/// Returns the plan, with the losses that are known already, and whether there were other histories. The listing may
+/// describe the topic by one of those, so it gets the configs and partitions of the chosen.
+pub fn choose(
+    target: &Target,
+    topic: &mut StoredTopic,
+    given: &[String],
+) -> Result<(Source, bool)> {
     let (SourceTopicId((cluster, id)), port) = (topic.id, target.any_http_port()?);
     let mut unknown = Vec::from_iter(given.iter().filter(|&it| it != NEWEST && it != ORIGINAL));
     let [takes_newest, takes_original] = [NEWEST, ORIGINAL].map(|it| given.contains(&it.into()));
     // The histories of partitions to which only a copy of the cluster has uploaded.
     let mut of_copies = Vec::new();
-    let mut left_out = Vec::new();
+    let (mut left_out, mut is_forked) = (Vec::new(), false);
     let (mut plan, mut chosen, mut undecided) = (Source::default(), Vec::new(), Vec::new());
     while plan.histories.len() < topic.partitions as usize {
         let index = plan.histories.len() as u32;
         let path = api::filled(api::STORED_HISTORIES, &[&cluster, &id, &index]);
         let (mut all, unreadable): (Vec<StoredHistory>, Vec<_>) =
             target.get(&port, &path, PATIENCE)?;
+        is_forked |= all.len() > 1;
         left_out.extend(all.extract_if(.., |it| {
             takes_original && it.is_of_copy && !given.contains(&id_of(it.manifest))
         }));
@@ -114,8 +118,8 @@ pub fn choose(target: &Target, topic: &mut StoredTopic, given: &[String]) -> Res
             "The last change of the topic's configs had not reached every partition, so check them."
         );
     }
-    warn_of_gaps(&plan, &chosen);
-    Ok(plan)
+    warn_of_gaps(&plan);
+    Ok((plan, is_forked))
 }
 
 /// All that a damaged manifest still tells is in its name: what had been deleted, and how far it reached.
@@ -133,26 +137,11 @@ fn beyond(chosen: Option<ManifestName>, (damaged, key): (ManifestName, String)) 
 }
 
 /// Names what the old cluster had not uploaded, as far as the store shows that.
-fn warn_of_gaps(plan: &Source, chosen: &[StoredHistory]) {
+fn warn_of_gaps(plan: &Source) {
     let empty = plan.histories.iter().filter(|(_, it)| it.is_none());
     let empty = Vec::from_iter(empty.map(|(index, _)| index.to_string()));
     if !empty.is_empty() {
         eprintln!("The store has no object of these partitions: {}.", some_of(&empty));
-    }
-    let unended = Vec::from_iter(chosen.iter().flat_map(|it| {
-        it.unended.iter().map(|(producer, first)| {
-            format!(
-                "producer id {producer} from offset {first} of partition {}",
-                it.manifest.partition
-            )
-        })
-    }));
-    if !unended.is_empty() {
-        eprintln!(
-            "These transactions were committed, and may show elsewhere, but are aborted here, since their ends \
-             were not uploaded: {}.",
-            some_of(&unended)
-        );
     }
 }
 

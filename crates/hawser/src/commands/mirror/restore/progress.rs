@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hawser_model::Offset;
-use hawser_model::metadata::{Loss, Mirror};
+use hawser_model::metadata::{Loss, Mirror, MirrorState, SourceTopicId};
 use hawser_model::text::escape_line;
 use hawser_node::api;
 use hawser_protocol::peer::admin::MirrorChange;
 use indicatif::ProgressBar;
 
 use super::super::{change, status};
-use super::PATIENCE;
+use super::{PATIENCE, doubts};
 use crate::remote::{Brokers, Target};
 
 pub fn describe(Loss { partition, offsets, transactions, .. }: &Loss) -> String {
@@ -50,7 +50,7 @@ pub fn ensure_accepted(loss: &Loss, accept_loss: bool) -> Result<()> {
 /// Returns the offsets that each partition has then.
 pub fn wait(
     target: &Target,
-    mirror: &mut Mirror,
+    (mirror, source_id): (&mut Mirror, SourceTopicId),
     topic: &str,
     accept_loss: bool,
 ) -> Result<Vec<Range<Offset>>> {
@@ -70,7 +70,11 @@ pub fn wait(
             match found
                 .map_err(|why| tell(format!("waiting for partition {}: {why:#}", whole.len())))
             {
-                Ok(it) if manifest.is_none_or(|to| it.start >= to.start && it.end >= to.end) => {
+                Ok(it)
+                    if manifest.is_none_or(|to| {
+                        it.start >= to.start && it.end >= mirror.source.end_of(to)
+                    }) =>
+                {
                     whole.push(it)
                 }
                 _ => break,
@@ -111,9 +115,16 @@ pub fn wait(
             }
         }
         if mirror.source.losses.len() > known {
+            doubts::add(target, source_id, &mut mirror.source)?;
             change(target, &mirror.name, MirrorChange::Create(mirror.clone().into()))?;
         }
     }
     bar.finish_and_clear();
+    if mirror.state != MirrorState::Promoted
+        && mirror.source.doubts.values().any(|it| it.is_partial)
+    {
+        doubts::add(target, source_id, &mut mirror.source)?;
+        change(target, &mirror.name, MirrorChange::Create(mirror.clone().into()))?;
+    }
     Ok(whole)
 }

@@ -1,0 +1,41 @@
+# A restore leaves in doubt what it cannot prove whole
+
+Date: 2027-01-10. Status: current.
+
+## The problem
+
+Partitions upload at their own pace, and no object says which partitions a transaction wrote to. A restore [showed parts of transactions](bugs/restore-is-not-atomic-across-partitions.md) in six runs of six, and aborted committed ones.
+
+## The rule
+
+Each tiered partition of the lost cluster has *holes*: all beyond its last upload, any damaged object, and any transaction that a loss had torn. A committed transaction is in doubt if a hole of another partition may have a part of it. Two proofs rule that out.
+
+| proof | why it holds | what it needs |
+|---|---|---|
+| The transaction's first marker is older than the hole | All its batches were committed before any of its markers | Cluster time. A hole begins at the last uploaded stamp less 3 s, since stamps err late, or at its partition's *horizon* |
+| That partition has a marker of the same producer, before the hole with a serial number as high, or after it with a lower one | A partition has each producer's transactions in order | Nothing. It is of no use where the producer does not write |
+
+A horizon is a leader's word that no transactional batch awaits its upload. Each broker stores all of its own in one object, every 2 s, and only in a cluster that has transactions. A partition of plain records always has one, however slowly it uploads.
+
+The list is part of the restore's plan. Readers wait at it during the copy, and the promotion moves it to the partitions' write-offs, where the usual commands decide it. It is not put there at first, since a doubt stops uploads, and a large restore needs those to free its disks.
+A committed transaction whose marker was not uploaded gets one at the end of the copy. Otherwise the promotion would abort it, and the operator could not show it.
+
+## Options
+
+Only the last was built. The first was [tried earlier](results/restore-up-to-the-slowest-partition.patch).
+
+| | against |
+|---|---|
+| Drop all beyond the slowest partition | With one idle partition it restored none of 478 transactions |
+| Idle partitions upload empty manifests | An object for each partition and interval, where a horizon is about 30 bytes of one for each broker |
+| Markers list their partitions | Exact, but every commit pays, and old objects still need this rule |
+| Judge each marker by its own time | A transaction whose markers lie on both sides of the limit is shown in one partition and in doubt in another, so an abort tears it. Hence the serial numbers, and a look at the last minute of the other topics |
+| Holes, horizons and serial numbers | The restore reads the doubtful objects twice |
+
+## Limits
+
+- Markers over 10 s apart, or in another topic over a minute before its end, may not be matched. The transaction is then whole, but in doubt in only some partitions.
+- A stamp that a suspended machine made too early can pass for a proof.
+- A leader that has just started knows nothing of the kinds of its unuploaded batches, and vouches only after its next upload. A folder that its cluster has forgotten never gets a horizon, and puts all later transactions in doubt.
+- The partitions of a mirror's copy lag each by itself, so for copied transactions the times prove little.
+- The plan has an entry for each producer and partition, and no bound.

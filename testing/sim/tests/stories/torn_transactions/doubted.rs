@@ -1,0 +1,80 @@
+//! Torn transactions that cannot be hidden unasked, and so are left to the operator.
+
+use super::*;
+
+/// Whether a consumer that asks for a while is sent any batch at this offset or beyond.
+fn is_served(sim: &mut Sim, id: PartitionId, offset: u64) -> bool {
+    let want = Want { offset: Offset::new(offset), leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let request = requests::fetch(&[(&sim.target(id), want)], millis(100)).with_isolation_level(1);
+    (0..10).any(|_| {
+        let response = sim.request(sim.leader(id).unwrap(), &request, 16).unwrap();
+        sim.run_for(millis(200));
+        !response.responses[0].partitions[0].records.as_ref().unwrap().is_empty()
+    })
+}
+
+#[test]
+fn a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted() {
+    for outcome in [Abort, Commit] {
+        let (mut sim, mut truck) = truck_with(Protocol::V2, &[("cleanup.policy", "compact")]);
+        let credits = sim.create_partition([A, B, C]);
+
+        let [before, torn, after] = tear_a_transfer(&mut sim, &mut truck, credits);
+
+        assert!(!is_served(&mut sim, truck.scans, torn), "a compacted topic shows its part");
+        decide(&mut sim, outcome);
+        sim.run_for(seconds(1));
+        let shown = [&[before, after][..], (outcome == Commit).then_some(torn).as_slice()].concat();
+        assert_shows(&mut sim, &truck, &shown);
+        lead_elsewhere(&mut sim, truck.scans, |sim| {
+            assert_eq!(fetch_until_served(sim, truck.scans, torn) == torn, outcome == Commit);
+        });
+        assert_eq!(sim.transactions_in_doubt(), []);
+    }
+}
+
+#[test]
+fn a_torn_transaction_with_a_compacted_hole_among_its_batches_is_in_doubt() {
+    let settings = [("cleanup.policy", "compact"), ("min.compaction.lag.ms", "3600000")];
+    let (mut sim, mut truck) = truck_with(Protocol::V2, &settings);
+    let mut other = sim.sender(truck.scans);
+    let [_, credit] = ["debit", "credit"].map(|it| truck.write(&mut sim, it).unwrap());
+    sim.write(&other.pack_keyed("other", Some("replaced")));
+    let kept = sim.write(&other.pack_keyed("kept", Some("kept")));
+    truck.write(&mut sim, "fee").unwrap();
+    truck.end(&mut sim, Commit).unwrap();
+    let later = sim.write(&other.pack_keyed("other", Some("later")));
+    let last = sim.write(&other.pack_keyed("last", Some("last")));
+    compact(&mut sim, truck.scans);
+    let batches = sim.consume_batches(truck.scans);
+    assert!(batches.iter().all(|it| it.header.base.get() != credit + 1 || it.is_empty()));
+    let lost = batches.iter().find(|it| it.header.base.get() == credit).unwrap();
+    sim.checks.expect_loss_before(truck.scans, Offset::new(last));
+    for node in [A, B, C] {
+        corrupt(&mut sim, truck.scans, node, lost, CORRUPT_BODY);
+    }
+    sim.run_for(seconds(8));
+
+    elect_unclean(&mut sim, truck.scans);
+
+    sim.run_for(seconds(3));
+    decide(&mut sim, Abort);
+    assert_shows(&mut sim, &truck, &[kept, later, last]);
+}
+
+#[test]
+fn a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partitions_too() {
+    let (mut sim, mut truck) = truck(Protocol::V2);
+    let (debits, credits) = (truck.scans, sim.create_partition([A, B, C]));
+    let debit = truck.write(&mut sim, "debit").unwrap();
+    (truck.scans, truck.sequence) = (credits, Sequence::ZERO);
+    let [_, lost] = ["credit", "fee"].map(|it| truck.write(&mut sim, it).unwrap());
+    truck.end(&mut sim, Commit).unwrap();
+    sim.run_for(millis(50));
+    give_up_at(&mut sim, &truck, lost, LOST_HEADER);
+
+    decide(&mut sim, Abort);
+
+    sim.run_for(seconds(1));
+    assert!(fetch_until_served(&mut sim, debits, debit) > debit, "its debit shows");
+}
