@@ -49,5 +49,5 @@ pub use ports::Ports;
 pub use sandbox::{Refused, Sandbox};
 pub use skip::{SKIP_LIST_VARIABLE, skip};
 pub use sweeper::{LOGS_VARIABLE, logs_of};
-pub use volumes::{Mishap, Volumes};
+pub use volumes::{FileSystem, Mishap, Volumes};
 pub use wait::{PATIENCE, retry_for, wait_for, wait_until};

@@ -1,4 +1,4 @@
-//! Gives each disk a loop-mounted ext4 of its own, which can fail without the node's help.
+//! Gives each disk a loop-mounted ext4 or XFS of its own, which can fail without the node's help.
 //!
 //! # Invariant
 //!
@@ -30,6 +30,12 @@ pub enum Mishap {
     Fill,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileSystem {
+    Ext4,
+    Xfs,
+}
+
 pub struct Volumes {
     disks: Vec<PathBuf>,
     thawer: Child,
@@ -37,22 +43,31 @@ pub struct Volumes {
 }
 
 impl Volumes {
-    pub fn mount(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
-        Self::mount_with(disks, "loop,noinit_itable", IMAGE_BYTES)
+    pub fn mount(sandbox: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
+        Self::mount_as(sandbox, disks, FileSystem::Ext4)
+    }
+
+    pub fn mount_as(_: &Sandbox, disks: Vec<PathBuf>, kind: FileSystem) -> Result<Self> {
+        let options = if kind == FileSystem::Xfs { "loop" } else { "loop,noinit_itable" };
+        Self::mount_with(disks, (kind, options), IMAGE_BYTES)
     }
 
     /// What is freed on them is given back to the file system that holds their images.
     pub fn mount_roomy(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
-        Self::mount_with(disks, "loop,noinit_itable,discard", ROOMY_IMAGE_BYTES)
+        Self::mount_with(disks, (FileSystem::Ext4, "loop,noinit_itable,discard"), ROOMY_IMAGE_BYTES)
     }
 
     /// A direct write survives a shutdown even if it was never synced, since a loop device has no
     /// cache to lose. When ext4 journals data it buffers every write, so a missing fsync shows.
     pub fn mount_without_direct_io(_: &Sandbox, disks: Vec<PathBuf>) -> Result<Self> {
-        Self::mount_with(disks, "loop,noinit_itable,data=journal", IMAGE_BYTES)
+        Self::mount_with(disks, (FileSystem::Ext4, "loop,noinit_itable,data=journal"), IMAGE_BYTES)
     }
 
-    fn mount_with(disks: Vec<PathBuf>, options: &'static str, bytes: u64) -> Result<Self> {
+    fn mount_with(
+        disks: Vec<PathBuf>,
+        (kind, options): (FileSystem, &'static str),
+        bytes: u64,
+    ) -> Result<Self> {
         File::open("/dev/loop-control")
             .map_err(|error| Refused(format!("loop devices are refused: {error}")))?;
         let mut shell = Command::new("sh");
@@ -63,8 +78,13 @@ impl Volumes {
         for disk in &volumes.disks {
             fs::create_dir_all(disk)?;
             File::create(image_of(disk))?.set_len(bytes)?;
-            let options = ["-q", "-m0", "-Elazy_journal_init=1,lazy_itable_init=1"];
-            run(Command::new("mkfs.ext4").args(options).arg(image_of(disk)))?;
+            let (program, options) = match kind {
+                FileSystem::Ext4 => {
+                    ("mkfs.ext4", "-q -m0 -Elazy_journal_init=1,lazy_itable_init=1")
+                }
+                FileSystem::Xfs => ("mkfs.xfs", "-q"),
+            };
+            run(Command::new(program).args(options.split(' ')).arg(image_of(disk)))?;
             volumes.attach(disk)?;
         }
         Ok(volumes)
@@ -142,7 +162,7 @@ fn fill(disk: &Path) -> Result<()> {
 }
 
 fn image_of(disk: &Path) -> PathBuf {
-    disk.with_extension("ext4")
+    disk.with_extension("image")
 }
 
 fn ballast_of(disk: &Path) -> PathBuf {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_harness::{
-    Cluster, Mishap, PATIENCE, Refused, Sandbox, Volumes, retry_for, skip, wait_until,
+    Cluster, FileSystem, Mishap, PATIENCE, Refused, Sandbox, Volumes, retry_for, skip, wait_until,
 };
 
 use crate::client;
@@ -16,20 +16,46 @@ const TOPIC_BYTES: u64 = 16 << 20;
 /// More than a controller writes between two snapshots.
 const METADATA_CHANGES: u32 = 400;
 
+macro_rules! on_each_file_system {
+    ($($test:ident,)*) => {
+        on_each_file_system!(ext4(Ext4): $($test)*);
+        on_each_file_system!(xfs(Xfs): $($test)*);
+    };
+    ($module:ident($kind:ident): $($test:ident)*) => {
+        mod $module {$(
+            #[test]
+            fn $test() -> anyhow::Result<()> {
+                super::$test(hawser_harness::FileSystem::$kind)
+            }
+        )*}
+    };
+}
+
+on_each_file_system! {
+    retention_frees_space_however_long_it_has_been_full,
+    a_topic_can_be_deleted_however_long_it_has_been_full,
+    an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space,
+    so_does_a_controller_whose_folder_could_not_be_made_on_it,
+    the_status_asks_for_space_only_while_the_disks_are_full,
+    a_restore_of_more_than_the_disks_hold_ends,
+    a_reserve_can_grow_although_less_than_its_size_is_free,
+}
+
 fn free_bytes(path: &Path) -> u64 {
     rustix::fs::statvfs(path).map_or(0, |space| space.f_bavail * space.f_frsize)
 }
 
 /// `frees_space` is the command that is given once every node has been restarted.
-fn once_it_is_full(frees_space: &str) -> Result<()> {
+fn once_it_is_full(kind: FileSystem, frees_space: &str) -> Result<()> {
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let folder = tempfile::tempdir()?;
     let shared = folder.path().join("shared");
-    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![shared.clone()])) {
-        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
-        mounted => mounted?,
-    };
+    let volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![shared.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
     let mut cluster = Cluster::builder().disks(1).dir(shared.join("cluster")).start()?;
     say(&cluster, "topic create scans --partitions 1 --set segment.bytes=1048576")?;
     let line = format!("{}\n", "x".repeat(1023));
@@ -50,26 +76,26 @@ fn once_it_is_full(frees_space: &str) -> Result<()> {
     cluster.finish()
 }
 
-#[test]
-fn retention_frees_space_however_long_it_has_been_full() -> Result<()> {
-    once_it_is_full("topic settings scans --set retention.ms=1000")
+fn retention_frees_space_however_long_it_has_been_full(kind: FileSystem) -> Result<()> {
+    once_it_is_full(kind, "topic settings scans --set retention.ms=1000")
 }
 
-#[test]
-fn a_topic_can_be_deleted_however_long_it_has_been_full() -> Result<()> {
-    once_it_is_full("topic delete scans")
+fn a_topic_can_be_deleted_however_long_it_has_been_full(kind: FileSystem) -> Result<()> {
+    once_it_is_full(kind, "topic delete scans")
 }
 
-#[test]
-fn an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space() -> Result<()> {
+fn an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space(
+    kind: FileSystem,
+) -> Result<()> {
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let folder = tempfile::tempdir()?;
     let disk = folder.path().join("node-1/disk-1");
-    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![disk.clone()])) {
-        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
-        mounted => mounted?,
-    };
+    let volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![disk.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
     volumes.suffer(&disk, Mishap::Fill)?;
     let cluster = crate::one_broker().dir(folder.path()).start()?;
     client::write(cluster.bootstrap(), "parcel-17")?;
@@ -83,16 +109,16 @@ fn an_empty_disk_that_was_full_at_the_start_opens_once_it_has_space() -> Result<
     cluster.finish()
 }
 
-#[test]
-fn so_does_a_controller_whose_folder_could_not_be_made_on_it() -> Result<()> {
+fn so_does_a_controller_whose_folder_could_not_be_made_on_it(kind: FileSystem) -> Result<()> {
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let folder = tempfile::tempdir()?;
     let disk = folder.path().join("full");
-    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![disk.clone()])) {
-        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
-        mounted => mounted?,
-    };
+    let volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![disk.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
     let mut cluster = crate::one_broker().start()?;
     cluster.down()?;
     volumes.suffer(&disk, Mishap::Fill)?;
@@ -111,18 +137,18 @@ fn so_does_a_controller_whose_folder_could_not_be_made_on_it() -> Result<()> {
     cluster.finish()
 }
 
-#[test]
-fn the_status_asks_for_space_only_while_the_disks_are_full() -> Result<()> {
+fn the_status_asks_for_space_only_while_the_disks_are_full(kind: FileSystem) -> Result<()> {
     const ADVICE: &str = "A full disk takes no new records. Unless retention or a move frees it, \
                           delete topics or records, free space on its file system, or add a disk";
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let folder = tempfile::tempdir()?;
     let shared = folder.path().join("shared");
-    let volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![shared.clone()])) {
-        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
-        mounted => mounted?,
-    };
+    let volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![shared.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
     let cluster = crate::one_broker().dir(shared.join("cluster")).start()?;
     let status = || {
         let output = command(&cluster, "status").output().unwrap();
@@ -139,17 +165,17 @@ fn the_status_asks_for_space_only_while_the_disks_are_full() -> Result<()> {
     cluster.finish()
 }
 
-#[test]
-fn a_restore_of_more_than_the_disks_hold_ends() -> Result<()> {
+fn a_restore_of_more_than_the_disks_hold_ends(kind: FileSystem) -> Result<()> {
     const FREE_BYTES: u64 = 192 << 20;
     Sandbox::install_tools()?;
     hawser_harness::binary()?;
     let folder = tempfile::tempdir()?;
     let small = folder.path().join("small");
-    let _volumes = match Sandbox::enter().and_then(|it| Volumes::mount(&it, vec![small.clone()])) {
-        Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
-        mounted => mounted?,
-    };
+    let _volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![small.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
     let url = format!("file://{}/store", folder.path().display());
     let builder = || crate::one_broker().disks(1).set("tiering.url", url.clone());
     let (old, records) = (builder().start()?, FREE_BYTES as usize / 1000);
@@ -187,4 +213,24 @@ fn a_restore_of_more_than_the_disks_hold_ends() -> Result<()> {
     let complaint = crate::complaint_of(&mut command(&new, &format!("topic settings scans {off}")));
     assert!(complaint.contains("would delete offsets 0 to"), "{complaint}");
     new.finish()
+}
+
+fn a_reserve_can_grow_although_less_than_its_size_is_free(kind: FileSystem) -> Result<()> {
+    use hawser_storage::fs::{Access, FileSystem as _, RealFileSystem};
+    Sandbox::install_tools()?;
+    let folder = tempfile::tempdir()?;
+    let disk = folder.path().join("disk");
+    let _volumes =
+        match Sandbox::enter().and_then(|it| Volumes::mount_as(&it, vec![disk.clone()], kind)) {
+            Err(error) if error.is::<Refused>() => return skip(&error.to_string()),
+            mounted => mounted?,
+        };
+    let reserve = RealFileSystem::new(&disk).create("reserve", Access::Buffered)?;
+    let (first, second) = (free_bytes(&disk) / 4 * 3, free_bytes(&disk) / 8 * 7);
+    reserve.allocate(first)?;
+
+    reserve.allocate(second)?;
+
+    assert!(reserve.size()? == second && reserve.used_bytes()? >= second);
+    Ok(())
 }

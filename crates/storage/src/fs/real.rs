@@ -317,7 +317,19 @@ impl File for RealFile {
 
     #[cfg(target_os = "linux")]
     fn allocate(&self, size: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
+        // XFS demands free space for the whole range, even for what is allocated already. A file
+        // that has holes is still allocated from its start.
+        let present = self.size()?;
+        let from = if self.used_bytes()? >= present { present } else { 0 };
+        if from >= size {
+            return Ok(());
+        }
+        match rustix::fs::fallocate(
+            &self.file,
+            rustix::fs::FallocateFlags::empty(),
+            from,
+            size - from,
+        ) {
             Err(rustix::io::Errno::OPNOTSUPP) => self.resize(size),
             allocated => Ok(allocated?),
         }
