@@ -28,6 +28,17 @@ impl Secret {
         if bytes.is_empty() { Err("that file is empty") } else { Ok(Self(bytes)) }
     }
 
+    /// Like [`Self::from_file_contents`], for a password or a token.
+    pub fn from_one_line(bytes: &[u8]) -> Result<Self, &'static str> {
+        let secret = Self::from_file_contents(bytes)?;
+        match secret.0.iter().any(|it| b"\r\n".contains(it)) {
+            true => {
+                Err("that file has more than one line; delete the others, even if they look blank")
+            }
+            false => Ok(secret),
+        }
+    }
+
     pub fn expose(&self) -> &[u8] {
         &self.0
     }
@@ -50,5 +61,13 @@ mod tests {
         }
         assert!(Secret::from_file_contents(b"\xff\xfed\0").unwrap_err().contains("UTF-16"));
         assert!(Secret::from_file_contents(b"\xef\xbb\xbf\r\n").unwrap_err().contains("empty"));
+    }
+
+    #[test]
+    fn a_password_has_one_line() {
+        assert_eq!(Secret::from_one_line(b"diesel\r\n\r\n").unwrap().expose(), b"diesel");
+        for saved in ["diesel\n  \n", "diesel\r\npetrol", "\ndiesel"] {
+            assert!(Secret::from_one_line(saved.as_bytes()).unwrap_err().contains("one line"));
+        }
     }
 }

@@ -73,7 +73,7 @@ pub fn read_password(
 
 fn read_secret(path: &Path, option: &str) -> Result<Secret> {
     let contents = std::fs::read(path).with_context(|| format!("cannot read {option}"))?;
-    Secret::from_file_contents(&contents).map_err(anyhow::Error::msg).context(option.to_owned())
+    Secret::from_one_line(&contents).map_err(anyhow::Error::msg).context(option.to_owned())
 }
 
 pub fn mechanism(name: &str) -> Result<Mechanism, &'static str> {
