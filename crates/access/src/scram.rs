@@ -17,6 +17,10 @@ use crate::{Random, Secret};
 pub const ITERATIONS: RangeInclusive<u32> = 4096..=16384;
 pub const USUAL_ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
+/// Our own tagged field of a credential in DescribeUserScramCredentials, which stock clients skip. It has
+/// the salt, which is no secret: anybody who begins a login is sent it.
+pub const SALT_TAG: i32 = 10_000;
+
 /// A password after PBKDF2, which is the form in which clients send it when they set one.
 pub struct SaltedPassword {
     hash: ScramHash,

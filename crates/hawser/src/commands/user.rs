@@ -1,11 +1,12 @@
 //! `hawser user`: lists, sets and deletes the users who log in with a password.
 
+use std::collections::BTreeMap;
 use std::io::{IsTerminal, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use hawser_access::Secret;
 use hawser_access::sasl::Mechanism;
-use hawser_access::scram::{SaltedPassword, USUAL_ITERATIONS};
+use hawser_access::scram::{SALT_TAG, SaltedPassword, USUAL_ITERATIONS};
 use hawser_model::metadata::ScramHash;
 use hawser_protocol::kafka::messages::alter_user_scram_credentials_request::{
     ScramCredentialDeletion, ScramCredentialUpsertion,
@@ -45,6 +46,8 @@ enum Command {
 struct Listed {
     name: String,
     hashes: Vec<ScramHash>,
+    #[serde(skip)]
+    salts: BTreeMap<ScramHash, Vec<u8>>,
 }
 
 pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
@@ -59,7 +62,13 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         }),
         Command::Set { name } => {
             let password = read_password()?;
-            let credentials = ScramHash::ALL.map(|hash| credential(&name, hash, &password));
+            // Under its present salt, the same password is no change, and ends no login.
+            let user = list(&brokers)?.into_iter().find(|user| user.name == name);
+            let mut salts = user.map(|it| it.salts).unwrap_or_default();
+            let credentials = ScramHash::ALL.map(|hash| {
+                let salt = salts.remove(&hash).unwrap_or_else(|| rand::random::<[u8; 16]>().into());
+                credential(&name, (hash, salt), &password)
+            });
             alter(&brokers, &change.with_upsertions(credentials.into()))?;
             target.print(&json!({ "set": name }), |_| format!("Set the password of {name:?}."));
         }
@@ -95,8 +104,11 @@ fn read_password() -> Result<Secret> {
 }
 
 /// Only a salted hash leaves this machine.
-fn credential(name: &str, hash: ScramHash, password: &Secret) -> ScramCredentialUpsertion {
-    let salt = rand::random::<[u8; 16]>().to_vec();
+fn credential(
+    name: &str,
+    (hash, salt): (ScramHash, Vec<u8>),
+    password: &Secret,
+) -> ScramCredentialUpsertion {
     let salted = SaltedPassword::derive(hash, password, &salt, USUAL_ITERATIONS);
     ScramCredentialUpsertion::default()
         .with_name(name.to_owned().into())
@@ -117,7 +129,11 @@ fn list(brokers: &Brokers) -> Result<Vec<Listed>> {
     let users = answer.results.iter().map(|user| {
         let hashes =
             user.credential_infos.iter().filter_map(|it| ScramHash::from_wire(it.mechanism));
-        Listed { name: user.user.to_string(), hashes: hashes.collect() }
+        let salts = user.credential_infos.iter().filter_map(|it| {
+            let salt = it.unknown_tagged_fields.get(&SALT_TAG)?;
+            Some((ScramHash::from_wire(it.mechanism)?, salt.to_vec()))
+        });
+        Listed { name: user.user.to_string(), hashes: hashes.collect(), salts: salts.collect() }
     });
     Ok(users.collect())
 }

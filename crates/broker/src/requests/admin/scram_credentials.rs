@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use hawser_access::Operation::{Alter, Describe};
 use hawser_access::Resource;
+use hawser_access::scram::SALT_TAG;
 use hawser_access::scram::SaltedPassword;
 use hawser_model::metadata::{Access, AccessChange, Acl, Credential, ScramHash};
 use hawser_protocol::kafka::messages::alter_user_scram_credentials_request::ScramCredentialUpsertion;
@@ -47,7 +48,9 @@ fn row(access: &Access, name: StrBytes) -> Described {
     let (code, message) = controller::on_the_wire(&found);
     let credentials = found.iter().flat_map(|account| &account.credentials).map(|(hash, it)| {
         let iterations = it.iterations.get().cast_signed();
-        CredentialInfo::default().with_mechanism(*hash as i8).with_iterations(iterations)
+        let info =
+            CredentialInfo::default().with_mechanism(*hash as i8).with_iterations(iterations);
+        info.with_unknown_tagged_field(SALT_TAG, it.salt.clone().into())
     });
     let row = Described::default().with_user(name).with_credential_infos(credentials.collect());
     row.with_error_code(code).with_error_message(message)

@@ -65,7 +65,6 @@ fn a_changed_password_ends_the_connections_that_used_the_old_one() -> Result<()>
 }
 
 #[test]
-#[should_panic(expected = "the login has ended")]
 fn setting_the_same_password_again_ends_no_login() {
     let locked = Locked::with_truck(one_broker()).unwrap();
     let set = || feed(&mut locked.hawser("admin", "user set truck"), password("truck")).unwrap();
