@@ -12,6 +12,8 @@ pub struct Connection {
     socket: TcpStream,
     received: BytesMut,
     sent: i32,
+    /// Whether the broker has hung up with a reset, and not in order.
+    pub was_reset: bool,
 }
 
 impl Connection {
@@ -19,7 +21,7 @@ impl Connection {
         let socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(hawser_harness::PATIENCE))?;
-        Ok(Self { socket, received: BytesMut::new(), sent: 0 })
+        Ok(Self { socket, received: BytesMut::new(), sent: 0, was_reset: false })
     }
 
     pub fn call<C: Call>(&mut self, version: i16, request: &C) -> Result<C::Response> {
@@ -56,7 +58,10 @@ impl Connection {
             match self.socket.read(&mut buffer) {
                 Ok(0) => return Ok(None),
                 Ok(count) => self.received.extend_from_slice(&buffer[..count]),
-                Err(error) if error.kind() == ErrorKind::ConnectionReset => return Ok(None),
+                Err(error) if error.kind() == ErrorKind::ConnectionReset => {
+                    self.was_reset = true;
+                    return Ok(None);
+                }
                 Err(error) => return Err(error).context("the broker neither answers nor hangs up"),
             }
         }

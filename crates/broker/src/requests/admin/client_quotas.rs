@@ -26,6 +26,9 @@ const ANY: i8 = 2;
 /// Kafka's third entity type. Filters may name it, but Hawser has no quotas of this type.
 const ADDRESS: &str = "ip";
 
+/// Kafka's quotas that Hawser lacks. None is ever set, so removing one succeeds.
+const UNENFORCED: [&str; 2] = ["request_percentage", "controller_mutation_rate"];
+
 pub fn describe(
     admin: &mut Admin,
     request: &DescribeClientQuotasRequest,
@@ -82,8 +85,9 @@ pub fn alter(
     let changes = request.entries.iter().map(|entry| {
         permitted.clone()?;
         let entity = entity(entry)?;
-        let mut quotas: Vec<_> =
-            entry.ops.iter().map(|it| quota(&entity, it)).collect::<Checked<_>>()?;
+        let ops =
+            entry.ops.iter().filter(|it| !(it.remove && UNENFORCED.contains(&it.key.as_str())));
+        let mut quotas: Vec<_> = ops.map(|it| quota(&entity, it)).collect::<Checked<_>>()?;
         quotas.retain(|_| !request.validate_only);
         Ok(quotas)
     });
@@ -129,7 +133,7 @@ fn quota(entity: &Entity, OpData { key, value, remove, .. }: &OpData) -> Checked
     let measure = QuotaKind::ALL.into_iter().find(|measure| measure.key() == key.as_str());
     let measure = measure.ok_or_else(|| {
         let known = QuotaKind::ALL.map(QuotaKind::key).join(", ");
-        invalid(format!("Hawser does not enforce {key}; `hawser quota set` takes {known}"))
+        invalid(format!("Hawser does not enforce {key}, so leave that out; it enforces {known}"))
     })?;
     let per_second = match NonZeroU64::new(*value as u64).filter(|_| value.fract() == 0.0) {
         _ if *remove => None,
