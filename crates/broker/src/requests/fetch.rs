@@ -169,14 +169,16 @@ pub fn is_ready(cx: &Context, fetches: &mut Fetches, key: SessionKey) -> bool {
 
 /// If the request finds too little, its session is woken when one of its partitions changes.
 fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Open) -> bool {
-    let (mut found_bytes, mut found_batches, mut idle) = (0, 0, Vec::new());
+    let (mut found_bytes, mut found_batches, mut idle) = (0_usize, 0, Vec::new());
     for (place, _, look) in look::look_at_each(cx, fetches.get(key).partitions.due(), &open.reader)
     {
         match look {
             Look::Records(records) => {
-                let Some(sizes) = records.sizes(cx) else { return true };
-                for size in sizes {
-                    (found_bytes, found_batches) = (found_bytes + size, found_batches + 1);
+                let in_memory = records.sizes(cx);
+                let on_disk = in_memory.is_none().then(|| records.estimate_bytes(cx));
+                for size in in_memory.into_iter().flatten().chain(on_disk) {
+                    (found_bytes, found_batches) =
+                        (size.saturating_add(found_bytes), found_batches + 1);
                     if found_bytes >= open.min_bytes || found_batches >= ENOUGH_BATCHES {
                         return true;
                     }

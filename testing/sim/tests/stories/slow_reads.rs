@@ -65,6 +65,23 @@ fn a_partition_that_one_fetch_names_many_times_is_read_once() {
 }
 
 #[test]
+fn a_fetch_waits_for_its_min_bytes_although_the_records_have_left_memory() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    write_history(&mut sim, &mut truck, 30);
+    sim.run_for(seconds(60));
+    let want = Want { offset: Offset::ZERO, leader_epoch: NO_EPOCH, max_bytes: 1 << 20 };
+    let fetch = requests::fetch(&[(&sim.target(scans), want)], seconds(2));
+    let [modest, greedy] =
+        [1000, 1 << 20].map(|it| sim.begin(A, &fetch.clone().with_min_bytes(it), 16));
+
+    sim.run_for(seconds(1));
+    assert_eq!((modest.is_answered(), greedy.is_answered()), (true, false));
+
+    let response = sim.finish::<FetchRequest>(&greedy).unwrap();
+    assert!(response.responses[0].partitions[0].records.as_ref().is_some_and(|it| !it.is_empty()));
+}
+
+#[test]
 fn a_fetch_does_not_count_thousands_of_batches_again_at_every_append() {
     let mut sim = Sim::with(Setup { storage: Options::default(), ..Setup::default() });
     let scans = sim.create_partition([A, B, C]);

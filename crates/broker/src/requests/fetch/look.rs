@@ -59,11 +59,29 @@ pub struct Records {
     pub empty_batches: EmptyBatches,
 }
 
+/// A batch's header.
+const LEAST_BATCH_BYTES: usize = 61;
+
 impl Records {
     /// The size of each batch in bytes. `None` if the batches must be read from disk.
     pub fn sizes(&self, cx: &Context) -> Option<impl Iterator<Item = usize>> {
         let log = cx.replicas().log(self.replica_id).filter(|_| !self.is_remote)?;
         Some(log.in_memory(self.range.clone())?.map(Batch::size))
+    }
+
+    /// For records that are not in memory: their share of the replica's size, by offsets. Where that
+    /// is not known, they count as enough for any fetch.
+    pub fn estimate_bytes(&self, cx: &Context) -> usize {
+        let hosted =
+            cx.replicas().get(self.replica_id).filter(|it| it.bytes > 0 && !self.is_remote);
+        let share = hosted.and_then(|hosted| {
+            let log = &hosted.replica.log;
+            let (wanted, all) = (self.range.end - self.range.start, log.end() - log.start());
+            (u128::from(hosted.bytes) * u128::from(wanted)).checked_div(all.into())
+        });
+        share
+            .and_then(|it| usize::try_from(it).ok())
+            .map_or(usize::MAX, |it| it.max(LEAST_BATCH_BYTES))
     }
 }
 
