@@ -13,7 +13,7 @@
 mod fetching;
 mod intake;
 mod serving;
-mod throttle;
+pub mod throttle;
 mod transit;
 mod window;
 
@@ -117,7 +117,7 @@ impl Backfills {
         key: usize,
         chunk: Option<Chunk>,
     ) {
-        self.server.finish_read(env, replicas, key, chunk);
+        self.server.finish_read(env, replicas, &mut self.rates.meters, key, chunk);
         self.may_proceed = true;
     }
 
@@ -125,10 +125,16 @@ impl Backfills {
         &mut self,
         replicas: &mut Replicas,
         disks: &mut Disks,
-        reply: RangeReply,
-        now: Instant,
+        (from, reply): (NodeId, RangeReply),
+        view: &View,
     ) {
-        let replica_id = reply.request.target;
+        let (replica_id, own, now) = (reply.request.target, view.config.id, view.now());
+        if let Some(target) = replicas.get(replica_id) {
+            let caps =
+                throttle::caps(&view.cluster, target.replica.partition, from, (own, replica_id));
+            let excess = throttle::excess_bytes(&reply.request, reply.chunk.as_ref());
+            self.rates.meters.spend(&caps, own, excess, now);
+        }
         let Some(job) = self.jobs.get_mut(&replica_id) else { return };
         job.take_reply(replicas, disks, &mut self.rates.transit, reply, now);
         self.enqueue(replica_id);

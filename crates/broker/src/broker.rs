@@ -231,7 +231,7 @@ impl Broker {
             Message::BacklogReport(report) => replicas.take_backlog_report(env.view, from, report),
             Message::RangeRequest(request) => replicas.take_range_request(env.view, from, request),
             Message::RangeDelayed(request) => replicas.take_range_delay(env.view, &request),
-            Message::RangeReply(reply) => replicas.take_range_reply(env.view, reply),
+            Message::RangeReply(reply) => replicas.take_range_reply(env.view, from, reply),
             Message::Transaction(message) => {
                 self.coordinators.receive(env, replicas, from, message)
             }

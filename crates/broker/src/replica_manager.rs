@@ -286,9 +286,9 @@ impl ReplicaManager {
         self.backfills.take_delay(request, view.now());
     }
 
-    pub fn take_range_reply(&mut self, view: &View, reply: RangeReply) {
+    pub fn take_range_reply(&mut self, view: &View, from: NodeId, reply: RangeReply) {
         mending::take_reply(&mut self.replicas, &reply);
-        self.backfills.take_reply(&mut self.replicas, &mut self.disks, reply, view.now());
+        self.backfills.take_reply(&mut self.replicas, &mut self.disks, (from, reply), view);
     }
 
     pub fn resume(&mut self, env: &mut Env, task: ReplicaTask, outcome: Outcome) {

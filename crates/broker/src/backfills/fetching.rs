@@ -342,8 +342,9 @@ impl Job {
         let (view, id, target) = (env.view, replica.partition, self.replica_id);
         let (own, now, lane) = (view.config.id, view.now(), &mut self.lanes[lane]);
         let caps = throttle::caps(&view.cluster, id, source.node, (own, target));
-        if let Some(until) = rates.meters.blocked_until(&caps, own).filter(|&at| at > now) {
-            lane.stage = Stage::Paused { until, is_throttled: true };
+        if rates.meters.is_blocked(&caps, own, now) {
+            // It looks again at the next tick, since the throttle may be raised meanwhile.
+            lane.stage = Stage::Paused { until: now, is_throttled: true };
             return Turn::Waiting;
         }
         // A small gap takes little of the disk's window, but its reply has at least one batch.
@@ -354,7 +355,7 @@ impl Job {
             rates.transit.scale(source.node, view.config.settings.backfill_chunk_bytes.into());
         let max_bytes = throttle::chunk_bytes(&caps, ample.min(most) as u32);
         let expected_bytes = estimate.min(max_bytes.into()).max(self.plan.batch_bytes()) as usize;
-        rates.meters.spend(&caps, own, max_bytes, now);
+        rates.meters.spend(&caps, own, max_bytes.into(), now);
         let epoch = replica.log.batch_ending_at(range.start + 1).map(|it| it.epoch);
         let request = RangeRequest { source: source.id, target, range, max_bytes, epoch };
         env.out.send(source.node, Message::RangeRequest(request.clone()));

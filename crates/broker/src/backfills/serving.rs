@@ -128,7 +128,7 @@ impl Server {
             if disks.readable(view, Some(hosted), range.clone()).is_ok() {
                 disks.read(env, Some(hosted), range, query, ReplicaTask::ServeChunk { key }.into());
             } else {
-                self.finish_read(env, replicas, key, None);
+                self.finish_read(env, replicas, meters, key, None);
                 any_failed = true;
             }
         }
@@ -139,11 +139,19 @@ impl Server {
         &mut self,
         env: &mut Env,
         replicas: &Replicas,
+        meters: &mut Meters,
         key: usize,
         chunk: Option<Chunk>,
     ) {
         let Reading { asked, marks, slot } = self.reading.remove(key);
         *self.reading_bytes.entry(slot).or_default() -= u64::from(asked.request.max_bytes);
+        let (view, Asked { by, request, .. }) = (env.view, &asked);
+        let own = view.config.id;
+        if let Some(source) = replicas.get(request.source).filter(|_| *by != own) {
+            let caps =
+                throttle::caps(&view.cluster, source.replica.partition, own, (*by, request.target));
+            meters.spend(&caps, own, throttle::excess_bytes(request, chunk.as_ref()), view.now());
+        }
         let provenance = replicas.log(asked.request.source).map(|log| log.provenance(marks));
         asked.reply(env, chunk.zip(provenance));
     }
@@ -167,10 +175,10 @@ impl Server {
         }
         let partition = hosted.replica.partition;
         let caps = throttle::caps(&view.cluster, partition, own, (*by, request.target));
-        if meters.blocked_until(&caps, own) > Some(now) {
+        if meters.is_blocked(&caps, own, now) {
             return Some(Hold::Throttle);
         }
-        meters.spend(&caps, own, request.max_bytes, now);
+        meters.spend(&caps, own, request.max_bytes.into(), now);
         None
     }
 }

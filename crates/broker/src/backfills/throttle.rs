@@ -3,7 +3,9 @@
 //!
 //! # Invariant
 //!
-//! Repairs, and replicas that are catching up after being offline, are never throttled.
+//! Repairs, and replicas that are catching up after being offline, are never throttled. Nor are the
+//! records that are written during a move, or it might never end. All earlier ones are: a new replica
+//! under a throttle is sent none of them from the leader's memory.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use hawser_model::metadata::{Cluster, Flow, MoveReason};
 use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
+use hawser_protocol::peer::backfill::{Chunk, RangeRequest};
 
 use crate::clock::TICK;
 
@@ -24,9 +27,16 @@ pub struct Cap {
     bytes_per_second: NonZeroU64,
 }
 
-/// For each throttled flow of this broker, the time until which its next chunk must wait.
+/// What each throttled flow of this broker has yet to pay for.
 #[derive(Default)]
-pub struct Meters(BTreeMap<Flow, Instant>);
+pub struct Meters(BTreeMap<Flow, Debt>);
+
+/// It is kept in bytes, so that a change of the throttle applies to it too.
+#[derive(Clone, Copy)]
+struct Debt {
+    bytes: u64,
+    since: Instant,
+}
 
 /// The throttles that apply to a backfill from the broker `source` to a replica on `target`.
 pub fn caps(
@@ -55,28 +65,46 @@ pub fn caps(
     flows.into_iter().filter_map(cap).collect()
 }
 
+/// Whether any throttle applies to a copy from the partition's leader to this replica.
+pub fn applies(cluster: &Cluster, id: PartitionId, replica_id: ReplicaId) -> bool {
+    let ends =
+        cluster.partition(id).and_then(|it| it.leading_replica().zip(it.replica(replica_id)));
+    ends.is_some_and(|(from, to)| !caps(cluster, id, from.node, (to.node, to.id)).is_empty())
+}
+
 pub fn chunk_bytes(caps: &[Cap], unthrottled: u32) -> u32 {
     let sizes = caps.iter().map(|cap| cap.bytes_per_second.get().div_ceil(CHUNKS_PER_SECOND));
     sizes.fold(u64::from(unthrottled), u64::min) as u32
 }
 
+impl Cap {
+    fn paid_at(&self, debt: Debt) -> Instant {
+        debt.since + Duration::from_secs_f64(debt.bytes as f64 / self.bytes_per_second.get() as f64)
+    }
+}
+
 impl Meters {
-    pub fn blocked_until(&self, caps: &[Cap], own: NodeId) -> Option<Instant> {
-        caps.iter()
-            .filter(|cap| cap.on == own)
-            .filter_map(|cap| self.0.get(&cap.flow))
-            .max()
-            .copied()
+    pub fn is_blocked(&self, caps: &[Cap], own: NodeId, now: Instant) -> bool {
+        let mut own = caps.iter().filter(|cap| cap.on == own);
+        own.any(|cap| self.0.get(&cap.flow).is_some_and(|&debt| cap.paid_at(debt) > now))
     }
 
-    pub fn spend(&mut self, caps: &[Cap], own: NodeId, bytes: u32, now: Instant) {
+    pub fn spend(&mut self, caps: &[Cap], own: NodeId, bytes: u64, now: Instant) {
         for cap in caps.iter().filter(|cap| cap.on == own) {
-            let cost =
-                Duration::from_secs_f64(f64::from(bytes) / cap.bytes_per_second.get() as f64);
-            let paid = self.0.entry(cap.flow).or_insert(now);
+            let debt = self.0.entry(cap.flow).or_insert(Debt { bytes: 0, since: now });
+            let paid_at = cap.paid_at(*debt);
             // The wait for the next tick does not lower the flow's rate, but an idle flow saves up
             // no credit.
-            *paid = if now - *paid > 2 * TICK { now } else { *paid } + cost;
+            if paid_at <= now {
+                *debt =
+                    Debt { bytes: 0, since: if now - paid_at > 2 * TICK { now } else { paid_at } };
+            }
+            debt.bytes += bytes;
         }
     }
+}
+
+/// What a chunk has beyond the size that was asked for and charged, since it has at least one batch.
+pub fn excess_bytes(request: &RangeRequest, chunk: Option<&Chunk>) -> u64 {
+    (chunk.map_or(0, Chunk::size) as u64).saturating_sub(request.max_bytes.into())
 }

@@ -19,6 +19,7 @@ use hawser_protocol::peer::pull::{Attempt, Feed, Follow, Item, Pull, Session, St
 use hawser_replication::{Exchange, Peer, Pending};
 
 pub use self::fed::Fed;
+use crate::backfills::throttle;
 use crate::env::Env;
 use crate::lease::version_to_tell;
 use crate::replicas::{Post, Replicas};
@@ -359,6 +360,9 @@ impl Stream {
             && let Some((leader, log)) = replicas.edit_subscriptions(ours)
             && leader.subscribe(log, replica_id, by, &follow)
         {
+            if throttle::applies(cluster, follow.partition, replica_id) {
+                leader.leave_history_to_backfill(log, replica_id);
+            }
             let subscriber = Subscriber { leader: ours, attempt, is_due: false };
             self.subscribers.insert(replica_id, subscriber);
         } else {

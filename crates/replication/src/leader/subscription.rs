@@ -112,6 +112,12 @@ impl Subscription {
         }
     }
 
+    pub fn begin_with_jump(&mut self, log: &Log) {
+        if let Stage::Accepting { needs_snapshot } = &mut self.stage {
+            *needs_snapshot |= self.has_free_space && self.next < log.committed();
+        }
+    }
+
     pub fn is_accepted(&self) -> bool {
         !matches!(self.stage, Stage::Refusing | Stage::Refused)
     }

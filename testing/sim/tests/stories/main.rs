@@ -57,6 +57,7 @@ mod slow_reads;
 mod slow_replicas;
 mod stage;
 mod stalls;
+mod throttles;
 mod tiers;
 mod torn_transactions;
 mod transactions;
