@@ -22,7 +22,7 @@ and consumers go by it.
 
 The same records at sequence 0 with other timestamps are a retry from KafkaJS, and new records from franz-go after a purge. Both can come on the
 same connection, after a success has been sent. A false acknowledgement loses records and a refusal does not, so the doubt goes to the
-refusal, with one exception: the producer's only batch, in a version of Produce that KafkaJS can send.
+refusal, with one exception: the producer's only batch, in a version of Produce that KafkaJS can send, and with [the leader epoch that it writes](bugs/equal-first-batch-dropped-in-old-versions.md).
 
 ## Old retries
 

@@ -1,18 +1,18 @@
 # Equal records are acknowledged and dropped if a client of Produce version 7 restarts its sequence after one batch
 
-Status: not fixed
+Status: fixed, lost data
 
-A client's fault that Kafka shares. Lost data. What is left of the review's K4. No fix is left to try.
+Kafka has it. It was what the review's K4 had left, and was long held to have no cure.
 
-**How it shows.** It needs franz-go held to version 7 or older, a purge after exactly one batch, and the same keys and values again. Only the simulator has shown it.
+**How it showed.** It needed franz-go held to version 7 or older, a purge after exactly one batch, and the same keys and values again. The stock client showed it.
 
-**Cause.** That batch differs from the first only in its timestamps, and so does KafkaJS's [retry](../retries.md#timestamps) of a first batch.
+**Cause.** That batch differs from the first only in its timestamps, and so does KafkaJS's [retry](../retries.md#timestamps) of a first batch. Both were taken for a retry.
+Neither the connection nor the time between the two tells them apart, and both clients give no name in that version.
 
-**Fix.** None is possible, since the two are the same request: the same version, producer, epoch, sequence and records, with later timestamps. The connection does not tell them apart. KafkaJS retries on the
-same connection after the success has been sent, when its request has timed out or another partition in it has failed, and franz-go may reconnect before its new batch. Nor does the time between them, which the network and the application choose.
-So any answer is wrong for one: a refusal tells KafkaJS that a stored record has failed, and its application then doubles it.
+**Fix.** One field differs: KafkaJS writes 0 for a batch's leader epoch, and franz-go -1. Timestamps at sequence 0 now count unless the version is 7 or older and that field is 0.
+franz-go is refused, takes a new epoch, and its record is stored.
 
-What does differ only names the library: the client id, and the leader epoch that it writes into a batch. Going by the name [was the original bug](equal-records-dropped-after-purge.md), and going by that field
-would refuse the retries of any other client that reads its clock again. Unless it is held back, franz-go sends a later version, and is safe.
+**Cost.** Another client that writes -1 and dates a retry of its first batch anew would get a final error for a stored record. We know of none. We had rejected this fix for that reason, but a refusal is shown and a false acknowledgement is not.
+A client that writes 0, stays at version 7 and restarts its sequence in the same epoch would still lose the record. We know of none either.
 
-**Tests.** `an_old_client_that_restarts_its_sequence_after_one_batch_is_not_taken_to_retry` is expected to fail.
+**Tests.** `an_old_client_that_restarts_its_sequence_after_one_batch_is_not_taken_to_retry`, and `a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry` for KafkaJS.

@@ -28,10 +28,5 @@ One took 0.8 s through 500 MB in the page cache, so a week's log takes minutes. 
 
 **Untried.** The id in the body of the stranger's last batch would show that it is unrelated, for one read.
 
-## Another's due sequence
-
-Found by reading. Two producers of one partition share a family, and one's due sequence lets the other's later batch in first. That one's first batch must have failed too.
-Under the same id it looks just like a producer that goes on under a new login. For unrelated ids it is a matter of bits: an id has 60 for the family and the user, and more for the family make it easier for a thief to match the user.
-
-**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes. `a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure`, `an_old_first_batch_is_not_appended_again_under_a_new_login` and `anothers_due_sequence_lets_no_later_batch_in_first` are expected to fail.
+**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes. `a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure` and `an_old_first_batch_is_not_appended_again_under_a_new_login` are expected to fail.
 The second used to fail on the right answer, since its batches never left memory. It now fails only on a second append.

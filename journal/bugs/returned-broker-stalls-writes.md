@@ -17,6 +17,6 @@ No wait exceeds 100 ms. A new leader also sends its first high watermark at once
 **What failed.** We first had the successor announce that every holder had adopted its epoch, so that a dropped batch could be refused with NOT_LEADER_OR_FOLLOWER. The simulator's check of honest answers failed it, rightly:
 an unclean election could still bring that batch back. Naming the leader beside REQUEST_TIMED_OUT would help our generator, but the protocol gives that field no meaning there.
 
-**What is left.** A move that drops the leader's own replica, and a broker that stops, still answer their last batches as in doubt.
+A move that drops the leader's own replica, and a broker that stops, were [fixed later](planned-change-of-leader-doubles-records.md).
 
 **Tests.** The stories in `hand_overs.rs`.

@@ -153,15 +153,21 @@ impl View {
         code: ErrorCode,
         listener: ListenerId,
     ) -> Option<Box<LeaderHint>> {
-        let leader = self.cluster.broker(partition.leading_replica()?.node)?;
         let is_useful = match code {
-            ErrorCode::NotLeaderOrFollower => leader.id != self.config.id,
+            ErrorCode::NotLeaderOrFollower => partition.leading_replica()?.node != self.config.id,
             code => code == ErrorCode::FencedLeaderEpoch,
         };
-        let address = self.config.address_of(leader, listener)?;
-        is_useful.then(|| {
-            let (address, rack) = (address.clone(), leader.rack.clone());
-            Box::new(LeaderHint { node: leader.id, epoch: partition.epoch, address, rack })
-        })
+        is_useful.then(|| self.name_leader(partition, listener))?
+    }
+
+    pub fn name_leader(
+        &self,
+        partition: &Partition,
+        listener: ListenerId,
+    ) -> Option<Box<LeaderHint>> {
+        let leader = self.cluster.broker(partition.leading_replica()?.node)?;
+        let (address, rack) =
+            (self.config.address_of(leader, listener)?.clone(), leader.rack.clone());
+        Some(Box::new(LeaderHint { node: leader.id, epoch: partition.epoch, address, rack }))
     }
 }

@@ -12,6 +12,7 @@ mod lag;
 mod laps;
 mod newcomer;
 mod subscription;
+mod wind_down;
 
 use bytes::Bytes;
 use hawser_model::metadata::{OffsetSkip, Partition, Replica, ReplicaState};
@@ -27,6 +28,7 @@ pub use laps::LateLap;
 use newcomer::Newcomer;
 pub use subscription::Pending;
 use subscription::Subscription;
+use wind_down::WindDown;
 
 #[derive(Debug)]
 pub struct Leader {
@@ -48,6 +50,7 @@ pub struct Leader {
     own_lap: Option<Lap>,
     /// The log end offset when the replicas were last timed.
     timed_end: Offset,
+    wind_down: WindDown,
 }
 
 /// Another replica of the partition, as its leader sees it.
@@ -133,6 +136,7 @@ impl Leader {
             stuck: false,
             own_lap: None,
             timed_end: log.end(),
+            wind_down: WindDown::default(),
         };
         leader.confirm(partition);
         leader
@@ -339,6 +343,15 @@ impl Leader {
         }
         peer.subscription = Some(subscription);
         true
+    }
+
+    /// Has a follower that has just subscribed jump over the committed records that it lacks, even if
+    /// they are in memory. Its backfill then fetches them.
+    pub fn leave_history_to_backfill(&mut self, log: &Log, replica_id: ReplicaId) {
+        let learner = self.peer_mut(replica_id).filter(|it| !it.is_electable());
+        if let Some(subscription) = learner.and_then(|it| it.subscription.as_mut()) {
+            subscription.begin_with_jump(log);
+        }
     }
 
     pub fn unsubscribe(&mut self, replica_id: ReplicaId) {

@@ -3,7 +3,8 @@
 //! The two hear of the election at different moments. If the successor led at once, it would drop the
 //! batches that the former leader appends meanwhile, and those could only be answered as in doubt. If
 //! the former leader sent producers on at once, the successor might send them back. So each waits a
-//! moment for the other.
+//! moment for the other. A leader whose replica is dropped by a move finishes its writes beforehand
+//! instead: see [`hawser_replication::Leader::is_winding_down`].
 //!
 //! # Invariant
 //!
@@ -13,7 +14,7 @@
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use hawser_model::metadata::Partition;
+use hawser_model::metadata::{BrokerState, Partition, ReplicaState};
 use hawser_model::{Instant, NodeId, PartitionId, ReplicaId};
 
 use super::ReplicaManager;
@@ -37,7 +38,7 @@ impl ReplicaManager {
     pub fn awaits_successor(&self, view: &View, partition: &Partition) -> bool {
         let own = partition.replicas.iter().filter(|it| it.node == view.config.id);
         own.filter_map(|it| self.replicas.get(it.id)).any(|hosted| {
-            hosted.replica.leader().is_some_and(|it| it.is_deposed())
+            hosted.replica.leader().is_some_and(|it| it.is_deposed() || it.is_winding_down())
                 || hosted.replica.follower().is_some_and(|it| !it.is_accepted())
                     && view.now() - hosted.leading_since < LONGEST_WAIT
         })
@@ -74,7 +75,8 @@ impl ReplicaManager {
         ended.map(|(&replica_id, it)| (it.partition, replica_id)).collect()
     }
 
-    /// The in-sync replica that an elected one still follows, unless that has stepped down.
+    /// The replica that an elected one still follows, if that is in sync or its broker is stopping,
+    /// unless it has stepped down.
     fn former_leader(
         &self,
         view: &View,
@@ -85,7 +87,9 @@ impl ReplicaManager {
         let follower = hosted.replica.follower().filter(|it| {
             it.is_accepted() && it.epoch.next() == partition.epoch && it.leader != view.config.id
         })?;
-        let former = partition.in_sync().find(|it| it.node == follower.leader)?;
+        let is_stopping = view.cluster.broker(follower.leader)?.state == BrokerState::Stopping;
+        let mut there = partition.holders().filter(|it| it.node == follower.leader);
+        let former = there.find(|it| is_stopping || it.state == ReplicaState::InSync)?;
         Some((former.node, former.id)).filter(|&it| !self.feeds.has_parked(it))
     }
 }

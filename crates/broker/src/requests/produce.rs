@@ -13,6 +13,7 @@
 //! 5. Once no batch waits, [`response`] builds the answer.
 
 mod decision;
+mod denials;
 mod namesake;
 mod newcomers;
 mod origin;
@@ -74,8 +75,8 @@ pub struct Produce {
     version: i16,
     is_transactional: bool,
     timeout: Duration,
-    /// When searches of the log are given up.
-    deadline: Instant,
+    /// Searches of the log are given up once `timeout` has passed since then.
+    asked_at: Instant,
     batches: Vec<(Origin, Stage)>,
     /// Its connection is closed in place of a response.
     hangs_up: bool,
@@ -138,7 +139,7 @@ impl Producers {
             let (origin, batch) = Origin::of(&cx.view.cluster, &sender, partition);
             let admitted = self.admit(cx, place, (&sender, &origin), batch, timeout);
             let mut stage = admitted.unwrap_or_else(|code| self.refuse(cx, &origin, code));
-            await_successor(cx, place, &origin, &mut stage);
+            await_successor(cx, place, (&origin, cx.view.now()), &mut stage);
             batches.push((origin, stage));
         }
 
@@ -150,7 +151,7 @@ impl Producers {
             version,
             is_transactional: transactional_id.is_some(),
             timeout,
-            deadline: cx.view.now() + timeout,
+            asked_at: cx.view.now(),
             batches,
             hangs_up: false,
         };
@@ -167,6 +168,10 @@ impl Producers {
         timeout: Duration,
     ) -> Result<Stage, ErrorCode> {
         if let Err(code) = authorize(cx, sender.rights, sender.transactional_id, origin) {
+            let header = batch.map_or_else(|it| it.unread.map(|it| *it), |it| Some(it.contents));
+            if let Some(header) = header {
+                denials::note(cx, &mut self.refusals, origin, sender.user, &header);
+            }
             return Ok(self.fail(code.into()));
         }
         if !(-1..=1).contains(&sender.acks) {
@@ -227,7 +232,9 @@ impl Producers {
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
                 .map_err(|code| transactional::fit_for_producer(code, request.version))
                 .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),
-            (Stage::Paging(batch), Outcome::Due) if cx.view.now() <= request.deadline => {
+            (Stage::Paging(batch), Outcome::Due)
+                if cx.view.now() <= request.asked_at + request.timeout =>
+            {
                 self.write(cx, place, origin, batch, None, request.timeout)
             }
             (Stage::Paging(_), Outcome::Due) => Err(ErrorCode::NotLeaderOrFollower),
@@ -239,7 +246,7 @@ impl Producers {
                 if let Outcome::ReadHeaders(read) = outcome {
                     search.take(read.headers.iter(), read.end);
                 }
-                if cx.view.now() <= request.deadline {
+                if cx.view.now() <= request.asked_at + request.timeout {
                     self.write(cx, place, origin, batch, Some(search), request.timeout)
                 } else {
                     if let Ok(named) = cx.view.find(&origin.topic, origin.index) {
@@ -294,15 +301,14 @@ impl Producers {
                     is_retry && is_old && leading.is_some_and(|it| it.leader.is_cut_off());
                 Err(doubt.code())
             }
-            (mut refused @ Stage::Done(_), Outcome::Due) => {
-                if cx.view.now() + request.timeout < request.deadline + LONGEST_HAND_OVER {
-                    await_successor(cx, place, origin, &mut refused);
-                }
-                Ok(refused)
-            }
+            (refused @ Stage::Done(_), Outcome::Due) => Ok(refused),
             (_, other) => unreachable!("the batch from {origin:?} does not wait for {other:?}"),
         };
-        request.batches[place].1 = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
+        let mut stage = next.unwrap_or_else(|code| self.refuse(cx, origin, code));
+        if cx.view.now() < request.asked_at + LONGEST_HAND_OVER {
+            await_successor(cx, place, (origin, request.asked_at), &mut stage);
+        }
+        request.batches[place].1 = stage;
         cx.complete(request, Produce::into_response)
     }
 }

@@ -16,7 +16,7 @@ use super::fingerprint::Fingerprints;
 use super::invalid::Origin;
 use super::layout::{self, Fields};
 use super::record::{self, Skim, Source};
-use super::{Allowance, Compression, Invalid, Keyless, PREFIX_BYTES, Records, Submitted};
+use super::{Allowance, Compression, Contents, Invalid, Keyless, PREFIX_BYTES, Records, Submitted};
 
 /// The least that one batch counts against the decompression limit, so that many tiny batches are
 /// not free.
@@ -64,6 +64,13 @@ impl Submitted {
             plain_bytes: plain_bytes as u32,
             body,
         })
+    }
+
+    /// What a batch's header says, which takes no decompression.
+    pub fn peek(bytes: &[u8]) -> Option<Contents> {
+        let (_, _, body_bytes) = layout::read_prefix(bytes).ok()??;
+        let (fields, records) = Fields::verify(&bytes[PREFIX_BYTES..][..body_bytes]).ok()?;
+        check_fields(&fields).and_then(|()| record::contents(&fields, records)).ok()
     }
 
     /// Completes the fingerprints of a batch that was checked without the cluster's key. That may

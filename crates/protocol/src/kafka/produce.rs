@@ -9,7 +9,7 @@ pub use super::checks::{Checks, Denial, Screen};
 use super::codec::{Decode, Encode};
 use super::wire::{Reader, Writer};
 use super::{ErrorCode, Header, LeaderHint, Malformed, StrBytes, TopicRef, Unencodable};
-use crate::batch::{Compression, Invalid, Keyless, Submitted};
+use crate::batch::{Compression, Contents, Invalid, Keyless, Submitted};
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -59,6 +59,8 @@ pub struct Refusal {
     pub leader: Option<Box<LeaderHint>>,
     /// The records that are at fault, if the others are not.
     pub records: Option<Box<Keyless>>,
+    /// What the header says of a batch that was refused before its records were read.
+    pub unread: Option<Box<Contents>>,
 }
 
 impl Request {
@@ -69,7 +71,7 @@ impl Request {
 
 impl From<ErrorCode> for Refusal {
     fn from(code: ErrorCode) -> Self {
-        Self { code, message: None, leader: None, records: None }
+        Self { code, message: None, leader: None, records: None, unread: None }
     }
 }
 
@@ -83,6 +85,12 @@ impl From<Invalid> for Refusal {
 /// epoch after a send has failed. KafkaJS, which stops at version 7, reads its clock again for a
 /// retry, and gives a failed batch's sequence to the next batch.
 pub const UNCHANGED_RETRIES_VERSION: i16 = 8;
+
+/// What KafkaJS writes for a batch's leader epoch. franz-go writes -1, and its equal records with other
+/// timestamps are new ones.
+pub const KAFKAJS_LEADER_EPOCH: i32 = 0;
+/// Where a batch has that field, which its checksum does not cover.
+pub const LEADER_EPOCH_BYTES: std::ops::Range<usize> = 12..16;
 
 /// The first version with each feature.
 mod since {
@@ -129,8 +137,12 @@ fn read_request(reader: &mut Reader, version: i16, checks: &mut Checks) -> Optio
             let index = reader.i32()?;
             let records = reader.nullable_bytes()?.unwrap_or_default();
             reader.skip_tags()?;
-            let batch =
-                (screened.clone()).and_then(|()| Ok(check_batch(records, version, checks)?));
+            let batch = match screened.clone() {
+                Ok(()) => check_batch(records, version, checks).map_err(Refusal::from),
+                Err(refusal) => {
+                    Err(Refusal { unread: Submitted::peek(&records).map(Box::new), ..refusal })
+                }
+            };
             partitions.push(PartitionData { topic: topic.clone(), index, batch });
         }
         reader.skip_tags()?;
@@ -148,8 +160,10 @@ pub(super) fn read_topic(reader: &mut Reader, version: i16) -> Option<TopicRef> 
 }
 
 fn check_batch(records: Bytes, version: i16, checks: &mut Checks) -> Result<Submitted, Invalid> {
+    let may_be_restamped = version < UNCHANGED_RETRIES_VERSION
+        && records.get(LEADER_EPOCH_BYTES) == Some(&KAFKAJS_LEADER_EPOCH.to_be_bytes());
     let mut batch = Submitted::check_with(records, &mut checks.allowance, checks.key)?;
-    if version >= UNCHANGED_RETRIES_VERSION {
+    if !may_be_restamped {
         batch.fingerprints.count_timestamps();
     }
     let too_new = version < since::ZSTD && batch.compression() == Compression::Zstd;

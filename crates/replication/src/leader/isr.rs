@@ -42,6 +42,7 @@ impl Leader {
     ) -> Option<&Proposal> {
         self.measure(log, cluster, timeout, now);
         if self.proposal.is_some() || self.deposed {
+            self.winds_down(false, log, now);
             return None;
         }
         let needed = !self.meets_min_isr();
@@ -67,6 +68,7 @@ impl Leader {
             && self.have_all_answered()
             && self.keeps_a_complete_replica(log)
             && self.confirmed.unproven_holders().all(|it| self.lacks_only_space(it, log, cluster));
+        let ends_move = self.winds_down(ends_move, log, now);
         let join: Vec<_> = self.peers.iter().filter_map(|peer| peer.as_joiner(log)).collect();
         let (keep, join) = if self.leader_is_likely_at_fault(timeout, now)
             || (stands_in || log.has_missing_page()) && self.can_hand_over()
@@ -98,7 +100,9 @@ impl Leader {
 
     /// Whether the next review could decide differently just because time has passed.
     pub fn needs_watching(&self, log: &Log) -> bool {
-        log.committed() < log.end() || self.peers.iter().any(|peer| peer.barred_until.is_some())
+        log.committed() < log.end()
+            || self.is_winding_down()
+            || self.peers.iter().any(|peer| peer.barred_until.is_some())
     }
 
     fn measure(&mut self, log: &Log, cluster: &Cluster, timeout: Duration, now: Instant) {

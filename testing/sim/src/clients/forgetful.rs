@@ -40,7 +40,8 @@ pub fn forgetful_producer(dice: &mut Dice) -> Script {
                     move |port: &mut Port| (port.sim.true_wall_time(), port.sim.life_of(leader));
                 let (time, life) = actor.with(now).await;
                 let batch = batch_of(next, time, &text, span).finish();
-                let request = requests::produce(&[(&target, &batch)], seconds(2));
+                let request =
+                    requests::as_from_kafkajs(requests::produce(&[(&target, &batch)], seconds(2)));
                 actor.timeout = if actor.dice.chance(0.2) { millis(1) } else { usual_timeout };
                 let response =
                     actor.attempt(&Role::Broker(leader), &request, PRODUCE_VERSION).await;

@@ -75,6 +75,17 @@ pub fn produce(batches: &[(&Target, &Submitted)], timeout: Duration) -> ProduceR
         .with_topic_data(topics.collect())
 }
 
+/// Gives each batch the leader epoch that KafkaJS writes.
+pub fn as_from_kafkajs(mut request: ProduceRequest) -> ProduceRequest {
+    use hawser_protocol::kafka::produce::{KAFKAJS_LEADER_EPOCH, LEADER_EPOCH_BYTES};
+    for partition in request.topic_data.iter_mut().flat_map(|it| &mut it.partition_data) {
+        let mut batch = BytesMut::from(partition.records.take().expect("it has a batch"));
+        batch[LEADER_EPOCH_BYTES].copy_from_slice(&KAFKAJS_LEADER_EPOCH.to_be_bytes());
+        partition.records = Some(batch.freeze());
+    }
+    request
+}
+
 /// What a fetch asks of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Want {

@@ -38,6 +38,7 @@ pub struct Parcel {
     pub batch: Submitted,
     /// The version of Produce that carries it.
     pub version: i16,
+    pub is_from_kafkajs: bool,
 }
 
 /// An idempotent producer's identity and sequence, for one partition.
@@ -85,11 +86,20 @@ impl Parcel {
     }
 
     pub fn of(partition: PartitionId, batch: Submitted) -> Self {
-        Self { partition, batch, version: 13 }
+        Self { partition, batch, version: 13, is_from_kafkajs: false }
     }
 
     pub fn in_version(self, version: i16) -> Self {
         Self { version, ..self }
+    }
+
+    pub fn as_from_kafkajs(self) -> Self {
+        Self { version: 7, is_from_kafkajs: true, ..self }
+    }
+
+    fn request(&self, target: &requests::Target) -> ProduceRequest {
+        let request = requests::produce(&[(target, &self.batch)], WRITE_TIMEOUT);
+        if self.is_from_kafkajs { requests::as_from_kafkajs(request) } else { request }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -259,11 +269,7 @@ impl Sim {
 
     pub fn send(&mut self, node: NodeId, parcel: &Parcel) -> Pending {
         let target = self.target(parcel.partition);
-        self.begin(
-            node,
-            &requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT),
-            parcel.version,
-        )
+        self.begin(node, &parcel.request(&target), parcel.version)
     }
 
     /// Waits for the answer to a [`Self::send`], which is the batch's offset.
@@ -287,7 +293,7 @@ impl Sim {
         let connection = self.new_connection(node);
         move |sim, parcel| {
             let target = sim.target(parcel.partition);
-            let request = requests::produce(&[(&target, &parcel.batch)], WRITE_TIMEOUT);
+            let request = parcel.request(&target);
             let pending = sim.begin_on(&connection, &request, parcel.version);
             sim.receipt(&pending)
         }

@@ -1,8 +1,8 @@
-//! A returned broker takes its leadership back, and no producer has to back off. See
+//! A leadership changes hands as planned. No write is left in doubt, and no producer has to back off. See
 //! `journal/bugs/returned-broker-stalls-writes.md`.
 
 use hawser_protocol::kafka::messages::ProduceRequest;
-use hawser_protocol::peer::admin::Request;
+use hawser_protocol::peer::admin::{Place, Request};
 
 use crate::stage::*;
 
@@ -87,4 +87,109 @@ fn neither_leader_waits_long_for_the_other() {
     sim.run_for(millis(120));
     sim.send(A, &truck.pack("taken"));
     sim.run_until(|sim| sim.on_disk(scans, A) == 2);
+}
+
+/// Writes to [`A`] in every millisecond, without idempotence, until well after its replica has ceased to
+/// lead. Each write must be acknowledged, or refused and not stored: a client repeats any other.
+fn leaves_no_write_in_doubt(begin: impl Fn(&mut Sim, PartitionId)) {
+    let (mut sim, scans, _) = three_replicas_in(short_memory(4));
+    let former = sim.partition(scans).leader;
+    begin(&mut sim, scans);
+    let (mut writes, mut since) = (Vec::new(), 0);
+    while since < 20 {
+        assert!(writes.len() < 20_000, "the leader stays");
+        writes.push(sim.send(A, &Parcel::plain(scans, &writes.len().to_string())));
+        sim.run_for(millis(1));
+        since += usize::from(sim.partition(scans).leader != former);
+    }
+
+    let mut answers = Vec::from_iter(writes.iter().map(|it| sim.receipt(it)));
+    answers.retain(|it| *it != Err(ErrorCode::NotLeaderOrFollower));
+    assert_eq!(answers.iter().find(|it| it.is_err()), None);
+    let next = sim.write(&Parcel::plain(scans, "next"));
+    assert_eq!(next, answers.len() as u64, "a refused write is stored");
+    sim.audit();
+}
+
+fn order(sim: &mut Sim, operation: Operation) {
+    sim.ask(B, Request::Operate { operations: vec![operation], dry_run: false });
+}
+
+fn move_to_other_disk(sim: &mut Sim, partition: PartitionId) {
+    let old = sim.replica_on(partition, A).unwrap().disk;
+    let disk = *sim.cluster().broker(A).unwrap().disks.keys().find(|it| **it != old).unwrap();
+    order(sim, Operation::MoveToDisk { partition, to: Place { broker: A, disk } });
+}
+
+#[test]
+fn a_leader_that_moves_to_another_disk_leaves_no_write_in_doubt() {
+    leaves_no_write_in_doubt(move_to_other_disk);
+}
+
+#[test]
+fn a_leader_whose_disk_is_drained_leaves_no_write_in_doubt() {
+    leaves_no_write_in_doubt(|sim, scans| {
+        let disk = Some(sim.replica_on(scans, A).unwrap().disk);
+        order(sim, Operation::Drain { broker: A, disk });
+    });
+}
+
+#[test]
+fn a_leader_that_moves_to_another_broker_leaves_no_write_in_doubt() {
+    leaves_no_write_in_doubt(|sim, partition| {
+        let brokers = vec![D, B, C];
+        order(
+            sim,
+            Operation::Reassign { partition, brokers, may_change_replication_factor: false },
+        );
+    });
+}
+
+#[test]
+fn what_a_stopping_leader_appends_before_it_hears_of_its_successor_is_acknowledged() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    sim.write(&truck.pack("first"));
+    let delay = sim.hold(|it| it.to != B && matches!(it.message, Some(Message::ToBroker(_))));
+    sim.stop(A);
+    sim.run_until(|sim| sim.leader(scans) == Some(B));
+    sim.run_for(millis(20));
+    let pending = sim.send(A, &truck.pack("last"));
+    sim.run_until(|sim| sim.on_disk(scans, A) == 2);
+
+    sim.clear(delay);
+
+    assert_eq!(sim.receipt(&pending), Ok(1));
+}
+
+/// Moves the leader to its other disk, and returns once it has proposed the end. That is held up.
+fn propose_end_of_move(sim: &mut Sim, scans: PartitionId) -> ObstacleId {
+    move_to_other_disk(sim, scans);
+    sim.run_until(|sim| sim.partition(scans).is_ready_to_shrink());
+    let delay = sim.hold(|it| it.from == A && matches!(it.message, Some(Message::ToController(_))));
+    sim.run_for(millis(30));
+    delay
+}
+
+#[test]
+fn a_producer_is_told_of_a_successor_on_the_same_broker() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    let delay = propose_end_of_move(&mut sim, scans);
+    let pending = sim.send(A, &truck.pack("sent on"));
+    sim.run_for(millis(10));
+
+    sim.clear(delay);
+
+    let response = sim.finish::<ProduceRequest>(&pending).unwrap();
+    let named = &response.responses[0].partition_responses[0].current_leader;
+    assert_eq!((named.leader_id.0.cast_unsigned(), named.leader_epoch), (A.get(), 1));
+}
+
+#[test]
+fn a_leader_takes_writes_again_if_the_controller_does_not_end_its_move() {
+    let (mut sim, scans, mut truck) = three_replicas_in(short_memory(3));
+    propose_end_of_move(&mut sim, scans);
+    sim.run_for(millis(1200));
+
+    assert!(sim.partition(scans).moving.is_some());
+    assert_eq!(sim.write_at(A, &truck.pack("taken")), Ok(0));
 }

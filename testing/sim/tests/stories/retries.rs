@@ -46,12 +46,13 @@ pub fn quick_expiry(page_producers: usize) -> Setup {
 #[test]
 fn equal_records_at_a_restarted_sequence_are_not_taken_for_a_retry() {
     for (version, earlier_batches) in [(13, 1), (13, 9), (OLD, 2), (OLD, 9)] {
+        let sent = |it: Parcel| it.as_from_kafkajs().in_version(version);
         let (mut sim, _, mut truck) = three_replicas_in(short_memory(3));
         let mut restarted = truck;
         for time in 0..earlier_batches {
-            sim.write(&truck.pack_dated("one parcel passed", time).in_version(version));
+            sim.write(&sent(truck.pack_dated("one parcel passed", time)));
         }
-        let again = restarted.pack_dated("one parcel passed", 100).in_version(version);
+        let again = sent(restarted.pack_dated("one parcel passed", 100));
         assert_eq!(sim.write_at(A, &again), OUT_OF_ORDER, "{version}, {earlier_batches}");
     }
 }
@@ -59,19 +60,17 @@ fn equal_records_at_a_restarted_sequence_are_not_taken_for_a_retry() {
 #[test]
 fn a_first_batch_that_an_old_client_stamps_anew_is_still_a_retry() {
     let (mut sim, _, truck) = three_replicas();
-    let attempts = [1, 2].map(|time| { truck }.pack_dated("scan", time).in_version(OLD));
+    let attempts = [1, 2].map(|time| { truck }.pack_dated("scan", time).as_from_kafkajs());
     assert_eq!(attempts.map(|it| sim.write_at(A, &it)), [Ok(0), Ok(0)]);
 }
 
-// A known bug: journal/bugs/equal-first-batch-dropped-in-old-versions.md
 #[test]
-#[should_panic(expected = "new records were taken for a retry")]
 fn an_old_client_that_restarts_its_sequence_after_one_batch_is_not_taken_to_retry() {
     let (mut sim, _, truck) = three_replicas();
     let write = sim.connect_to(A);
     let [first, again] = [1, 2].map(|time| { truck }.pack_dated("scan", time).in_version(OLD));
     assert_eq!(write(&mut sim, &first), Ok(0));
-    assert_ne!(write(&mut sim, &again), Ok(0), "new records were taken for a retry");
+    assert_eq!(write(&mut sim, &again), OUT_OF_ORDER, "new records were taken for a retry");
 }
 
 #[test]
@@ -80,7 +79,7 @@ fn a_first_batch_that_the_leader_stamped_is_recognised_after_the_topic_has_stopp
     let scans =
         sim.create_partition_with([A, B, C], &[("message.timestamp.type", "LogAppendTime")]);
     let mut truck = sim.sender(scans);
-    let sent = ["first", "second"].map(|value| truck.pack(value).in_version(OLD));
+    let sent = ["first", "second"].map(|value| truck.pack(value).as_from_kafkajs());
     sent.iter().for_each(|scan| _ = sim.write(scan));
     configure(&mut sim, A, scans, "message.timestamp.type", "CreateTime");
     sim.run_for(seconds(1));

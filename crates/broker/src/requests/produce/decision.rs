@@ -106,7 +106,7 @@ pub fn decide(
 
 /// Fails unless the leader can take new records.
 fn check_writable(cx: &Context, leading: Leading, batch: &Submitted) -> Result<(), ErrorCode> {
-    if leading.leader.is_cut_off() {
+    if leading.leader.is_cut_off() || leading.leader.is_winding_down() {
         Err(ErrorCode::NotLeaderOrFollower)
     } else if !leading.leader.meets_min_isr() {
         Err(ErrorCode::NotEnoughReplicas)
@@ -115,7 +115,7 @@ fn check_writable(cx: &Context, leading: Leading, batch: &Submitted) -> Result<(
     }
 }
 
-fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
+pub fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
     let producer = log.last_state(stamp.id).filter(|it| it.epoch == stamp.epoch);
     producer.map_or(Sequence::ZERO, |it| it.next_sequence)
 }

@@ -18,7 +18,7 @@ mod tests;
 use hawser_access::{Proof, User};
 use hawser_model::metadata::Cluster;
 use hawser_model::{FeatureLevel, ProducerEpoch, ProducerId};
-use hawser_protocol::batch::{Kind, Stamp, Submitted};
+use hawser_protocol::batch::{Contents, Kind, Stamp, Submitted};
 use hawser_replication::{Finding, Log, Verdict};
 
 use self::table::{Evidence, Login};
@@ -38,16 +38,22 @@ pub struct Aliases {
 /// Keys the batch's fingerprints with the cluster's secret, and gives it the producer id under which
 /// it is to be appended.
 pub fn seal(cluster: &Cluster, batch: &mut Submitted, user: &User) -> Option<Aliases> {
-    let (sent, mut former) = (batch.contents.producer?.id, None);
+    let (id, aliases) = id_under(cluster, &batch.contents, user)?;
     batch.key_fingerprints(cluster);
-    if let Some(secret) = cluster.secret().filter(|_| batch.contents.kind == Kind::Plain)
-        && (user.proof != Proof::Nothing || sent.has_family())
-    {
-        let bound = sent.bound_to(&user.name, secret);
-        former = (cluster.feature_level() >= FAMILIES).then_some(bound);
-        rename(batch, former.map_or(bound, |_| sent.of_user(&user.name, secret)));
-    }
-    Some(Aliases { sent, former })
+    rename(batch, id);
+    Some(aliases)
+}
+
+/// The id under which partitions know a batch's producer, if this user has sent it.
+pub fn id_under(cluster: &Cluster, batch: &Contents, user: &User) -> Option<(ProducerId, Aliases)> {
+    let sent = batch.producer?.id;
+    let is_bound = batch.kind == Kind::Plain && (user.proof != Proof::Nothing || sent.has_family());
+    let Some(secret) = cluster.secret().filter(|_| is_bound) else {
+        return Some((sent, Aliases { sent, former: None }));
+    };
+    let bound = sent.bound_to(&user.name, secret);
+    let former = (cluster.feature_level() >= FAMILIES).then_some(bound);
+    Some((former.map_or(bound, |_| sent.of_user(&user.name, secret)), Aliases { sent, former }))
 }
 
 impl Aliases {

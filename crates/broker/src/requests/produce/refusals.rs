@@ -1,6 +1,8 @@
 //! What a broker remembers of the batches that it has not taken: each producer's [`State`], and what
 //! belongs to connections and to searches of the log.
 
+use std::ops::Range;
+
 use hawser_model::{Instant, PartitionId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::ErrorCode;
@@ -79,6 +81,21 @@ impl Refusals {
             None => {}
         }
         decision
+    }
+
+    /// See [`State::skip`].
+    pub fn skip(
+        &mut self,
+        partition: PartitionId,
+        stamp: Stamp,
+        due: Sequence,
+        failed: Range<Sequence>,
+    ) {
+        let writer = (partition, stamp.id, stamp.epoch);
+        let state = self.states.get(writer).map(|it| *it).unwrap_or_default();
+        if let Some(next) = state.skip(due, failed) {
+            self.states.insert(writer, next);
+        }
     }
 
     pub fn inherited(&self, origin: &Origin, now: Instant) -> Option<ErrorCode> {

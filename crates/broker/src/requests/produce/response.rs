@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hawser_coordinator::transactions::MAY_BE_LATE;
+use hawser_model::Instant;
 use hawser_protocol::kafka::produce::{self, PartitionResult, Refusal};
 use hawser_protocol::kafka::{ErrorCode, Response};
 
@@ -30,7 +31,7 @@ impl Producers {
             }
             _ => lacks_keys.then_some("a compacted topic takes no record without a key"),
         };
-        self.fail(Refusal { code, message, leader, records })
+        self.fail(Refusal { message, leader, records, ..code.into() })
     }
 
     /// Ends a batch with an error that leaves no trace.
@@ -41,7 +42,12 @@ impl Producers {
 }
 
 /// Holds back a refusal during a hand-over, until it can name a new leader that will take the batch.
-pub(super) fn await_successor(cx: &mut Context, place: usize, origin: &Origin, stage: &mut Stage) {
+pub(super) fn await_successor(
+    cx: &mut Context,
+    place: usize,
+    (origin, asked_at): (&Origin, Instant),
+    stage: &mut Stage,
+) {
     if let Stage::Done(Err(refusal)) = stage
         && refusal.code == ErrorCode::NotLeaderOrFollower
         && let Ok(named) = cx.view.find(&origin.topic, origin.index)
@@ -49,6 +55,9 @@ pub(super) fn await_successor(cx: &mut Context, place: usize, origin: &Origin, s
         refusal.leader = cx.view.hint(named.partition, refusal.code, origin.listener);
         if cx.awaits_successor(named.partition) {
             cx.sleep(place, SUCCESSOR_PAUSE);
+        } else if cx.leading(named.partition).is_ok_and(|it| it.elected_at() > Some(asked_at)) {
+            // The successor is on another of this broker's disks.
+            refusal.leader = cx.view.name_leader(named.partition, origin.listener);
         }
     }
 }

@@ -19,6 +19,7 @@
 mod tests;
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::time::Duration;
 
 use hawser_model::{Instant, Sequence, Timestamp};
@@ -188,6 +189,15 @@ impl State {
             _ => {}
         }
         (self, decision)
+    }
+
+    /// The state after a batch has `failed` for good without being judged, if that is the one that is
+    /// `due`, or follows those that have failed before.
+    pub fn skip(self, due: Sequence, failed: Range<Sequence>) -> Option<Self> {
+        let follows = matches!(self.phase, Phase::Skipping { due: from, next, .. }
+            if (from, next) == (due, failed.start));
+        let phase = Phase::Skipping { due, next: failed.end, refusal: None };
+        (failed.start == due || follows).then_some(Self { phase, ..self })
     }
 
     fn decide(&mut self, attempt: &Attempt, facts: &Facts) -> Decision {

@@ -51,15 +51,9 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
     locked.finish()
 }
 
-// A known bug: journal/bugs/aiokafka-refused-after-a-denial.md
-#[test]
-#[should_panic(expected = "left: Some(OutOfOrderSequenceNumber)")]
-fn a_producer_that_skips_the_sequences_of_denied_batches_goes_on() {
-    skip_denied_batches().unwrap();
-}
-
 /// As aiokafka does, in version 7.
-fn skip_denied_batches() -> Result<()> {
+#[test]
+fn a_producer_that_skips_the_sequences_of_denied_batches_goes_on() -> Result<()> {
     let locked = Locked::with_truck(one_broker())?;
     let (mut admin, mut truck) = (locked.log_in("admin")?, locked.log_in("truck")?);
     let init = InitProducerIdRequest::default().with_transactional_id(None);

@@ -3,7 +3,7 @@
 //! # Invariant
 //!
 //! The first row that applies decides. Another user's state only ever counts in the batch's favour.
-//! Only a predecessor, under which no other user can have written, may fence it.
+//! Only a predecessor, under which no other user can have written, may fence it or let it in at once.
 
 use hawser_model::ProducerId;
 use hawser_replication::Finding::{self, Duplicate, Judged, Unread};
@@ -42,13 +42,12 @@ struct Row {
 }
 
 #[rustfmt::skip]
-static TABLE: [Row; 9] = [
+static TABLE: [Row; 8] = [
     //                             the own state                            the answer
     row("retry of another login",  |_| true,                                |it| it.other(|it| matches!(it, Duplicate(_)))),
     row("login in the archive",    |it| it.is_new || it.is_unexplained(),   |it| it.unread()),
-    row("fenced by predecessor",   |it| it.is_new,                          |it| it.predecessor().filter(|it| it.0 == Judged(Fenced))),
-    row("goes on under new login", |it| it.is_new && !it.is_due(),          |it| it.other(|it| it == Judged(Next))),
-    // A thief may have run ahead, so that a batch which has overtaken another seems due.
+    row("goes on or is fenced",    |it| it.is_new,                          |it| it.predecessor().filter(|it| matches!(it.0, Judged(Next | Fenced)))),
+    // That may be a stranger's state, so that a batch which has overtaken another seems due.
     row("due under another login", |it| !it.is_due() && !it.own.has_passed, |it| it.other(|it| it == Judged(Next)).and(it.judged(Unverifiable))),
     row("used by another login",   |it| it.is_unexplained(),                |it| it.other(|it| it == Judged(SequenceUsed))),
     row("judged by predecessor",   |it| it.is_new,                          |it| it.predecessor()),

@@ -81,29 +81,29 @@ fn a_producer_from_before_logins_goes_on_and_cannot_be_fenced_by_another_user() 
 #[test]
 fn a_producer_is_the_same_under_a_new_login_and_back_under_the_old() {
     for (blue, green) in [("blue", "green"), ("blue", ""), ("", "green")] {
-        check(
-            0,
-            &[
-                (blue, 0, 0, Some(0)),
-                (green, 0, 0, Some(0)),
-                (green, 0, 2, None),
-                (green, 0, 1, Some(1)),
-                (blue, 0, 1, Some(1)),
-                (blue, 0, 2, None),
-                (blue, 0, 2, Some(2)),
-                (green, 0, 2, Some(2)),
-                (blue, 0, 3, Some(3)),
-                (blue, 0, 0, Some(0)),
-            ],
-        );
+        let mut rows = vec![(blue, 0, 0, Some(0)), (green, 0, 0, Some(0)), (green, 0, 2, None)];
+        // Only a state from before logins is certain to be the producer's own.
+        rows.extend((!blue.is_empty()).then_some((green, 0, 1, None)));
+        rows.extend([
+            (green, 0, 1, Some(1)),
+            (blue, 0, 1, Some(1)),
+            (blue, 0, 2, None),
+            (blue, 0, 2, Some(2)),
+            (green, 0, 2, Some(2)),
+            (blue, 0, 3, Some(3)),
+            (blue, 0, 0, Some(0)),
+        ]);
+        check(0, &rows);
     }
 }
 
 #[test]
 fn a_thief_that_comes_first_or_runs_ahead_changes_nothing_for_the_producer() {
     let writes = [("thief", 0, 0), ("truck", 0, 0), ("thief", 0, 1), ("truck", 0, 1)];
-    let writes = writes.into_iter().chain([("thief", 9, 0), ("truck", 0, 2), ("new", 0, 3)]);
-    check(0, &Vec::from_iter(writes.zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
+    let writes = writes.into_iter().chain([("thief", 9, 0), ("truck", 0, 2)]);
+    let mut rows = Vec::from_iter(writes.zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at))));
+    rows.extend([("new", 0, 3, None), ("new", 0, 3, Some(6))]);
+    check(0, &rows);
 }
 
 #[test]
@@ -122,6 +122,9 @@ fn a_delayed_copy_is_dropped_although_its_original_came_long_ago_under_a_new_log
     for delayed in [0, 1] {
         let login = |sequence| if sequence < delayed { "blue" } else { "green" };
         let mut rows = Vec::from_iter((0..7).map(|it| (login(it), 0, it, Some(it.into()))));
+        if delayed > 0 {
+            rows.insert(1, ("green", 0, 1, None));
+        }
         rows.extend([EVICTION, ("blue?", 0, delayed, None), ("green", 0, 7, Some(7))]);
         check(0, &rows);
     }
@@ -162,9 +165,8 @@ fn an_old_first_batch_is_not_appended_again_under_a_new_login() {
     check(0, &rows);
 }
 
-// The same bug. The other state may also be an unrelated producer's, of the same family.
 #[test]
-#[should_panic = "in row 1\n  left: Some("]
 fn anothers_due_sequence_lets_no_later_batch_in_first() {
-    check(0, &[("thief", 0, 0, Some(0)), ("truck", 0, 1, None)]);
+    let retries = [("truck", 0, 0, Some(1)), ("truck", 0, 1, Some(2))];
+    check(0, &[[("thief", 0, 0, Some(0)), ("truck", 0, 1, None)], retries].concat());
 }
