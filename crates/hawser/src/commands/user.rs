@@ -63,7 +63,8 @@ pub fn run(Arguments { target, command }: Arguments) -> Result<()> {
         Command::Set { name } => {
             let password = read_password()?;
             // Under its present salt, the same password is no change, and ends no login.
-            let user = list(&brokers)?.into_iter().find(|user| user.name == name);
+            // Whoever cannot list the users is told why by the change.
+            let user = list(&brokers).into_iter().flatten().find(|user| user.name == name);
             let mut salts = user.map(|it| it.salts).unwrap_or_default();
             let credentials = ScramHash::ALL.map(|hash| {
                 let salt = salts.remove(&hash).unwrap_or_else(|| rand::random::<[u8; 16]>().into());

@@ -112,8 +112,7 @@ fn a_produce_is_answered_in_every_version() {
         let (base, log_start) = (Offset::new(9), Some(Offset::new(3)));
         let written = produce::Written { base, log_start, log_append_time: None };
         let code = ErrorCode::NotLeaderOrFollower;
-        let refusal =
-            produce::Refusal { code, message: Some("ask 2"), leader: hint(), records: None };
+        let refusal = produce::Refusal { message: Some("ask 2"), leader: hint(), ..code.into() };
         let partitions = [(1, Ok(written)), (1, Err(refusal.clone())), (2, Err(refusal))].map(
             |(number, result)| produce::PartitionResult {
                 topic: topic(number, version),

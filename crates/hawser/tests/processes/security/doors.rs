@@ -181,8 +181,8 @@ fn and_of_one_that_offers_no_scram() -> Result<()> {
 #[test]
 fn a_login_whose_password_is_set_again_meanwhile_is_broken_off_and_not_refused() -> Result<()> {
     let locked = Locked::start(one_broker())?;
-    let set = || feed(&mut locked.hawser("admin", "user set truck"), OLD);
-    set()?;
+    let password = super::password("truck");
+    feed(&mut locked.hawser("admin", "user set truck"), &password)?;
     let mut connection = Connection::to(locked.cluster.node(1).kafka.as_ref().unwrap())?;
     connection.call(&with!(SaslHandshakeRequest { mechanism: name(Scram(Sha512).name()) }), 1)?;
     let mut say = |words: String| {
@@ -190,9 +190,10 @@ fn a_login_whose_password_is_set_again_meanwhile_is_broken_off_and_not_refused()
     };
     let client = scram::Client::new(Sha512, "truck", &[1; 32]);
     let challenge = say(client.greeting())?.auth_bytes;
-    let proof = client.prove(str::from_utf8(&challenge)?, &Secret::new(OLD));
+    let proof = client.prove(str::from_utf8(&challenge)?, &Secret::new(password));
 
-    set()?;
+    // Under another salt, as with the tools of Kafka.
+    locked.log_in("admin")?.add_user("truck")?;
 
     let outcome = say(proof.context("no challenge")?.0);
     assert!(outcome.as_ref().is_err_and(|it| it.is::<std::io::Error>()), "{outcome:?}");

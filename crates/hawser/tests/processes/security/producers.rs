@@ -42,6 +42,8 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
 
     // This is what the producer itself would send under a new login.
     assert_eq!(send(&mut thief, &scan(0, 0, "first"))?, (0, 0));
+    let again = (ErrorCode::NotLeaderOrFollower.code(), -1);
+    assert_eq!(send(&mut thief, &scan(0, 1, "in its place"))?, again);
     assert_eq!(send(&mut thief, &scan(0, 1, "in its place"))?, (0, 1));
     send(&mut thief, &scan(32_000, 0, "in a later epoch"))?;
 
