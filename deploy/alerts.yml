@@ -101,7 +101,7 @@ groups:
           summary: "{{ $labels.disk }} on {{ $labels.instance }} has failed, stalled or filled up"
           action: The broker's log says which. Replace it, and run `hawser disk open`.
       - alert: HawserDiskSlow
-        expr: max by (job, broker, disk) (hawser_cluster_slow_disk_wait_seconds)
+        expr: max by (job, broker, disk) (hawser_cluster_slow_disk_wait_seconds) > 0
         for: 2m
         labels: { severity: ticket }
         annotations:

@@ -32,7 +32,7 @@ const TROUBLES: &[(&str, &[Series])] = &[
     ("HawserUploadsBehind", &[("hawser_tier_upload_overdue_seconds{}", "0+60x60")]),
     ("HawserMirrorInTrouble", &[("hawser_mirror_troubles{}", "1x60")]),
     ("HawserMirrorBehind", &[("hawser_mirror_lag_seconds{}", "0+60x60")]),
-    ("HawserDiskSlow", &[(r#"hawser_cluster_slow_disk_wait_seconds{broker="2"}"#, "0x60")]),
+    ("HawserDiskSlow", &[(r#"hawser_cluster_slow_disk_wait_seconds{broker="2"}"#, "0.3x60")]),
     ("HawserMoveStalled", &[("hawser_cluster_moves_stalled{}", "1x60")]),
     (
         "HawserDiskFilling",

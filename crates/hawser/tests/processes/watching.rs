@@ -5,6 +5,8 @@ mod verdicts;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use hawser_harness::{Builder, Cluster, Node, wait_until};
@@ -43,6 +45,41 @@ fn the_console_does_not_call_a_cluster_healthy_whose_controller_is_full() -> Res
     browser.expect(".verdict", &["Degraded", "1 controller short of disk space"])?;
     cluster.node(1001).post("/fault", &json!({ "fault": "heal" }))?;
     browser.expect(".verdict", &["Healthy"])?;
+    cluster.finish()
+}
+
+#[test]
+fn a_slow_disk_is_named_by_the_status_the_log_a_metric_and_the_console() -> Result<()> {
+    let mut browser = Browser::start()?;
+    let shape = Cluster::builder().brokers(3).controllers(1).set("testing.fault_injection", true);
+    let cluster = shape.start()?;
+    say(&cluster, "topic create scans --partitions 1")?;
+    cluster.hawser(&["fault", "--http", &cluster.node(2).http, "slow", "--delay-ms", "50"])?;
+    let (controller, is_over) = (cluster.controllers().next().unwrap(), AtomicBool::new(false));
+    let mut check = || {
+        wait_until("the status to name the disk", || {
+            let status = command(&cluster, "status").output().unwrap();
+            String::from_utf8_lossy(&status.stdout).contains("on broker 2 is slow: writes take")
+        })?;
+        wait_until("the log to name it", || controller.log_text().contains("of broker 2 is slow"))?;
+        wait_until("a metric to name it", || {
+            let metrics = controller.metrics().unwrap();
+            let mut slow = metrics.series("hawser_cluster_slow_disk_wait_seconds");
+            slow.any(|(labels, wait)| labels.contains(r#"broker="2""#) && wait > 0.0)
+        })?;
+        browser.open(&format!("http://{}/", cluster.node(1).http))?;
+        browser.expect(".verdict", &["Degraded", "1 disk of broker 2 slow (writes take"])
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                _ = feed(&mut command(&cluster, "produce scans"), "scan\n");
+            }
+        });
+        let outcome = check();
+        is_over.store(true, Relaxed);
+        outcome
+    })?;
     cluster.finish()
 }
 

@@ -65,10 +65,11 @@ fn encode_slow_disks(Status { brokers, .. }: &Status, out: &mut DescriptorEncode
     let name = "cluster_slow_disk_wait_seconds";
     let help = "For each disk that is marked as much slower than its peers, how long its late writes \
                 take to become durable. The cause may also be its broker, or that broker's network. \
-                Its partitions have one in-sync replica less. Other disks are not listed.";
+                Its partitions have one in-sync replica less. 0 for any other disk in use.";
     let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
     for broker in brokers {
-        for (disk, slow) in broker.disks.iter().filter_map(|it| Some((it, it.slow?))) {
+        for disk in broker.disks.iter().filter(|it| it.state.is_in_use()) {
+            let slow = disk.slow.unwrap_or_default();
             let labels = [("broker", broker.id.to_string()), ("disk", super::escape(&disk.path))];
             family.encode_family(&labels)?.encode_gauge(&(slow.wait_ms as f64 / 1000.0))?;
         }
