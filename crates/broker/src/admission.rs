@@ -255,6 +255,12 @@ impl<W> Admission<W> {
         self.window.note_fsync(took);
     }
 
+    /// Takes the network's round trip to the other brokers. It must leave out the time that messages
+    /// wait to be sent, or the window's own queue would widen it.
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.window.note_round_trip(time);
+    }
+
     /// Admits a request at once, if it fits and none waits in its lane. A light connection's write
     /// need not wait for its turn either, and may overfill the window. `account` is the connection's.
     pub fn try_admit(

@@ -6,6 +6,7 @@
 //! and drops what it cannot deliver. Each channel has its own thread, so that control messages
 //! wait behind no data, either in a socket or for a processor.
 
+mod distance;
 mod greeting;
 mod identity;
 mod inbound;
@@ -31,6 +32,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+pub use self::distance::Distance;
 use self::outbound::Link;
 use self::protection::Protection;
 use self::spares::Spares;
@@ -67,6 +69,7 @@ pub struct Threads {
 }
 
 pub struct Peers {
+    pub distance: Distance,
     cluster: String,
     id: NodeId,
     boot: Nonce,
@@ -128,6 +131,7 @@ impl Peers {
     ) -> Arc<Self> {
         let known = config.controllers.iter().map(|voter| (voter.id, Peer::at(&voter.address)));
         Arc::new(Self {
+            distance: Distance::default(),
             cluster: config.cluster.clone(),
             id: config.id,
             boot: Nonce::new(rand::random()),

@@ -158,6 +158,22 @@ fn fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick() {
 }
 
 #[test]
+fn distant_replicas_cost_no_throughput_until_they_are_near_again() {
+    for round_trip in [600 * MS, 1600 * MS] {
+        let mut rig = Rig::flooded(8e6, round_trip);
+        rig.queue.note_round_trip(round_trip);
+        rig.run_for(Duration::from_secs(15));
+        let used = rig.run_for(Duration::from_secs(30));
+        assert!(used > 0.9, "the cluster gets {used:.2} of what it can take at {round_trip:?}");
+
+        rig.latency = 5 * MS;
+        rig.queue.note_round_trip(MS);
+        rig.run_for(Duration::from_secs(30));
+        assert!(rig.busy_until - rig.now < 5 * QUEUE_TIME);
+    }
+}
+
+#[test]
 fn the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards() {
     let mut rig = Rig::flooded(30e6, 5 * MS);
     for latency in [300 * MS, 550 * MS] {

@@ -23,16 +23,20 @@ const MANY_LATE_ARRIVALS: f64 = 8.0;
 /// A write waits for about this many fsyncs in turn: two for its own commit, two for the one before,
 /// and those of a new journal file.
 const FSYNCS_PER_WRITE: u32 = 8;
-/// Load alone can make even the quickest fsync take this long.
-const BUSY_FSYNC: Duration = Duration::from_millis(50);
+/// A write crosses the link and is answered, and may first wait as long for room in TCP's window.
+const ROUND_TRIPS_PER_WRITE: u32 = 2;
+/// Load alone can make even the quickest fsync take this long, or a round trip.
+const BUSY_TIME: Duration = Duration::from_millis(50);
 
 pub struct Window {
     bytes: f64,
     most_bytes: f64,
     least_target: Duration,
-    /// No window makes a write quicker than its fsyncs, so this is longer while all of those are slow.
+    /// No window makes a write quicker than its fsyncs and its trip to the followers, so this is longer
+    /// while those are slow, and has no upper limit.
     target: Duration,
     last_fsyncs: [Duration; FSYNCS_PER_WRITE as usize],
+    round_trip: Duration,
     floor: Floor,
     answered_bytes: u64,
 }
@@ -53,6 +57,7 @@ impl Window {
             least_target: target,
             target,
             last_fsyncs: Default::default(),
+            round_trip: Duration::ZERO,
             floor,
             answered_bytes: 0,
         }
@@ -61,8 +66,19 @@ impl Window {
     pub fn note_fsync(&mut self, took: Duration) {
         self.last_fsyncs.rotate_right(1);
         self.last_fsyncs[0] = took;
-        let quickest = self.last_fsyncs.into_iter().fold(took, Duration::min);
-        self.target = self.least_target.max(FSYNCS_PER_WRITE * quickest.saturating_sub(BUSY_FSYNC));
+        self.aim();
+    }
+
+    pub fn note_round_trip(&mut self, time: Duration) {
+        self.round_trip = time;
+        self.aim();
+    }
+
+    fn aim(&mut self) {
+        let quickest_fsync = self.last_fsyncs.into_iter().min().unwrap_or_default();
+        let unavoidable = FSYNCS_PER_WRITE * quickest_fsync.saturating_sub(BUSY_TIME)
+            + ROUND_TRIPS_PER_WRITE * self.round_trip.saturating_sub(BUSY_TIME);
+        self.target = self.least_target.max(unavoidable);
     }
 
     pub fn bytes(&self) -> u64 {

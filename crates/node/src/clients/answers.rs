@@ -120,6 +120,11 @@ impl Outbox {
         *self.clients.decoder.intakes.write() = Arc::new(topics);
     }
 
+    /// Tells the admission queue how far away the other brokers are.
+    pub fn note_round_trip(&self, time: Duration) {
+        self.clients.gate.note_round_trip(time);
+    }
+
     /// Returns the time by which the admission queue needs another step, if it does.
     pub fn end_step(&mut self, took: Duration) -> Option<Instant> {
         let due = self.clients.gate.end_step(took);

@@ -69,6 +69,11 @@ impl Gate {
         })
     }
 
+    /// See [`Admission::note_round_trip`].
+    pub fn note_round_trip(&self, time: Duration) {
+        self.queue.lock().note_round_trip(time);
+    }
+
     pub fn writes_wait(&self) -> bool {
         self.queue.lock().writes_wait()
     }

@@ -247,7 +247,11 @@ impl Peers {
             let stream = stream?;
             let pacing = is_paced.then(|| Pacing::of(&stream)).transpose()?;
             let losses = has_heartbeats.then(|| Losses::of(&stream)).transpose()?;
-            match self.introduce(Box::new(Socket::new(stream)), to, address, protection).await {
+            let socket = Socket::new(stream);
+            if channel == Channel::Live {
+                self.distance.watch(to, &socket);
+            }
+            match self.introduce(Box::new(socket), to, address, protection).await {
                 Err(error) => first_error = first_error.or(Some(error)),
                 Ok((stream, level)) => return Ok(Connection { stream, level, pacing, losses }),
             }

@@ -23,8 +23,10 @@ use super::movable::{Socket, Watched};
 type Info = [u8; 148];
 const STATE_AT: usize = 0;
 const UNACKNOWLEDGED_SEGMENTS_AT: usize = 24;
+const MS_SINCE_SENDING_AT: usize = 44;
 const MS_SINCE_DATA_AT: usize = 52;
 const MS_SINCE_ACKNOWLEDGEMENT_AT: usize = 56;
+const ROUND_TRIP_MICROS_AT: usize = 68;
 const UNSENT_BYTES_AT: usize = 144;
 const ESTABLISHED: u8 = 1;
 /// Only our own end has been closed.
@@ -63,6 +65,14 @@ impl Presence {
     /// Whether the client is known to have closed the connection. False if the socket cannot be asked.
     pub fn has_left(&self) -> bool {
         self.any_info().is_some_and(|it| it[STATE_AT] != ESTABLISHED)
+    }
+
+    /// TCP's smoothed round trip, which leaves out the wait in the socket's buffer. `None` unless data
+    /// has been sent `within` that long.
+    pub fn round_trip(&self, within: Duration) -> Option<Duration> {
+        let info = self.info()?;
+        let is_fresh = Duration::from_millis(field(&info, MS_SINCE_SENDING_AT)?) < within;
+        field(&info, ROUND_TRIP_MICROS_AT).filter(|_| is_fresh).map(Duration::from_micros)
     }
 
     /// Waits until all that has been written is acknowledged. False if the connection ends first.
@@ -123,9 +133,8 @@ impl Presence {
 
     fn time_since_heard(&self) -> Option<Duration> {
         let info = self.info()?;
-        let ms = |at: usize| info[at..].first_chunk().copied().map(u32::from_ne_bytes);
-        let least = ms(MS_SINCE_DATA_AT).min(ms(MS_SINCE_ACKNOWLEDGEMENT_AT))?;
-        Some(Duration::from_millis(least.into()))
+        let least = field(&info, MS_SINCE_DATA_AT).min(field(&info, MS_SINCE_ACKNOWLEDGEMENT_AT));
+        least.map(Duration::from_millis)
     }
 
     fn info(&self) -> Option<Info> {
@@ -135,4 +144,8 @@ impl Presence {
     fn any_info(&self) -> Option<Info> {
         getsockopt(self.0.upgrade()?.lock().stream.as_ref()?, TcpInfo).ok()
     }
+}
+
+fn field(info: &Info, at: usize) -> Option<u64> {
+    info[at..].first_chunk().map(|&bytes| u32::from_ne_bytes(bytes).into())
 }
