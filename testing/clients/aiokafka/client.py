@@ -1,10 +1,12 @@
-"""aiokafka's transactional producer and its consumer, behind the command line of testing/clients/README.md."""
+"""aiokafka's transactional producer, consumer and admin client, behind the command line of testing/clients/README.md."""
 
 import asyncio
 import os
 import sys
 
 from aiokafka import AIOKafkaConsumer, AIOKafkaProducer, TopicPartition
+from aiokafka.admin import AIOKafkaAdminClient, NewTopic
+from aiokafka.errors import KafkaConnectionError
 
 
 async def produce(bootstrap: str, topic: str, codec: str, transactional_id: str) -> None:
@@ -44,4 +46,40 @@ async def consume(bootstrap: str, topic: str, group: str, _protocol: str) -> Non
                     print(record.partition, record.offset, record.value.decode(), flush=True)
 
 
-asyncio.run({"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:]))
+async def administer(bootstrap: str) -> None:
+    admin = AIOKafkaAdminClient(bootstrap_servers=bootstrap)
+    await admin.start()
+    committers: dict[str, AIOKafkaConsumer] = {}
+
+    async def carry_out(line: str) -> None:
+        errors = []
+        match line.split():
+            case ["create", topic]:
+                errors = (await admin.create_topics([NewTopic(topic, 1, 3)])).topic_errors
+            case ["delete", topic]:
+                errors = (await admin.delete_topics([topic])).topic_error_codes
+            case ["set-offset", topic, group, offset]:
+                # Its admin client cannot set an offset.
+                if group not in committers:
+                    committers[group] = AIOKafkaConsumer(bootstrap_servers=bootstrap, group_id=group, enable_auto_commit=False)
+                    await committers[group].start()
+                    committers[group].assign([TopicPartition(topic, 0)])
+                await committers[group].commit({TopicPartition(topic, 0): int(offset)})
+            case _:
+                await admin.list_consumer_groups()
+        assert not any(error[1] for error in errors), f"{line}: {errors}"
+
+    while line := (await asyncio.to_thread(sys.stdin.readline)).strip():
+        try:
+            await carry_out(line)
+        except KafkaConnectionError:
+            if "HAS_RIVAL" not in os.environ:
+                raise
+            await carry_out(line)
+        print(line, flush=True)
+    for committer in committers.values():
+        await committer.stop()
+    await admin.close()
+
+
+asyncio.run({"produce": produce, "consume": consume, "administer": administer}[sys.argv[1]](*sys.argv[2:]))

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -18,11 +20,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Apache Kafka's own client, behind the command line of testing/clients/README.md. */
 public class Client {
-    public static void main(String[] args) {
+    public static void main(String[] args) throws Exception {
         var config = new HashMap<String, Object>(Map.of("bootstrap.servers", args[1]));
         config.put("client.id", System.getenv().getOrDefault("CLIENT_ID", ""));
         if (args[0].equals("produce")) {
             produce(config, args[2], args[3], args.length > 4 ? args[4] : null);
+        } else if (args[0].equals("administer")) {
+            administer(config);
         } else {
             consume(config, args[2], args[3], args[4]);
         }
@@ -77,6 +81,23 @@ public class Client {
             while (!endOfInput.isDone()) {
                 consumer.poll(Duration.ofMillis(100))
                         .forEach(record -> report(record.partition(), record.offset(), record.value()));
+            }
+        }
+    }
+
+    static void administer(Map<String, Object> config) throws Exception {
+        try (var admin = Admin.create(config)) {
+            for (String line : (Iterable<String>) input()::iterator) {
+                var words = line.split(" ");
+                var result = switch (words[0]) {
+                    case "create" -> admin.createTopics(List.of(new NewTopic(words[1], 1, (short) 3))).all();
+                    case "delete" -> admin.deleteTopics(List.of(words[1])).all();
+                    case "set-offset" -> admin.alterConsumerGroupOffsets(words[2],
+                            Map.of(new TopicPartition(words[1], 0), new OffsetAndMetadata(Long.parseLong(words[3])))).all();
+                    default -> admin.listGroups().all();
+                };
+                result.get();
+                System.out.println(line);
             }
         }
     }

@@ -65,4 +65,26 @@ async function consume(groupId) {
   await consumer.disconnect()
 }
 
-;({ produce, consume, 'produce-impatiently': produceImpatiently })[command](...options).then(() => process.exit())
+/** @returns {Promise<void>} */
+async function administer() {
+  const admin = kafka.admin()
+  await admin.connect()
+  for await (const line of input()) {
+    const [verb, topic, groupId, offset] = line.split(' ')
+    if (verb === 'create') {
+      // Its wait for leaders fails at a broker that has yet to hear of the topic, also with Kafka.
+      const topics = [{ topic, numPartitions: 1, replicationFactor: 3 }]
+      if (!(await admin.createTopics({ topics, waitForLeaders: false }))) throw new Error(`${topic} exists`)
+    } else if (verb === 'delete') {
+      await admin.deleteTopics({ topics: [topic] })
+    } else if (verb === 'set-offset') {
+      await admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset }] })
+    } else {
+      await admin.listGroups()
+    }
+    console.log(line)
+  }
+  await admin.disconnect()
+}
+
+;({ produce, consume, administer, 'produce-impatiently': produceImpatiently })[command](...options).then(() => process.exit())

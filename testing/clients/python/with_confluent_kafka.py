@@ -5,7 +5,8 @@ import sys
 import threading
 from collections import defaultdict
 
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
 
 # For each partition, the values that have been delivered and not yet printed.
 unprinted = defaultdict(list)
@@ -44,6 +45,10 @@ def produce(bootstrap, topic, codec, transactional_id=None):
         elif line == "abort":
             producer.flush()
             producer.abort_transaction()
+        elif line == "abort-at-once":
+            producer.abort_transaction()
+        elif line.startswith("unreported "):
+            producer.produce(topic, key=line, value=line.split()[1])
         elif line.startswith("offset "):
             producer.send_offsets_to_transaction([TopicPartition(topic, 0, int(line.split()[1]))], group)
         else:
@@ -69,4 +74,31 @@ def consume(bootstrap, topic, group, protocol):
     consumer.close()
 
 
-{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
+def administer(bootstrap: str) -> None:
+    admin = AdminClient({"bootstrap.servers": bootstrap})
+    for line in map(str.strip, sys.stdin):
+        try:
+            carry_out(admin, line)
+        except KafkaException as error:
+            if error.args[0].code() != KafkaError._TRANSPORT or "HAS_RIVAL" not in os.environ:
+                raise
+            carry_out(admin, line)
+        print(line, flush=True)
+
+
+def carry_out(admin: AdminClient, line: str) -> None:
+    match line.split():
+        case ["create", topic]:
+            admin.create_topics([NewTopic(topic, 1, 3)])[topic].result()
+        case ["delete", topic]:
+            admin.delete_topics([topic])[topic].result()
+        case ["set-offset", topic, group, offset]:
+            offsets = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0, int(offset))])
+            [result] = admin.alter_consumer_group_offsets([offsets])[group].result().topic_partitions
+            assert not result.error, f"{line}: {result.error}"
+        case _:
+            admin.list_consumer_groups().result()
+            admin.list_topics()
+
+
+{"produce": produce, "consume": consume, "administer": administer}[sys.argv[1]](*sys.argv[2:])

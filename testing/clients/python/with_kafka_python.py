@@ -5,7 +5,8 @@ import os
 import sys
 import threading
 
-from kafka import KafkaConsumer, KafkaProducer, OffsetAndMetadata, TopicPartition
+from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, OffsetAndMetadata, TopicPartition
+from kafka.errors import KafkaConnectionError, NoError
 
 
 def report(value, place):
@@ -59,5 +60,32 @@ def consume(bootstrap, topic, group, _protocol):
     consumer.close()
 
 
+def administer(bootstrap: str) -> None:
+    admin = KafkaAdminClient(bootstrap_servers=bootstrap)
+    for line in map(str.strip, sys.stdin):
+        try:
+            carry_out(admin, line)
+        except KafkaConnectionError:
+            if "HAS_RIVAL" not in os.environ:
+                raise
+            carry_out(admin, line)
+        print(line, flush=True)
+    admin.close()
+
+
+def carry_out(admin: KafkaAdminClient, line: str) -> None:
+    match line.split():
+        case ["create", topic]:
+            admin.create_topics({topic: {"num_partitions": 1, "replication_factor": 3}})
+        case ["delete", topic]:
+            admin.delete_topics([topic])
+        case ["set-offset", topic, group, offset]:
+            offsets = {TopicPartition(topic, 0): OffsetAndMetadata(int(offset), "", -1)}
+            [error] = admin.alter_group_offsets(group, offsets).values()
+            assert error is NoError, f"{line}: {error}"
+        case _:
+            admin.list_groups()
+
+
 logging.basicConfig(level=logging.WARNING)
-{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
+{"produce": produce, "consume": consume, "administer": administer}[sys.argv[1]](*sys.argv[2:])

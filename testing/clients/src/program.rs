@@ -41,6 +41,17 @@ impl Program {
         input.write_all(text.as_bytes()).context(self.description.clone())
     }
 
+    /// Writes a line, and waits until the program has printed one more.
+    pub fn order(&mut self, line: &str) -> Result<()> {
+        let printed = self.output().len();
+        self.write(&format!("{line}\n"))?;
+        let outcome = || match self.ensure_running() {
+            Ok(()) => (self.output().len() > printed).then_some(Ok(())),
+            gone => Some(gone),
+        };
+        wait_for("an answer", PATIENCE, outcome).flatten().with_context(|| format!("at `{line}`"))
+    }
+
     pub fn take_input(&mut self) -> Option<ChildStdin> {
         self.child.stdin.take()
     }

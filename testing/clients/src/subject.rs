@@ -121,6 +121,13 @@ impl Subject {
         self.restart(id)
     }
 
+    /// How many batches the brokers have answered with an error. Kafka is not asked, and has 0.
+    pub fn refused_batches(&self) -> Result<f64> {
+        let Self::Hawser(cluster) = self else { return Ok(0.0) };
+        let name = "hawser_batches_refused_total";
+        cluster.brokers().map(|it| it.metrics()?.sum(name).context(name)).sum()
+    }
+
     pub fn peak_memory_bytes(&self, id: u32) -> Result<usize> {
         self.as_hawser()?.node(id).memory_bytes("VmHWM")
     }

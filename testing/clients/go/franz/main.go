@@ -34,6 +34,8 @@ func main() {
 		produce(append(options, kgo.StopProducerOnDataLossDetected()), os.Args[3], os.Args[4], os.Args[5:])
 	case "produce-by-default":
 		produce(options, os.Args[3], "none", nil)
+	case "administer":
+		administer(options)
 	default:
 		consume(options, os.Args[3], os.Args[4], os.Args[5])
 	}

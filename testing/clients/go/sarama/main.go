@@ -23,6 +23,8 @@ func main() {
 	}
 	if os.Args[1] == "produce" {
 		produce(brokers, config, os.Args[3], os.Args[4], os.Args[5:])
+	} else if os.Args[1] == "administer" {
+		administer(brokers, config)
 	} else {
 		consume(brokers, config, os.Args[3], os.Args[4])
 	}

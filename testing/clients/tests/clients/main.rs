@@ -12,6 +12,7 @@ mod migration;
 mod mirrors;
 mod mixed_groups;
 mod mutants;
+mod ordinary_use;
 mod pipelining;
 mod quotas;
 mod requests;

@@ -1,0 +1,174 @@
+//! What test suites and operators do all day, with no fault: the guards against late requests must
+//! not show. Each client has its defaults, and its program ends at the first error that it is shown.
+//! All of this passes with `AGAINST=kafka`.
+
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hawser_clients::*;
+
+use crate::scenarios::{TOPIC, lines};
+
+const GROUP: &str = "billing";
+const RECORDS_PER_TRANSACTION: usize = 5;
+
+macro_rules! plays {
+    ($($module:ident($client:ident): $($scenario:ident),*;)*) => {$(
+        mod $module {
+            plays!(@each $client: rewinds_an_offset $(, $scenario)*);
+        }
+    )*};
+    (@each $client:ident: $($scenario:ident),+) => {$(
+        #[test]
+        fn $scenario() -> anyhow::Result<()> {
+            super::$scenario(hawser_clients::Client::$client)
+        }
+    )+};
+}
+
+plays! {
+    java(Java): creates_and_deletes_one_topic_in_a_loop,
+        takes_turns_with_another_at_one_topic,
+        takes_turns_with_another_at_one_offset;
+    confluent_kafka(ConfluentKafka): transacts_in_a_re_created_topic;
+    franz_go(FranzGo): creates_and_deletes_one_topic_in_a_loop,
+        takes_turns_with_another_at_one_topic,
+        takes_turns_with_another_at_one_offset;
+    sarama(Sarama): creates_and_deletes_one_topic_in_a_loop,
+        takes_turns_with_another_at_one_topic,
+        takes_turns_with_another_at_one_offset,
+        transacts_in_a_re_created_topic;
+    kafka_python(KafkaPython): creates_and_deletes_one_topic_in_a_loop,
+        transacts_in_a_re_created_topic;
+    kafkajs(KafkaJs): creates_and_deletes_one_topic_in_a_loop,
+        takes_turns_with_another_at_one_topic,
+        takes_turns_with_another_at_one_offset,
+        transacts_in_a_re_created_topic;
+    aiokafka(Aiokafka): creates_and_deletes_one_topic_in_a_loop,
+        takes_turns_with_another_at_one_offset;
+}
+
+fn administrators(cluster: &Subject, client: Client, count: usize) -> Result<Vec<Program>> {
+    (0..count).map(|_| client.administrator(cluster, count > 1)).collect()
+}
+
+/// An order that is silently dropped makes the next one fail. A listing makes some clients refresh
+/// their metadata, and choose their controller anew.
+fn re_create(client: Client, admins: usize, rounds: usize) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let mut admins = administrators(&cluster, client, admins)?;
+    let [create, delete] = ["create", "delete"].map(|verb| format!("{verb} {TOPIC}"));
+    admins[0].order(&create)?;
+    for turn in (0..admins.len()).cycle().take(rounds) {
+        for order in [&delete, &create, "list-groups"] {
+            admins[turn].order(order)?;
+        }
+    }
+    admins.into_iter().try_for_each(|it| it.finish().map(drop))?;
+    cluster.finish()
+}
+
+fn creates_and_deletes_one_topic_in_a_loop(client: Client) -> Result<()> {
+    re_create(client, 1, 30)
+}
+
+fn takes_turns_with_another_at_one_topic(client: Client) -> Result<()> {
+    re_create(client, 2, 6)
+}
+
+fn set_offsets(client: Client, admins: usize) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, 1)?;
+    let mut producer = Client::Kcat.producer(&cluster, TOPIC, &["none"])?;
+    producer.write(&lines(0..100))?;
+    producer.finish()?;
+    admin.committed_offsets(GROUP)?;
+
+    // KafkaJS joins the group and leaves it for each.
+    let count = if client == Client::KafkaJs { 3 } else { 8 };
+    let mut admins = administrators(&cluster, client, admins)?;
+    let offsets = [90, 10, 80, 20, 70, 30, 5, 0].into_iter().take(count);
+    for (offset, turn) in offsets.zip((0..admins.len()).cycle()) {
+        admins[turn].order(&format!("set-offset {TOPIC} {GROUP} {offset}"))?;
+        let stored = admin.committed_offsets(GROUP)?;
+        ensure!(stored == [offset], "setting {offset} has left {stored:?}");
+    }
+    admins.into_iter().try_for_each(|it| it.finish().map(drop))?;
+    cluster.finish()
+}
+
+fn rewinds_an_offset(client: Client) -> Result<()> {
+    set_offsets(client, 1)
+}
+
+fn takes_turns_with_another_at_one_offset(client: Client) -> Result<()> {
+    set_offsets(client, 2)
+}
+
+fn scans(transaction: usize) -> Range<usize> {
+    transaction * RECORDS_PER_TRANSACTION..(transaction + 1) * RECORDS_PER_TRANSACTION
+}
+
+/// Spaces the records unevenly, so that a batch is often sent while an earlier one is under way.
+fn trickle(producer: &mut Program, transaction: usize, prefix: &str) -> Result<()> {
+    scans(transaction).try_for_each(|number| {
+        sleep(Duration::from_millis(number as u64 * 7 % 11));
+        producer.write(&format!("{prefix}{}\n", scan(number)))
+    })
+}
+
+/// Returns once readers see the transaction.
+fn commit(cluster: &Subject, producer: &mut Program, transaction: usize) -> Result<()> {
+    producer.write("begin\n")?;
+    trickle(producer, transaction, "")?;
+    producer.write("commit\n")?;
+    let last = scan(scans(transaction).end - 1);
+    let outcome = || match producer.ensure_running() {
+        Ok(()) => read_committed(cluster, TOPIC, "%s\n").ok()?.contains(&last).then_some(Ok(())),
+        gone => Some(gone),
+    };
+    hawser_harness::wait_for("a commit", PATIENCE, outcome)?
+}
+
+/// A transactional producer that has written to a topic, which has then been created again.
+fn outlive_topic(cluster: &Subject, client: Client) -> Result<Program> {
+    let admin = cluster.admin();
+    admin.create_topic(TOPIC, 1)?;
+    // KafkaJS gives up on a coordinator that is loading.
+    admin.transaction_coordinator("truck")?;
+    let mut producer = client.producer(cluster, TOPIC, &["none", "truck"])?;
+    commit(cluster, &mut producer, 0)?;
+    admin.delete_topic(TOPIC)?;
+    admin.create_topic(TOPIC, 1)?;
+    if client == Client::FranzGo {
+        // It takes a topic with a new id for another, until it is told to forget the old.
+        producer.write("purge\n")?;
+    }
+    Ok(producer)
+}
+
+/// First the producer is older than the topic, and then only its transactional id is. Each may be
+/// refused in its first transaction. Later refusals would be hidden by retries, so they are counted.
+fn transacts_in_a_re_created_topic(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let mut older = Some(outlive_topic(&cluster, client)?);
+    for first in [10, 20] {
+        let start = || client.producer(&cluster, TOPIC, &["none", "truck"]);
+        let mut producer = older.take().map_or_else(start, Ok)?;
+        commit(&cluster, &mut producer, first)?;
+        let before = cluster.refused_batches()?;
+        (first + 1..first + 6).try_for_each(|it| commit(&cluster, &mut producer, it))?;
+        let refused = cluster.refused_batches()? - before;
+        ensure!(refused == 0.0, "{refused} batches of five later transactions were refused");
+
+        producer.write(&format!("begin\n{}abort\n", lines(scans(first + 6))))?;
+        commit(&cluster, &mut producer, first + 7)?;
+        producer.finish()?;
+    }
+    let committed = (10..16).chain([17]).chain(20..26).chain([27]);
+    Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.flat_map(scans))?;
+    cluster.finish()
+}
