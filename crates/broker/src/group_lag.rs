@@ -24,10 +24,23 @@ pub struct GroupSnapshot {
 
 /// The groups' committed offsets, and the topics that they read.
 pub struct GroupOffsets {
-    groups: Vec<(Progress, BTreeSet<TopicId>)>,
+    groups: Vec<Reader>,
     topics: BTreeMap<TopicId, ReadTopic>,
     /// The partitions of `__consumer_offsets` that the broker does not lead, or has yet to load.
     pub unloaded: Vec<u32>,
+}
+
+struct Reader {
+    progress: Progress,
+    assigned: BTreeSet<PartitionId>,
+}
+
+impl Reader {
+    /// Those in which it has an offset or an assignment. Some may have been deleted.
+    fn topics(&self) -> BTreeSet<TopicId> {
+        let committed = self.progress.offsets.iter().map(|(id, _)| id);
+        committed.chain(&self.assigned).map(|id| id.topic).collect()
+    }
 }
 
 struct ReadTopic {
@@ -66,15 +79,15 @@ impl GroupSnapshot {
 
     pub fn resolve(self) -> GroupOffsets {
         let Self { groups, cluster, unloaded } = self;
-        let read = Vec::from_iter(groups.iter().map(|group| group.topics(&cluster)));
-        let ids = BTreeSet::from_iter(read.iter().flatten());
-        let topics = ids.into_iter().filter_map(|id| cluster.topic(*id));
-        let topics = topics.filter(|it| !it.is_set_aside()).map(|topic| {
+        let read =
+            |it: Progress| Reader { assigned: it.assigned.partitions(&cluster), progress: it };
+        let groups = Vec::from_iter(groups.into_iter().map(read));
+        let ids = BTreeSet::from_iter(groups.iter().flat_map(Reader::topics));
+        let topics = ids.into_iter().filter_map(|id| cluster.topic(id)).map(|topic| {
             let leaders = topic.partitions.iter().map(|it| Some(it.leading_replica()?.node));
             (topic.id, ReadTopic { name: topic.name.clone(), leaders: leaders.collect() })
         });
-        let topics = topics.collect();
-        GroupOffsets { groups: groups.into_iter().zip(read).collect(), topics, unloaded }
+        GroupOffsets { topics: topics.collect(), groups, unloaded }
     }
 }
 
@@ -97,22 +110,36 @@ impl GroupOffsets {
             let empty = ends.empty.entry(extent.partition.topic).or_default();
             *empty += usize::from(is_new && extent.start == extent.end);
         }
-        let lag = |(progress, topics): &(Progress, BTreeSet<TopicId>)| GroupLag {
+        let lag = |reader @ Reader { progress, .. }: &Reader| GroupLag {
             group: progress.group.to_string(),
             state: progress.state.to_owned(),
             members: progress.members as u32,
-            topics: topics.iter().filter_map(|&it| self.topic_lag(progress, it, &ends)).collect(),
+            topics: reader
+                .topics()
+                .iter()
+                .filter_map(|&it| self.topic_lag(reader, it, &ends))
+                .collect(),
         };
         self.groups.iter().map(lag).collect()
     }
 
-    /// `None` if the topic has been deleted.
-    fn topic_lag(&self, progress: &Progress, topic: TopicId, ends: &Ends) -> Option<TopicLag> {
+    /// `None` if the topic has been deleted. A group with an assignment in the topic is taken to read
+    /// just that, and any other to read all of it.
+    fn topic_lag(&self, reader: &Reader, topic: TopicId, ends: &Ends) -> Option<TopicLag> {
         let ReadTopic { name, leaders } = self.topics.get(&topic)?;
-        let first = progress.offsets.partition_point(|(id, _)| id.topic < topic);
-        let offsets = progress.offsets[first..].iter().take_while(|(id, _)| id.topic == topic);
+        let [first, last] = [0, u32::MAX].map(|index| PartitionId { topic, index });
+        let all = &reader.progress.offsets;
+        let offsets =
+            &all[all.partition_point(|it| it.0 < first)..all.partition_point(|it| it.0 <= last)];
+        let mut named = BTreeSet::from_iter(reader.assigned.range(first..=last));
+        let (partitions, mut measured) = if named.is_empty() {
+            (leaders.len(), ends.empty.get(&topic).copied().unwrap_or(0))
+        } else {
+            named.extend(offsets.iter().map(|(id, _)| id));
+            let extents = named.iter().filter_map(|id| ends.extents.get(id));
+            (named.len(), extents.filter(|it| it.start == it.end).count())
+        };
         let mut lag = TopicLag { topic: name.clone(), ..TopicLag::default() };
-        let mut measured = ends.empty.get(&topic).copied().unwrap_or(0);
         for (partition, offset) in offsets {
             let Some(&Extent { start, end, .. }) = ends.extents.get(partition) else { continue };
             let committed = Offset::from_wire(*offset).unwrap_or(start).min(end);
@@ -121,8 +148,8 @@ impl GroupOffsets {
             lag.worst_records = lag.worst_records.max(end - committed);
             lag.expired += start - committed.min(start);
         }
-        lag.partitions = leaders.len() as u32;
-        lag.unmeasured = leaders.len().saturating_sub(measured) as u32;
+        lag.partitions = partitions as u32;
+        lag.unmeasured = partitions.saturating_sub(measured) as u32;
         Some(lag)
     }
 }
@@ -134,15 +161,16 @@ mod tests {
     use super::*;
 
     /// Each partition's committed offset, and its extent as its leader reports it.
-    fn lag_of(partitions: &[(Option<i64>, Option<[u64; 2]>)]) -> TopicLag {
+    fn lag_of(assigned: &[u32], partitions: &[(Option<i64>, Option<[u64; 2]>)]) -> TopicLag {
         let topic = TopicId::new(1);
         let rows = || (0..).map(|index| PartitionId { topic, index }).zip(partitions);
         let offsets = rows().filter_map(|(id, it)| Some((id, it.0?))).collect();
-        let assigned = Assigned::Topics([topic].into());
-        let group =
+        let ids = BTreeSet::from_iter(assigned.iter().map(|&index| PartitionId { topic, index }));
+        let assigned = Assigned::Partitions(Vec::new());
+        let progress =
             Progress { group: "billing".into(), state: "Stable", members: 1, offsets, assigned };
         let read = ReadTopic { name: "scans".to_owned(), leaders: vec![None; partitions.len()] };
-        let (groups, topics) = (vec![(group, [topic].into())], [(topic, read)].into());
+        let (groups, topics) = (vec![Reader { progress, assigned: ids }], [(topic, read)].into());
         let extents = rows().filter_map(|(partition, it)| {
             let [start, end] = it.1?.map(Offset::new);
             Some(Extent { partition, start, end })
@@ -155,20 +183,25 @@ mod tests {
         let held = Some([100, 150]);
         // The four offsets are: lagging, below the log start, past the end, and without a leader.
         let TopicLag { records, worst_records, unmeasured, expired, .. } =
-            lag_of(&[(Some(130), held), (Some(5), held), (Some(900), held), (Some(0), None)]);
+            lag_of(&[], &[(Some(130), held), (Some(5), held), (Some(900), held), (Some(0), None)]);
         assert_eq!((records, worst_records, unmeasured, expired), (20 + 145, 145, 1, 95));
     }
 
     #[test]
     fn a_partition_without_a_commit_is_unmeasured_unless_it_is_empty() {
         let (held, empty) = (Some([0, 50]), Some([7, 7]));
-        let TopicLag { partitions, records, unmeasured, .. } = lag_of(&[
-            (None, held),
-            (None, empty),
-            (Some(4), empty),
-            (Some(40), held),
-            (None, None),
-        ]);
+        let TopicLag { partitions, records, unmeasured, .. } = lag_of(
+            &[],
+            &[(None, held), (None, empty), (Some(4), empty), (Some(40), held), (None, None)],
+        );
         assert_eq!((partitions, records, unmeasured), (5, 3 + 10, 2));
+    }
+
+    #[test]
+    fn a_group_that_is_assigned_a_part_of_a_topic_is_measured_in_that_part() {
+        let (held, empty) = (Some([0, 50]), Some([7, 7]));
+        let topic = [(Some(40), held), (None, held), (None, empty), (None, held), (Some(49), held)];
+        let TopicLag { partitions, records, unmeasured, .. } = lag_of(&[0, 1, 2], &topic);
+        assert_eq!((partitions, records, unmeasured), (4, 10 + 1, 1));
     }
 }

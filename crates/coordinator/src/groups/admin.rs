@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use hawser_model::PartitionId;
 use hawser_model::metadata::Cluster;
-use hawser_model::{PartitionId, TopicId};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::consumer::{Assignment, decode};
 use hawser_protocol::kafka::messages::list_groups_response::ListedGroup;
@@ -30,24 +30,25 @@ pub struct Progress {
 
 /// What a group's members have been given to read.
 pub enum Assigned {
-    Topics(BTreeSet<TopicId>),
+    Partitions(Vec<PartitionId>),
     /// As the classic group's leader encoded it, so that another thread can decode it.
     Encoded(Vec<Bytes>),
 }
 
-impl Progress {
-    /// The topics in which the group has an offset or an assignment. Some may have been deleted.
-    pub fn topics(&self, cluster: &Cluster) -> BTreeSet<TopicId> {
-        let mut topics = BTreeSet::from_iter(self.offsets.iter().map(|(id, _)| id.topic));
-        match &self.assigned {
-            Assigned::Topics(assigned) => topics.extend(assigned),
-            Assigned::Encoded(assignments) => {
-                let decoded = assignments.iter().filter_map(decode::<Assignment>);
-                let given = decoded.flat_map(|it| it.assigned_partitions);
-                topics.extend(given.filter_map(|it| Some(cluster.topic_named(&it.topic)?.id)));
-            }
+impl Assigned {
+    pub fn partitions(&self, cluster: &Cluster) -> BTreeSet<PartitionId> {
+        let assignments = match self {
+            Self::Partitions(all) => return all.iter().copied().collect(),
+            Self::Encoded(assignments) => assignments.iter().filter_map(decode::<Assignment>),
+        };
+        let mut all = BTreeSet::new();
+        for given in assignments.flat_map(|it| it.assigned_partitions) {
+            let Some(topic) = cluster.topic_named(&given.topic) else { continue };
+            let indexes = given.partitions.into_iter().filter_map(|it| u32::try_from(it).ok());
+            let ids = indexes.map(|index| PartitionId { topic: topic.id, index });
+            all.extend(ids.filter(|&id| cluster.partition(id).is_some()));
         }
-        topics
+        all
     }
 }
 
@@ -80,7 +81,7 @@ impl Groups {
             let offsets = group.offsets().map(Offsets::committed).unwrap_or_default();
             let assigned = match group.membership() {
                 Membership::Classic(it) => Assigned::Encoded(it.assignments()),
-                Membership::Consumer(it) => Assigned::Topics(it.assigned_topics()),
+                Membership::Consumer(it) => Assigned::Partitions(it.assigned()),
             };
             Progress { group: id.clone(), state, members, offsets, assigned }
         })

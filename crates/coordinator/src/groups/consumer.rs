@@ -340,8 +340,8 @@ impl Consumer {
         self.resolve(scope).then(|| self.resolver.all_topics())
     }
 
-    pub fn assigned_topics(&self) -> BTreeSet<TopicId> {
-        self.members.values().flat_map(|it| it.profile.assigned()).map(|id| id.topic).collect()
+    pub fn assigned(&self) -> Vec<PartitionId> {
+        self.members.values().flat_map(|it| it.profile.assigned()).collect()
     }
 
     pub fn state(&self) -> &'static str {

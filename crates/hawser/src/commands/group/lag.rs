@@ -19,7 +19,7 @@ pub struct Report {
     partitions: Vec<Row>,
 }
 
-/// The lag over all partitions of the topics in which the group has an offset or an assignment.
+/// The lag over the topics in which the group has an offset or an assignment.
 #[derive(Clone, Copy, Serialize)]
 pub struct Total {
     /// `None` if the lag of any is unknown.
@@ -95,7 +95,9 @@ fn rows(brokers: &mut Brokers, topic: &str, committed: &Offsets, members: &[Memb
         member.partitions.get(topic).into_iter().flatten().map(|index| (*index, &member.id))
     });
     let assigned: BTreeMap<_, _> = assigned.collect();
-    let existing = brokers.choose(topic, &[]).unwrap_or_default();
+    // Without an assignment, nothing says which partitions the group means to read.
+    let existing = assigned.is_empty().then(|| brokers.choose(topic, &[]).ok()).flatten();
+    let existing = existing.unwrap_or_default();
     let partitions = BTreeSet::from_iter(committed.keys().chain(assigned.keys()).chain(&existing));
     let mut locate = |position| brokers.locate_available(topic, position).unwrap_or_default();
     let lacks_commits = partitions.len() > committed.len();
