@@ -1,5 +1,6 @@
 # Three nodes, at 127.0.0.1:9092 for this machine and at node-1:9092 for other containers. Nobody is
 # asked to log in, so the ports are published only on loopback. See docs/containers.md.
+# The first time, found the cluster: docker compose exec node-1 hawser init --config /node.toml
 name: hawser
 
 x-node: &node

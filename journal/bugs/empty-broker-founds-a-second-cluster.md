@@ -1,17 +1,15 @@
 # Emptied controllers found a second cluster if an emptied broker reaches them first
 
-Status: fixed, other
+Status: fixed, lost data
 
-Fixed. A stop, with records that are kept but not served. What is left of the review's R4.
+**How it showed.** After a blackout, the controllers and some brokers started on emptied or unmounted folders, before the rest. They founded a new cluster, which acknowledged writes at used offsets under "Healthy".
+One of the two histories then had to be given up.
 
-**How it showed.** All the controllers and one broker of three lost their disks in a blackout, and started 2 s before the other brokers. They founded a new cluster, which refused those.
+**Cause.** A broker with new disks was the word to found a cluster, and the others had 0.8 s to object. Until another broker speaks, such nodes' disks, files and messages are those of a new cluster, and any wait is outlasted by a slower machine.
 
-**Cause.** A broker with new disks is the word to found a cluster, and the others have 0.8 s to object.
+**A first fix** only let `hawser controller recover` give the second cluster up, and the bug was wrongly called a stop. A command to found a cluster was rejected then, since deployments that only start their nodes would never come up.
+To wait for as many brokers as the default replication factor stops small clusters, and fails when three of 150 are emptied. To dissolve an unused second cluster lets one misdirected broker dissolve a new cluster that is meant to exist.
 
-**Why it can still be founded.** No rule of the nodes' own can cure it. Until another broker speaks, their disks, files and messages are those of a new cluster of one broker, which must be founded, and any wait is outlasted by a slower machine.
-Three cures were weighed. A command to found a cluster ends the bug, but every deployment that only starts its nodes would then never come up. To wait for as many brokers as the default replication factor stops
-small clusters, and fails when three of 150 are emptied. To dissolve an unused second cluster when an older broker appears lets one misdirected broker dissolve a new cluster that is meant to exist.
+**Fix.** [A cluster is founded only by `hawser init`.](../founding.md)
 
-**Fix.** It is now a wait. The first cluster's brokers stay up, the status names them, and `hawser controller recover` gives the second cluster up. If that has topics, it takes `--from`, and their records are not part of the first.
-
-**Tests.** `one_command_gives_up_a_cluster_that_emptied_controllers_founded_with_an_emptied_broker`, and `one_command_gives_up_a_second_cluster` on real processes.
+**Tests.** `nodes_on_unmounted_folders_found_no_second_cluster` and `emptied_controllers_and_an_emptied_broker_wait_for_the_others_and_found_nothing`. `one_command_gives_up_a_second_cluster` now runs `hawser init` by mistake.

@@ -28,7 +28,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Controller {
     id: NodeId,
-    /// The controllers that the configuration lists. They found the cluster if there is none.
+    /// The controllers that the configuration lists. They are a new cluster's first voters.
     contacts: Vec<metadata::Controller>,
     /// The controllers that the metadata lists, as the I/O layer was last told.
     announced: Vec<metadata::Controller>,
@@ -75,6 +75,12 @@ impl Controller {
             next_warning: Instant::default(),
             rng,
         }
+    }
+
+    /// Lets this controller found a cluster, which no controller does unasked: disks that were emptied, or
+    /// are not mounted, look just like a new cluster's. It changes nothing where a cluster is known.
+    pub fn found(&mut self) {
+        self.quorum.may_found = true;
     }
 
     /// Whether this is the active controller. After [`Event::Stop`], the process may exit once this
@@ -221,6 +227,7 @@ impl Controller {
             Event::Persisted => self.quorum.persisted(out),
             Event::Encoded(snapshot) => self.quorum.encoded = Some(snapshot),
             Event::StoreFull(is_full) => self.quorum.is_store_full = is_full,
+            Event::Found => self.found(),
             Event::Stop => self.quorum.stop(now),
         }
     }

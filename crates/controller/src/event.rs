@@ -28,6 +28,8 @@ pub enum Event {
     Encoded(Snapshot),
     /// News from [`Store::review_space`](crate::Store::review_space).
     StoreFull(bool),
+    /// An operator has said that the cluster is new. See [`Controller::found`](crate::Controller::found).
+    Found,
     /// The process is about to exit. If this controller is the active one, it hands over.
     Stop,
 }

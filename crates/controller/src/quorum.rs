@@ -8,6 +8,7 @@
 mod complaints;
 mod election;
 mod follower;
+mod founding;
 mod guard;
 mod inbound;
 mod leader;
@@ -103,6 +104,8 @@ pub struct Quorum {
     /// A controller has started since we last had a leader. If its disk was restored, the next term
     /// may have been used before.
     has_seen_a_start: bool,
+    /// An operator has said that the cluster is new.
+    pub may_found: bool,
     stopping: bool,
     rng: StdRng,
 }
@@ -151,6 +154,7 @@ impl Quorum {
             callers: BTreeSet::new(),
             has_seen_a_start: true,
             is_store_full: false,
+            may_found: false,
             stopping: false,
             rng,
         }
@@ -327,6 +331,7 @@ impl Quorum {
         for entry in unapplied.take_while(|entry| entry.position.index <= committed) {
             self.image.apply(entry.position, &entry.data);
         }
+        self.may_found &= !self.image.cluster.is_founded();
         self.compact(out);
         self.raft.flush(now, out);
     }
@@ -406,6 +411,7 @@ impl Quorum {
     }
 
     fn tick_as_standby(&mut self, now: Instant, out: &mut Vec<Effect>) {
+        self.look_for_a_founding();
         if self.timer.offline_for(now) > RECONSIDER_AFTER {
             self.guard.reconsider(self.last());
             if self.guard.is_surveying() {
@@ -426,8 +432,11 @@ impl Quorum {
     fn explain_wait(&mut self, now: Instant) {
         let found = self.loss_search.as_ref().and_then(|it| it.wait.as_ref());
         let wait = found.or(self.guard.wait.as_ref()).cloned();
-        let wait =
-            wait.unwrap_or_else(|| waits::for_controllers(&Vec::from_iter(self.awaited(now))));
+        let absent = Vec::from_iter(self.awaited(now));
+        let wait = wait.unwrap_or_else(|| match self.awaits_founding() {
+            true => waits::for_founding(&absent),
+            false => waits::for_controllers(&absent),
+        });
         if now >= self.next_warning {
             self.next_warning = now + WARNING_INTERVAL;
             match self.members().contains(self.raft.id()) {

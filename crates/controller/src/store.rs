@@ -98,7 +98,7 @@ impl Store {
             _ => failed(error),
         })?;
         let label = Label { cluster: owner.cluster.clone(), node: owner.node };
-        let stored = recover(&*fs, &label)?;
+        let stored = recover(&*fs, Some(&label))?;
         // A killed process may have left bytes that can be read but were never synced.
         let (files, everything) = (Files { fs, snapshot_bytes }, stored.clone().into());
         let (file, end) =
@@ -122,7 +122,12 @@ impl Store {
     /// What the owner would find on opening a store. Of one that is in use, only a refusal means
     /// anything. `fs` must keep writes from the disk.
     pub fn peek(fs: &dyn FileSystem, owner: &Owner) -> Result<Stored, OpenError> {
-        recover(fs, &Label { cluster: owner.cluster.clone(), node: owner.node })
+        recover(fs, Some(&Label { cluster: owner.cluster.clone(), node: owner.node }))
+    }
+
+    /// As [`Self::peek`], whoever owns the store.
+    pub fn peek_as_its_owner(fs: &dyn FileSystem) -> Result<Stored, OpenError> {
+        recover(fs, None)
     }
 
     /// Whether a folder with these files holds a store.
@@ -236,7 +241,7 @@ fn unreadable(why: Unreadable) -> OpenError {
     ))
 }
 
-fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
+fn recover(fs: &dyn FileSystem, expected: Option<&Label>) -> Result<Stored, OpenError> {
     let names = fs.list().map_err(failed)?;
     if let Some(name) = names.iter().find(|name| name.ends_with(".checkpoint")) {
         return Err(OpenError::Refused(format!(
@@ -249,7 +254,7 @@ fn recover(fs: &dyn FileSystem, expected: &Label) -> Result<Stored, OpenError> {
     let mut rest = &bytes[..];
     let mut writes = 0;
     if let Some(label) = take_frame::<Label>(&mut rest).map_err(unreadable)? {
-        check_label(&label, expected)?;
+        check_label(&label, expected.unwrap_or(&label))?;
         while let Some(write) = take_frame(&mut rest).map_err(unreadable)? {
             if !stored.is_continued_by(&write) {
                 return Err(unreadable(Unreadable::Malformed));

@@ -88,6 +88,18 @@ pub fn for_controllers(absent: &[NodeId]) -> MetadataWait {
     })
 }
 
+pub fn for_founding(absent: &[NodeId]) -> MetadataWait {
+    let others = match absent {
+        [] => String::new(),
+        _ => format!(", and start {}", name("controller", absent)),
+    };
+    plain(format!(
+        "the controllers have no metadata, and wait for a cluster to be founded. If this cluster has run \
+         before, mount its disks and start all its nodes. Only if it is new, run `hawser init --config \
+         FILE` once, on one controller's machine{others}"
+    ))
+}
+
 pub fn for_any_copy() -> MetadataWait {
     let text = "the controllers have lost the metadata, and no running broker has a copy; start the \
                 brokers with their disks, or restore a controller's disk from a backup";

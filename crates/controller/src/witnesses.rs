@@ -109,13 +109,12 @@ impl Witnesses {
 
     /// The brokers that restarted controllers wait for, or `None` if they may go on.
     pub fn awaited(&self, roster: &Roster, log: Option<MetadataLogId>) -> Option<Vec<NodeId>> {
-        // A new cluster looks just like one whose controllers were all emptied, until its brokers have
-        // opened their disks. One that is new itself may be the first of many that are not.
+        // A founding needs a broker, and waits for any that may be about to show an older cluster.
         if roster.brokers.is_empty() {
             let mut ours = self.all().filter(|it| it.1.is_of(log));
             let has_one = ours.any(|it| self.showing(it.0, &[], log) != Showing::Nothing);
-            let may_found = has_one && self.have_had_time && self.opening.is_empty();
-            return (!may_found).then(|| self.opening.keys().copied().collect());
+            return (!has_one || !self.opening.is_empty())
+                .then(|| self.opening.keys().copied().collect());
         }
         let (_, shown) = self.showings(roster, log);
         let silent = self.silent(roster, log);

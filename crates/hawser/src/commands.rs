@@ -12,6 +12,7 @@ mod disk;
 mod fault;
 mod features;
 mod group;
+mod init;
 mod migrate;
 mod mirror;
 mod node;
@@ -43,6 +44,8 @@ pub enum Command {
     Dev(dev::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
+    /// Found a new cluster. Run it once, on one controller's machine, and never from a script that runs at each start
+    Init(init::Arguments),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -104,6 +107,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => demo::run(&arguments)?,
         Command::Dev(arguments) => dev::run(&arguments)?,
         Command::Node(arguments) => node::run(&arguments)?,
+        Command::Init(arguments) => init::run(&arguments)?,
         Command::Cluster(command) => cluster::run(command)?,
         Command::Status(arguments) => return status::run(&arguments),
         Command::Top(arguments) => top::run(&arguments)?,

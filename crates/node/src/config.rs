@@ -39,6 +39,8 @@ pub struct Config {
     /// journal/replication-and-racks.md.
     pub rack: Option<String>,
     pub disks: Vec<PathBuf>,
+    /// Where the node notes the mount of each disk. No setting gives it: it follows from how the node was started.
+    pub mounts_file: Option<PathBuf>,
     pub controllers: Vec<Voter>,
     pub listen: Listen,
     pub advertise: Advertise,

@@ -9,6 +9,7 @@
 //! after a restart.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ use crate::lifecycle::Lifecycle;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::shortage;
+use crate::{founding, shortage};
 
 /// How long a stopping active controller tries to hand over its leadership.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,6 +40,8 @@ pub struct ControllerLoop {
     pub owner: Owner,
     pub contacts: Vec<metadata::Controller>,
     pub settings: Settings,
+    /// Where an order to found a cluster would lie.
+    pub first_disk: PathBuf,
     pub events: Mailbox<Event>,
     pub inspector: Inspector<Controller>,
     pub peers: Arc<Peers>,
@@ -114,6 +117,7 @@ impl ControllerLoop {
         let (mut events, mut effects, mut alarm) = (Vec::new(), Vec::new(), Alarm::new());
         let (mut stop_by, mut is_ready, mut has_caught_up) = (None, false, false);
         let mut waiting = VecDeque::new();
+        let mut order = Some(founding::Watch::start(self.first_disk.clone(), self.events.clone()));
         let mut configs = crate::dynamic::Watch::default();
         let is_broker = self.lifecycle.state().broker.is_some();
         loop {
@@ -135,6 +139,9 @@ impl ControllerLoop {
             if let Some(reason) = controller.refusal() {
                 self.lifecycle.fail(reason.to_owned());
                 return None;
+            }
+            if let Some(order) = order.take_if(|_| controller.cluster().is_founded()) {
+                order.finish();
             }
             has_caught_up |= controller.has_caught_up();
             // Brokers may be started only once the controllers are ready.

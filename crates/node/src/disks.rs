@@ -9,6 +9,7 @@
 
 pub mod folders;
 mod fstab;
+mod mounts;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;

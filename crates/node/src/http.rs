@@ -212,6 +212,9 @@ async fn open_disk(
         return Err(refuse("give the folder's absolute path on the broker's machine"));
     }
     let path: std::path::PathBuf = disk.path.components().collect();
+    let (folders, folder) = (Arc::clone(&node.folders), path.clone());
+    let forgetting = node.helpers.spawn_blocking(move || folders.forget_mount(&folder));
+    forgetting.await.map_err(refuse)?.map_err(refuse)?;
     let has_failed = node.lifecycle.state().controller == Some(Phase::Failed);
     let is_dropped = match node.store.as_ref().filter(|_| !has_failed) {
         Some(store) => store.drop_if_replaced(&path).await.map_err(refuse)?,

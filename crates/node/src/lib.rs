@@ -19,6 +19,7 @@
 //! | `journal-N`, `maintenance-N`, `reads-N` | the work queues of disk N |
 //! | `tiering`, `object-store` | tiered storage's operations, and their requests to the store, if there is one |
 //! | `mirror-*` | a mirror's requests to its source, if the cluster has one |
+//! | `founding` | looks for the order to found a cluster, until the controller has one |
 //! | `controller`, `store`, `metadata` | the controller's state machine, disk and links to brokers |
 
 pub mod api;
@@ -34,6 +35,7 @@ mod controller_store;
 mod disks;
 mod dynamic;
 mod eviction_pool;
+pub mod founding;
 mod http;
 mod inspector;
 mod io_threads;

@@ -221,6 +221,7 @@ impl<'a> Node<'a> {
             owner: self.owner.clone(),
             contacts: self.config.contacts(),
             settings: self.config.controller.clone(),
+            first_disk: self.config.disks[0].clone(),
             events,
             inspector: self.machines.controller.clone().context("the node is not a controller")?,
             peers: Arc::clone(&self.peers),

@@ -88,7 +88,7 @@ impl Cluster {
         let mut cluster = Self {
             now,
             controller: Controller::new(CONTROLLER, voters, settings, stored, 0, now),
-            for_controller: Vec::new(),
+            for_controller: vec![hawser_controller::Event::Found],
             brokers: (1..=brokers)
                 .map(NodeId::new)
                 .map(|id| (id, Machine::new(id, now, adjust)))

@@ -117,6 +117,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Runs `hawser init` with a node's file, and these options besides.
+    pub fn init(&self, id: u32, options: &[&str]) -> Result<()> {
+        let file = self.node(id).command[2..].iter().map(String::as_str);
+        run(Command::new(&self.binary).arg("init").args(file).args(options)).map(drop)
+    }
+
     /// Stops every node cleanly.
     pub fn down(&self) -> Result<()> {
         run(Command::new(&self.binary).args(["cluster", "down", "--dir"]).arg(&self.dir)).map(drop)

@@ -10,11 +10,11 @@ macro_rules! scripts {
 }
 
 scripts! { expect_failure:
-    bare_mount_point_passes_for_a_new_disk
     status_is_healthy_amid_a_change_of_address
 }
 
 scripts! { expect_success:
+    bare_mount_point_passes_for_a_new_disk
     hung_controller_disk_cannot_be_replaced
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other

@@ -51,6 +51,8 @@ use crate::setup::Setup;
 
 #[derive(Default)]
 pub struct Checks {
+    /// The operator runs `hawser init` at each start of a controller, although a cluster exists.
+    pub founds_by_mistake: bool,
     pub coverage: Coverage,
     pub time: TrueTime,
     /// As the operator configured it.

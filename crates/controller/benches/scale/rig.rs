@@ -336,7 +336,9 @@ fn open(disk: &MemoryFileSystem, settings: &Settings, now: Now) -> (Controller, 
     let (store, stored) = Store::open(Arc::new(disk.clone()), &owner).expect("memory opens");
     let peer = Address { host: "controller".to_owned(), port: 9093 };
     let contacts = vec![hawser_model::metadata::Controller::voter(CONTROLLER, peer)];
-    (Controller::new(CONTROLLER, contacts, settings.clone(), stored, 0, now), store)
+    let mut controller = Controller::new(CONTROLLER, contacts, settings.clone(), stored, 0, now);
+    controller.found();
+    (controller, store)
 }
 
 /// Unlike the wall clock, it leaves out the time that other processes take.

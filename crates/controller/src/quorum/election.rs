@@ -29,7 +29,8 @@ impl Quorum {
     pub(super) fn may_campaign(&self) -> bool {
         let is_installing_snapshot = self.raft.durable() < self.raft.snapshot().position;
         let is_voter = self.raft.members().is_voter(self.raft.id());
-        is_voter && self.may_lead() && !self.stopping && !is_installing_snapshot
+        let is_able = self.may_lead() && !self.stopping && !is_installing_snapshot;
+        is_voter && is_able && (self.may_found || self.is_founded())
     }
 
     /// The election timeout has passed.

@@ -10,8 +10,8 @@
 //!
 //! Brokers can miss a decision, so they will not do for a disk that is known to have been
 //! emptied. If most disks were, the voters know too little between them, and wait for a salvage. A
-//! new cluster is founded only by all the controllers that are configured, since any one that is
-//! missing may have a cluster already, and only on the word of a broker whose disks are new too.
+//! new cluster is founded only [at an operator's word](super::founding), and even then only by all the
+//! controllers that are configured, since any one that is missing may have a cluster already.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -32,7 +32,8 @@ fn run(logs: Vec<(NodeId, Stored)>, check: impl Fn(&Quorum)) -> BTreeMap<NodeId,
     let (mut now, settings) = (Instant::default(), Settings::default());
     let founders: Vec<_> = logs.iter().map(|(id, _)| *id).collect();
     let start = |(id, log): (NodeId, Stored)| {
-        (id, Quorum::new(id, &founders, &settings, log, id.get().into(), now))
+        let quorum = Quorum::new(id, &founders, &settings, log, id.get().into(), now);
+        (id, Quorum { may_found: true, ..quorum })
     };
     let mut quorums: BTreeMap<_, _> = logs.into_iter().map(start).collect();
     let mut effects = Vec::new();

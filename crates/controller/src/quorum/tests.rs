@@ -85,6 +85,7 @@ fn no_sequence_of_messages_makes_a_controller_panic() {
         let (mut now, mut rng) = (Instant::default(), StdRng::seed_from_u64(seed));
         let settings = Settings { snapshot_bytes: 10_000, ..Settings::default() };
         let mut quorum = Quorum::new(VOTERS[0], &VOTERS, &settings, Stored::default(), seed, now);
+        quorum.may_found = true;
         let mut links = BTreeMap::from(VOTERS.map(|id| (id, Link::new(Nonce::new(1)))));
         let (mut out, mut writes) = (Vec::new(), 0);
         for _ in 0..500 {
@@ -167,7 +168,7 @@ fn of_five_a_vote_counts_only_if_its_voter_repeats_it_once_there_is_a_majority()
     let (voters, now) = ([1, 2, 3, 4, 5].map(NodeId::new), Instant::default());
     let quorum = Quorum::new(voters[0], &voters, &Settings::default(), Stored::default(), 0, now);
     let links = BTreeMap::from(voters.map(|id| (id, Link::new(Nonce::new(1)))));
-    let mut it = Candidate { quorum, links, now };
+    let mut it = Candidate { quorum: Quorum { may_found: true, ..quorum }, links, now };
     it.now = now + Duration::from_secs(1);
     for at in [now, it.now] {
         it.quorum.take_testimony(at, NodeId::new(9), Some(Default::default()));

@@ -1,5 +1,6 @@
 //! `hawser dev`: one process with both roles, and no configuration.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
@@ -42,6 +43,13 @@ pub fn run(&Arguments { ref dir, port, listen, ref set }: &Arguments) -> Result<
     source.set("broker.heartbeat_interval", "25ms");
     source.apply(set);
     let config = source.to_config(&std::path::absolute(dir)?)?;
+    let is_empty = |disk: &PathBuf| match disk.read_dir() {
+        Ok(mut names) => names.all(|it| it.is_ok_and(|it| it.file_name() == "lost+found")),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    };
+    if config.disks.iter().all(is_empty) {
+        hawser_node::founding::order(&config.disks)?;
+    }
     for disk in config.disks.iter().chain(&config.tiering.folder()) {
         std::fs::create_dir_all(disk).with_context(|| format!("cannot make {}", disk.display()))?;
     }

@@ -34,7 +34,14 @@ impl Settings {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let config = arguments.settings.read()?;
+    let mut config = arguments.settings.read()?;
+    // Under systemd the node may write only to its state directory.
+    let file = std::path::absolute(&arguments.settings.config)?;
+    let name = format!("node-{}.mounts", config.id);
+    config.mounts_file = Some(match std::env::var_os("STATE_DIRECTORY") {
+        Some(folder) => PathBuf::from(folder).join(name),
+        None => file.with_file_name(name),
+    });
     if arguments.check {
         return hawser_node::check(&config);
     }

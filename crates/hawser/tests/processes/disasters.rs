@@ -84,9 +84,43 @@ fn resume_also_ends_the_wait_of_controllers_that_have_only_restarted() -> Result
 }
 
 #[test]
+fn nodes_on_unmounted_folders_found_no_second_cluster() -> Result<()> {
+    let (mut cluster, early) = (after_a_disaster(&[])?, [1, 1001, 1002, 1003]);
+    let disks = Vec::from_iter(early.iter().flat_map(|&id| cluster.node(id).disks.clone()));
+    for disk in &disks {
+        fs::rename(disk, disk.with_extension("unmounted"))?;
+    }
+    start(&mut cluster, &early)?;
+
+    let status = format!("status --http {}", cluster.node(1).http);
+    wait_for_advice(&cluster, &status, "Only if it is new, run `hawser init --config FILE`")?;
+
+    cluster.kill_together(&early)?;
+    for disk in &disks {
+        fs::remove_dir_all(disk)?;
+        fs::rename(disk.with_extension("unmounted"), disk)?;
+    }
+    start(&mut cluster, &[[1, 2, 3], CONTROLLERS].concat())?;
+    assert_served(cluster)
+}
+
+#[test]
+fn init_is_refused_at_a_broker_and_once_the_cluster_is_founded() -> Result<()> {
+    let cluster = Cluster::builder().start()?;
+    let order = cluster.node(1001).disks[0].join("found-cluster");
+    wait_until("the order to be used up", || !order.exists())?;
+
+    assert!(cluster.init(1, &[]).unwrap_err().to_string().contains("no controller"));
+    assert!(cluster.init(1001, &[]).unwrap_err().to_string().contains("founded already"));
+    assert!(!order.exists());
+    cluster.finish()
+}
+
+#[test]
 fn one_command_gives_up_a_second_cluster() -> Result<()> {
     let mut cluster = after_a_disaster(&[1, 1001, 1002, 1003])?;
     start(&mut cluster, &CONTROLLERS)?;
+    cluster.init(1002, &[])?;
     cluster.restart(1)?;
     start(&mut cluster, &[2, 3])?;
     wait_for_advice(&cluster, "status", "disks of brokers 2, 3 have another history")?;

@@ -179,6 +179,7 @@ fn the_disk_with_the_controllers_store_is_retired_only_once_that_has_been_moved(
     let (old, new) = (&cluster.node(1).disks[0].clone(), &cluster.node(1).disks[1].clone());
     let bootstrap = cluster.bootstrap().to_owned();
     let drain = ["drain", "1", "--disk", "disk-0", "-b", &bootstrap];
+    cluster.init(1, &["--set=roles=broker,controller"])?;
     start_standalone(&mut cluster, &[old, new])?;
     client::write(&bootstrap, "before")?;
     assert!(complaint_of(hawser().args(drain)).contains("the cluster's metadata"));
@@ -200,6 +201,8 @@ fn with_the_store_on_its_second_disk() -> Result<(Cluster, [PathBuf; 2])> {
     cluster.down()?;
     cluster.wipe(1)?;
     let [first, second] = [0, 1].map(|index| cluster.node(1).disks[index].clone());
+    cluster
+        .init(1, &standalone_settings(&cluster, &[&second, &first]).each_ref().map(|it| &**it))?;
     start_standalone(&mut cluster, &[&second, &first])?;
     client::write(cluster.bootstrap(), "before")?;
     cluster.terminate(1)?;

@@ -131,6 +131,7 @@ fn so_does_a_controller_whose_folder_could_not_be_made_on_it(kind: FileSystem) -
     assert!(!disk.join("controller").exists());
 
     volumes.make_room(&disk)?;
+    cluster.init(1, &settings)?;
 
     cluster.wait_until_ready(1)?;
     client::write(cluster.bootstrap(), "parcel-17")?;

@@ -141,6 +141,7 @@ fn the_check_finds_the_store_and_a_copied_disk_as_a_start_does() -> Result<()> {
     let mut demoted = check(1, &["roles=controller", &alone, &one_disk]);
     assert!(complaint_of(&mut demoted).contains("holds a broker's data"));
     cluster.wipe(1)?;
+    cluster.init(1, &["--set", both])?;
     cluster.spawn_with(1, |command| {
         command.args(["--set", both, "--set", &alone]);
     })?;
@@ -154,6 +155,7 @@ fn one_node_can_hold_both_roles() -> Result<()> {
     let mut cluster = one_broker().start()?;
     cluster.down()?;
     cluster.wipe(1)?;
+    cluster.init(1, &["--set=roles=broker,controller"])?;
     let both = format!("--set=controllers=1@{}", cluster.node(1).peer);
     for expected in [&["before"][..], &["before", "after"]] {
         cluster.spawn_with(1, |command| {

@@ -45,6 +45,7 @@ fn a_standalone_node_needs_no_word_about_replication() -> Result<()> {
     let mut cluster = Cluster::builder().controllers(1).start()?;
     cluster.down()?;
     cluster.wipe(1)?;
+    cluster.init(1, &["--set=roles=broker,controller"])?;
     let itself = format!("--set=controllers=1@{}", cluster.node(1).peer);
     cluster
         .spawn_with(1, |command| _ = command.args(["--set=roles=broker,controller", &itself]))?;

@@ -282,6 +282,11 @@ impl Cluster {
         &self.newcomers
     }
 
+    /// A founding is complete once the first broker has registered.
+    pub fn is_founded(&self) -> bool {
+        self.brokers().next().is_some()
+    }
+
     pub fn is_up(&self, id: NodeId) -> bool {
         self.broker(id).is_some_and(Broker::is_up)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Context;
@@ -56,6 +56,21 @@ impl Source {
 
     pub fn apply(&mut self, overrides: &[Override]) {
         overrides.iter().for_each(|Override { key, value }| self.set(key, value.clone()));
+    }
+
+    /// The disks of a node that must be a controller. Its other settings may be on its command line.
+    pub fn controllers_disks(&self, folder: &Path) -> Result<Vec<PathBuf>, BadSetting> {
+        let mut config = Config::default();
+        for (key, value) in self.0.iter().filter(|it| ["disks", "roles"].contains(&&**it.0)) {
+            keys::assign(&mut config, key, value)?;
+        }
+        if self.0.contains_key("roles") && !config.has_role(Role::Controller) {
+            return Err(BadSetting::new("roles", "this node is no controller; use one that is"));
+        }
+        if config.disks.is_empty() {
+            return Err(BadSetting::new("disks", "it is missing; give it with --set"));
+        }
+        Ok(config.disks.iter().map(|it| folder.join(it)).collect())
     }
 
     /// Relative paths are taken to start from `folder`.

@@ -16,6 +16,7 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 
 use super::fstab::{FSTAB, bare_mount_point_of};
+use super::mounts::Mounts;
 use crate::config::{Config, Role, Testing};
 use crate::{process, shortage, threads};
 
@@ -33,6 +34,7 @@ pub const STILL_HELD: &str = "another node has it, or an operation from before i
 pub struct Folders {
     testing: Testing,
     is_private: bool,
+    mounts: Option<Mounts>,
     /// The disks of the configuration come first, in order.
     folders: Mutex<Vec<Folder>>,
 }
@@ -59,7 +61,8 @@ impl Folders {
             ..Folder::new(&path, &config.testing, is_private)
         };
         let folders = Mutex::new(paths.map(folder).collect());
-        Arc::new(Self { testing: config.testing.clone(), is_private, folders })
+        let mounts = config.mounts_file.clone().filter(|_| is_made_if_missing).map(Mounts::new);
+        Arc::new(Self { testing: config.testing.clone(), is_private, mounts, folders })
     }
 
     /// The file system of a folder that is about to be opened, which waits out shortages.
@@ -81,10 +84,18 @@ impl Folders {
             on_shortage();
             shortage::wait(attempt, error);
         };
+        while let Some(Err(error)) = self.mounts.as_ref().map(|it| it.ensure_mounted(path)) {
+            if is_shortage(&error) { wait(&error) } else { return Err(error) }
+        }
         while self.folder(path).is_made_if_missing
             && let Err(error) = RealFileSystem::create_folder(path)
         {
             if is_shortage(&error) { wait(&error) } else { return Err(error) }
+        }
+        let disk = path.parent().filter(|_| path.ends_with(CONTROLLER_FOLDER)).unwrap_or(path);
+        if let Some(Err(error)) = self.mounts.as_ref().map(|it| it.remember(disk)) {
+            let disk = disk.display();
+            tracing::info!(%disk, "cannot note the disk's mount, so its bare mount point could pass for a new disk: {error}");
         }
         Ok(Arc::new(RetryingFileSystem::new(files, wait)))
     }
@@ -97,13 +108,22 @@ impl Folders {
         files
     }
 
+    /// Lets a folder be used although its disk's mount has gone.
+    pub fn forget_mount(&self, disk: &Path) -> io::Result<()> {
+        self.mounts.as_ref().map_or(Ok(()), |it| it.forget(disk))
+    }
+
     /// Whether this process may not write the folder, or may not make it.
     pub fn is_unwritable(&self, path: &Path) -> bool {
         let mut answers = path.ancestors().map(|it| rustix::fs::access(it, Access::WRITE_OK));
         let nearest = answers.find(|it| *it != Err(Errno::NOENT));
         self.testing.memory_disks.is_none()
             && (matches!(nearest, Some(Err(Errno::ACCESS | Errno::PERM | Errno::ROFS)))
-                || bare_mount_point_of(path).is_some())
+                || bare_mount_point_of(path).is_some()
+                || self
+                    .mounts
+                    .as_ref()
+                    .is_some_and(|it| it.ensure_mounted(path).is_err_and(|it| !is_shortage(&it))))
     }
 
     /// Blocks until a disk that has failed lets go of its folder.
@@ -242,7 +262,7 @@ mod tests {
     fn reopening_waits_for_the_failed_disks_last_thread() {
         let dir = tempfile::tempdir().unwrap();
         let (testing, folders) = Default::default();
-        let folders = Folders { testing, is_private: false, folders };
+        let folders = Folders { testing, is_private: false, mounts: None, folders };
         let files = folders.vetted(dir.path());
         let claim = files.lock().unwrap();
         std::thread::spawn(move || {
@@ -260,7 +280,7 @@ mod tests {
         let (disk, store) = (dir.path(), dir.path().join(CONTROLLER_FOLDER));
         std::fs::create_dir(&store).unwrap();
         let (testing, folders) = Default::default();
-        let folders = Folders { testing, is_private: false, folders };
+        let folders = Folders { testing, is_private: false, mounts: None, folders };
         let owner = Owner { cluster: "harbour".into(), node: hawser_model::NodeId::new(1) };
         drop(folders.vetted(disk));
 

@@ -36,7 +36,7 @@ fn is_bare(point: &Path) -> bool {
 }
 
 /// `None` if the kernel does not say, as before Linux 5.8.
-fn is_mounted(point: &Path) -> Option<bool> {
+pub(super) fn is_mounted(point: &Path) -> Option<bool> {
     let found = statx(CWD, point, AtFlags::empty(), StatxFlags::empty()).ok()?;
     let root = StatxAttributes::MOUNT_ROOT;
     found.stx_attributes_mask.contains(root).then(|| found.stx_attributes.contains(root))

@@ -33,6 +33,7 @@ async fn a_node_closes_its_port_when_it_begins_to_stop_and_its_connections_when_
         listen = {{ kafka = "{kafka}", peer = "{peer}", http = "{http}" }}"#
     );
     let config = settings.parse::<Source>().unwrap().to_config(folder.path()).unwrap();
+    crate::founding::order(&config.disks).unwrap();
     let node = Node::start(&config).unwrap();
     let running = node.lifecycle.until(|state| state.broker == Some(Phase::Running));
     timeout(DEADLINE, running).await.expect("the broker does not start");

@@ -325,6 +325,8 @@ impl Checks {
             && !snapshot.descends_from(ours.position)
             || is_of_another_log;
         if is_of_another_log {
+            let was_ordered = self.founds_by_mistake || !ours.is_founded();
+            assert!(was_ordered, "a second cluster was founded unasked: {snapshot:?}");
             self.metadata.note_second_cluster(snapshot);
         }
         if is_of_another_log || self.metadata.has_lost_decisions && is_apart && !is_salvage {

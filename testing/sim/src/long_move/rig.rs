@@ -102,6 +102,7 @@ impl Rig {
             sent_at: Map::default(),
             setup,
         };
+        rig.controller.found();
         rig.setup.brokers().for_each(|node| rig.open_disk(node, Vec::new()));
         rig
     }

@@ -108,7 +108,11 @@ impl Sim {
         {
             settings.topic_defaults.insert("retention.ms".to_owned(), "1".to_owned());
         }
-        let machine = Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
+        let mut machine =
+            Controller::new(node, contacts, settings, stored, seed, self.clocks(node));
+        if !self.cluster().is_founded() || self.checks.founds_by_mistake {
+            machine.found();
+        }
         let (inbox, unwritten) = Default::default();
         self.process(node).controller =
             Some(ControllerRole { machine, inbox, store, unwritten, writing: false });

@@ -200,6 +200,7 @@ fn holders_that_kept_running_need_no_operator_if_a_third_is_emptied_with_the_con
 #[test]
 fn a_second_cluster_that_restarts_does_not_wait_for_a_running_broker_of_the_first() {
     let mut sim = Sim::with_brokers(2);
+    sim.checks.founds_by_mistake = true;
     let billing = sim.create_partition([A]);
     sim.write(&Parcel::plain(billing, "scan"));
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
@@ -246,6 +247,7 @@ fn a_salvage_releases_no_holder_that_every_commit_needed() {
 #[test]
 fn a_cluster_that_a_removed_founder_begins_with_an_emptied_broker_leaves_the_first_alone() {
     let (mut sim, scans, voters) = grown_from_one_controller();
+    sim.checks.founds_by_mistake = true;
     let founder = voters[0];
     sim.write(&Parcel::plain(scans, "before"));
     sim.operate(Operation::RemoveController(founder)).unwrap();
@@ -277,6 +279,7 @@ fn a_cluster_that_a_removed_founder_begins_with_an_emptied_broker_leaves_the_fir
 #[test]
 fn a_broker_of_a_second_cluster_starts_anew_to_offer_a_disk_of_the_first() {
     let mut sim = Sim::with_brokers(2);
+    sim.checks.founds_by_mistake = true;
     let billing = sim.create_partition([A]);
     sim.write(&Parcel::plain(billing, "scan"));
     [A, B].into_iter().for_each(|node| sim.kill(node, PowerLoss));
@@ -371,6 +374,7 @@ fn a_cluster_that_no_broker_had_stored_is_forgotten_once_another_is_founded() {
 /// It matters whether a broker joins the second cluster before its controller's next step.
 fn found_twice(seed: u64) {
     let mut sim = Sim::just_started(Setup { controllers: 1, ..Setup::default() }, seed);
+    sim.checks.founds_by_mistake = true;
     let bays = Vec::from_iter([A, B, C].into_iter().flat_map(|node| sim.bays(node)));
     sim.run_until(|sim| sim.has_an_active_controller());
     bays.iter().for_each(|&bay| sim.drive(bay).pace = Pace::Hung);

@@ -104,9 +104,34 @@ fn emptied_controllers_take_no_writes_with_one_half_of_the_holders_and_then_the_
     sim.audit();
 }
 
+/// See `journal/bugs/empty-broker-founds-a-second-cluster.md`.
+#[test]
+fn emptied_controllers_and_an_emptied_broker_wait_for_the_others_and_found_nothing() {
+    let mut sim = Sim::with_brokers(3);
+    let scans = sim.create_partition([A, B]);
+    sim.write(&Parcel::plain(scans, "before"));
+    black_out_brokers(&mut sim);
+    lose(&mut sim, &CONTROLLERS);
+    sim.bays(C).for_each(|bay| sim.wipe(bay));
+    start(&mut sim, &CONTROLLERS);
+    sim.start(C);
+    sim.run_for(seconds(60));
+
+    assert!(!sim.has_an_active_controller() && !sim.is_ready(C));
+    assert!(sim.metadata_wait().unwrap().text.contains("`hawser init "));
+
+    start_all(&mut sim);
+    sim.run_for(seconds(10));
+    sim.recover_controllers(None);
+    sim.run_for(seconds(5));
+    assert_eq!(sim.write(&Parcel::plain(scans, "after")), 1);
+    assert_eq!(sim.consume(scans), ["before", "after"]);
+}
+
 #[test]
 fn one_command_gives_up_a_cluster_that_emptied_controllers_founded_with_an_emptied_broker() {
     let mut sim = Sim::with_brokers(3);
+    sim.checks.founds_by_mistake = true;
     let scans = sim.create_partition([A, B]);
     sim.write(&Parcel::plain(scans, "before"));
     black_out_brokers(&mut sim);

@@ -43,6 +43,8 @@ pub struct World {
     /// When the last message between each pair arrives, so that they stay in order.
     opened_disks: BTreeMap<(NodeId, NodeId), Instant>,
     serial: u64,
+    /// Some broker has been sent metadata, so the controllers are no longer told to found a cluster.
+    pub is_founded: bool,
 }
 
 pub struct Voter {
@@ -79,7 +81,10 @@ impl World {
         let settings = self.settings.clone();
         let contact = |&id| metadata::Controller::voter(id, peer_address(id));
         let contacts = voter.contacts.iter().map(contact).collect();
-        let controller = Controller::new(id, contacts, settings, stored, boot, at(now));
+        let mut controller = Controller::new(id, contacts, settings, stored, boot, at(now));
+        if !self.is_founded {
+            controller.found();
+        }
         voter.process = Some(Process {
             controller,
             store,
@@ -177,6 +182,8 @@ impl World {
     }
 
     fn witness(&mut self, message: &FromController) {
+        self.is_founded |=
+            matches!(message, FromController::Changes { .. } | FromController::Snapshot(_));
         match message {
             FromController::Answer { id, reply, .. } => {
                 drop(self.answers.insert(*id, reply.clone()))

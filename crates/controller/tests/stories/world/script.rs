@@ -56,14 +56,13 @@ impl World {
             agenda: BTreeMap::new(),
             opened_disks: BTreeMap::new(),
             serial: 0,
+            is_founded: false,
         };
         let founders: Vec<_> = (0..controllers).map(|_| world.add_controller()).collect();
         world.controllers.values_mut().for_each(|voter| voter.contacts = founders.clone());
         world.controller_ids().into_iter().for_each(|id| world.start(id));
         (0..brokers).for_each(|_| world.add_broker(None));
-        // The controllers give any broker of an older cluster this long to speak up.
-        world.run_for(millis(800));
-        world.run_for(seconds(2));
+        world.run_for(millis(2800));
         world
     }
 

@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hawser_node::config::{Override, Source};
+use hawser_node::founding;
 
 use super::manifest::{CONFIG_FILE, Manifest, Node, home_of};
 
@@ -66,7 +67,7 @@ pub fn lay_out(
     }
     let manifest = Shape::choose(options, before)?.manifest(dir, &std::env::current_exe()?);
     let shared = shared_settings(&manifest)?;
-    let mut sources = Vec::new();
+    let (mut sources, mut is_new) = (Vec::new(), before.is_none());
     for node in &manifest.nodes {
         let path = node.config_path();
         let mut source = if path.exists() { Source::read(path)? } else { shared.clone() };
@@ -76,7 +77,9 @@ pub fn lay_out(
         }
         fit_replication(&mut source, &manifest, before);
         source.apply(&options.set);
-        if let Some(folder) = source.to_config(dir)?.tiering.folder() {
+        let config = source.to_config(dir)?;
+        is_new |= config.testing.memory_disks.is_some();
+        if let Some(folder) = config.tiering.folder() {
             std::fs::create_dir_all(&folder)
                 .with_context(|| format!("cannot make {}", folder.display()))?;
         }
@@ -85,7 +88,16 @@ pub fn lay_out(
     for (node, source) in manifest.nodes.iter().zip(sources) {
         write(node, &source).with_context(|| format!("cannot write in {}", dir.display()))?;
     }
+    if is_new {
+        order_founding(&manifest)?;
+    }
     Ok(manifest)
+}
+
+/// A folder that has lost only its `cluster.json` is not new.
+fn order_founding(manifest: &Manifest) -> Result<()> {
+    let first = manifest.controllers().next().context("the cluster has no controller")?;
+    if founding::is_founded(&first.disks)? { Ok(()) } else { founding::order(&first.disks) }
 }
 
 /// What a new node starts from: the first broker's settings, or else a new cluster's.

@@ -48,6 +48,7 @@ impl Losses {
             || 2 * witnesses <= sim.setup.brokers().count()
             || sim.is_awaited_by_a_new_controller(node);
         sim.checks.allow_lost_decisions(lost.is_disaster);
+        sim.checks.founds_by_mistake |= lost.is_disaster;
         sim.coverage()
             .count_if(lost.is_disaster, "fault: more controllers lost than Raft can spare");
     }

@@ -1,0 +1,29 @@
+//! `hawser init`: the one-time command that founds a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use hawser_node::config::{Override, Source};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The TOML file of one controller on this machine, which may be running
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Override one setting of the file. Only `disks` and `roles` matter here
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let path = std::path::absolute(&arguments.config)?;
+    let mut source = Source::read(&path)?;
+    source.apply(&arguments.set);
+    let disks =
+        source.controllers_disks(path.parent().context("the configuration is not a file")?)?;
+    hawser_node::founding::order(&disks)?;
+    println!(
+        "The cluster is founded as soon as all its controllers and a broker run. See `hawser status --wait 2m`."
+    );
+    Ok(())
+}
