@@ -438,6 +438,7 @@ impl Active {
             }
         }
         self.counting.advance(&image.cluster);
+        self.leases.follow_removal(&image.cluster, image.broker_removed_at);
         self.leases.follow(&image.cluster);
         let (position, metadata_log_id) = (image.cluster.position, image.cluster.metadata_log_id());
         self.uncounted.retain(|_, (_, since, _)| now - *since < UNCOUNTED_KEPT_FOR);

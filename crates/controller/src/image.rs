@@ -58,6 +58,8 @@ pub struct MetadataImage {
     pub follows_restart: bool,
     /// The index of the last entry that removed a mirror. The log must not keep the entries with its secrets.
     pub mirror_removed_at: u64,
+    /// The index of the last entry that removed a broker, of those applied in this run.
+    pub broker_removed_at: u64,
     recent: Recent,
 }
 
@@ -123,6 +125,7 @@ impl MetadataImage {
             salvage,
             follows_restart,
             mirror_removed_at: 0,
+            broker_removed_at: 0,
             recent,
         };
         (applied == snapshot.position).then_some(image).ok_or(Unreadable::Malformed)
@@ -166,8 +169,10 @@ impl MetadataImage {
             for record in &records {
                 cluster.apply(record);
                 self.notes.follow(record);
-                if let Record::RemoveMirror(_) = record {
-                    self.mirror_removed_at = position.index;
+                match record {
+                    Record::RemoveMirror(_) => self.mirror_removed_at = position.index,
+                    Record::RemoveBroker(_) => self.broker_removed_at = position.index,
+                    _ => {}
                 }
             }
             cluster.reach(position);

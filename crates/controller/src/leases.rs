@@ -7,6 +7,7 @@
 //!
 //! A change is in force only once at least half of the brokers have confirmed it, and every other
 //! has outlasted its lease. A refused connection proves nothing: a firewall may have sent it.
+//! A broker that has been removed may not have heard of that, so its lease counts too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub struct Leases {
     contacts: BTreeMap<NodeId, Contact>,
     /// Stands for each broker that this controller has not heard since it took over.
     unheard: Contact,
+    /// The index of the last removal of a broker, and when any removed broker may last have been heard.
+    removal: (u64, Instant),
 }
 
 struct HeldAnswer {
@@ -70,6 +73,7 @@ impl Leases {
             answers,
             contacts,
             unheard,
+            removal: (0, now),
         };
         leases.follow(inherited);
         leases
@@ -80,6 +84,16 @@ impl Leases {
         if self.access.0 != cluster.access().version() {
             self.access = (cluster.access().version(), cluster.position.index);
             self.await_index(cluster.position.index);
+        }
+    }
+
+    /// The entry at `index`, of this controller or an earlier one, has removed a broker.
+    pub fn follow_removal(&mut self, cluster: &Cluster, index: u64) {
+        if index > self.removal.0 {
+            let removed = self.contacts.extract_if(.., |&id, _| cluster.broker(id).is_none());
+            let heard_at = removed.map(|(_, it)| it.heard_at).fold(self.removal.1, Instant::max);
+            self.removal = (index, heard_at);
+            self.await_index(index);
         }
     }
 
@@ -131,14 +145,18 @@ impl Leases {
             let mut lacking = cluster.brokers().filter(|it| !has_applied(it.id, index)).peekable();
             let may_have_renewed =
                 |id| !has_applied(id, index) || !has_lapsed(contact(id).steady_since);
-            lacking.peek().is_none()
+            let awaits_removed = self.removal.0 > self.in_force;
+            lacking.peek().is_none() && !awaits_removed
                 || has_lapsed(confirmed_at)
                 || lacking.all(|it| has_lapsed(contact(it.id).heard_at))
+                    && (!awaits_removed || has_lapsed(self.removal.1))
                     && !are_most(cluster, may_have_renewed)
         };
+        let mut in_force = self.in_force;
         while let Some((index, _)) = self.confirmed.pop_front_if(is_in_force) {
-            self.in_force = index;
+            in_force = index;
         }
+        self.in_force = in_force;
         let due = self.answers.extract_if(.., |_, held| held.index <= self.in_force);
         out.extend(due.map(|(_, held)| held.answer));
         self.answers.retain(|_, held| now - held.since < KEPT_FOR);

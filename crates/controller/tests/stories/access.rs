@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use hawser_controller::Settings;
 use hawser_model::metadata::{AccessChange, Credential, ScramHash};
-use hawser_protocol::peer::admin::{MirrorChange, Request};
+use hawser_protocol::peer::admin::{MirrorChange, Operation, Request};
 use hawser_protocol::peer::control::LEASE;
 
 use crate::quorum::cut_apart;
@@ -71,6 +71,36 @@ fn nor_just_after_a_broker_whose_metadata_lagged_has_told_it_so() {
     assert!(changes_password(&mut world, 15));
 
     assert!(world.now - caught_up_at > LEASE + seconds(1));
+}
+
+#[test]
+fn nor_while_a_removed_broker_still_has_its_lease() {
+    for fails_over in [false, true] {
+        let mut world = World::new(0, 3, 4, Settings::default());
+        world.run_for(seconds(20));
+        let cut_at = world.now;
+        world.unplug(A);
+        world.run_for(seconds(2));
+        world.operate(Operation::RemoveBroker(A)).unwrap();
+        if fails_over {
+            world.kill(world.active().unwrap());
+            world.run_for(seconds(2));
+        }
+
+        assert!(changes_password(&mut world, 15));
+
+        assert!(world.now - cut_at > LEASE + seconds(1));
+    }
+}
+
+#[test]
+fn the_removal_of_a_long_dead_broker_holds_up_no_change_of_a_password() {
+    let mut world = World::with_brokers(4);
+    world.unplug(A);
+    world.run_for(seconds(15));
+    world.operate(Operation::RemoveBroker(A)).unwrap();
+
+    assert!(changes_password(&mut world, 1));
 }
 
 #[test]
