@@ -1,16 +1,21 @@
 # A broker without logins that has missed the first ACL serves strangers over HTTP
 
-Status: open
+Status: fixed, security
 
-Open in part. A breach of P44 and P85. Found by a tester of logins.
+A breach of P44 and P85. Found by a tester of logins.
 
 **How it showed.** One broker asked for no login, and was paused or cut off while the cluster's first ACL was acknowledged. A stranger then read a record there, deleted a topic and added a disk.
 
 **Cause.** Over HTTP an open cluster's strangers needed no lease, since any of them may be the operator who must recover it.
 
-**Fix.** Without its lease, a node lets no stranger read records, change topics, settings, users or mirrors, or restore. The Kafka port already refused those.
+**First fix.** Without its lease, a node lets no stranger read records, change topics, settings, users or mirrors, or restore. The Kafka port already refused those.
 
-**What is left.** Until it hears another node, a stranger still gets the status, the metrics and the console, can open a disk, and can send an operator's commands, among them moves and elections.
-The operator of an open cluster needs those when no node has a lease, and the broker cannot tell the two cases apart.
+That left the status, the metrics, `disk open` and an operator's commands, which the operator of an open cluster needs when no node has a lease. A stranger's drain was kept until the link healed, and then carried out.
 
-**Tests.** `a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics`. `nor_does_it_show_a_stranger_its_metrics` is expected to fail.
+**Second fix.** A node that has a node secret serves no stranger without its lease, but for one who shows a token made from that secret. And any broker that hears no controller holds a change behind a barrier, as one with logins always did, and drops it if the rights have changed.
+A check in the controller would do the same as the barrier, and need a new field.
+
+**What is left** is a node without a node secret. To demand a token there would take a new file in every open cluster, and its metrics from Prometheus just when the controllers are down. It would protect little, since such a node takes anybody for another node.
+With `tls.peer_ca` alone that is not so, and a stranger can still read its status and metrics, open a disk, and consent to a recovery, while it is out of touch. The token is the same each time, so whoever overhears it can do as much.
+
+**Tests.** `a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics`, `nor_does_it_show_a_stranger_its_metrics`, `an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret` and `a_strangers_change_waits_for_the_rights_if_no_controller_answers`.

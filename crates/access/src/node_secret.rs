@@ -51,6 +51,20 @@ impl NodeSecret {
     }
 }
 
+/// An operator's token shows a node without logins that its caller can read the secret's file.
+impl NodeSecret {
+    /// No handshake's statement and no sealing key's begins like it.
+    const OPERATOR: &[u8] = b"operator's token";
+
+    pub fn operators_token(&self) -> Vec<u8> {
+        hmac::sign(&self.0[0], Self::OPERATOR).as_ref().to_vec()
+    }
+
+    pub fn is_operators_token(&self, token: &[u8]) -> bool {
+        self.0.iter().any(|key| hmac::verify(key, Self::OPERATOR, token).is_ok())
+    }
+}
+
 /// Each sealed text begins with random bytes, from which it has a key of its own.
 impl NodeSecret {
     pub fn seal(&self, plain: &[u8], random: &Random) -> Vec<u8> {

@@ -327,7 +327,8 @@ impl ControllerLink {
     ) {
         use Request::{AdvanceLogStarts, Barrier, Status, Tier};
         let now = view.now();
-        if !view.config.security.authenticates
+        // Without logins here, another broker may have been given the cluster's first ACL meanwhile.
+        if !(view.config.security.authenticates || self.is_unreachable(now))
             || matches!(request, Barrier | Status | AdvanceLogStarts(_) | Tier(_))
         {
             let serial = self.asks.add(request.clone(), now, timeout, waiter);
@@ -408,6 +409,18 @@ mod tests {
             _ => None,
         };
         effects.into_iter().filter_map(ask).collect()
+    }
+
+    #[test]
+    fn a_strangers_change_waits_for_the_rights_if_no_controller_answers() {
+        let Shared { view, out, controller } = &mut shared();
+        while !controller.is_unreachable(view.now()) {
+            view.clock.advance(Now { instant: view.now() + TICK, wall: Timestamp::new(0) });
+        }
+
+        controller.ask(view, out, Request::DeleteTopics(vec![SCANS.topic]), SECOND, waiter(1));
+
+        assert_eq!(asked(out).remove(0).1, Request::Barrier);
     }
 
     #[test]

@@ -97,6 +97,9 @@ pub fn filled(path: &str, values: &[&dyn std::fmt::Display]) -> String {
     values.iter().fold(fixed.to_owned(), |path, value| format!("{path}/{value}"))
 }
 
+/// The header for [`hawser_access::NodeSecret::operators_token`], in Base64.
+pub const OPERATORS_TOKEN: &str = "hawser-operator";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckedObjects {
     pub end: Offset,

@@ -7,6 +7,7 @@ mod login;
 mod mirrors;
 mod needs;
 mod objects;
+mod strangers;
 mod usage;
 
 use std::sync::Arc;

@@ -29,6 +29,7 @@ pub struct Client {
     scheme: &'static str,
     agent: ureq::Agent,
     credentials: Option<Credentials>,
+    operators_token: Option<Vec<u8>>,
 }
 
 struct Credentials {
@@ -69,7 +70,8 @@ impl Client {
             user: user.to_owned(),
             password,
         });
-        Ok(Self { address: address.to_owned(), scheme, agent: config.build().into(), credentials })
+        let (agent, operators_token) = (config.build().into(), login.operators_token()?);
+        Ok(Self { address: address.to_owned(), scheme, agent, credentials, operators_token })
     }
 
     pub fn new(address: &str) -> Self {
@@ -78,7 +80,13 @@ impl Client {
 
     pub fn with_timeout(address: &str, timeout: Duration) -> Self {
         let agent = config(timeout).build().into();
-        Self { address: address.to_owned(), scheme: "http", agent, credentials: None }
+        Self {
+            address: address.to_owned(),
+            scheme: "http",
+            agent,
+            credentials: None,
+            operators_token: None,
+        }
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -120,6 +128,10 @@ impl Client {
         {
             request = request.header(AUTHORIZATION, signature.authorization);
             expected_proof = signature.expected_proof;
+        }
+        if let Some(token) = &self.operators_token {
+            request =
+                request.header(hawser_node::api::OPERATORS_TOKEN, BASE64_STANDARD.encode(token));
         }
         let (head, text) = self.read(send(request))?;
         if head.status == StatusCode::MISDIRECTED_REQUEST {

@@ -5,8 +5,8 @@ mod tls;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use hawser_access::Secret;
 use hawser_access::sasl::Mechanism;
+use hawser_access::{NodeSecret, Secret};
 use hawser_model::metadata::ScramHash;
 use hawser_node::client::{Credentials, Options};
 
@@ -31,6 +31,9 @@ pub struct Login {
     /// Log in with the OAuth token in this file, and not as --user
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The nodes' secret. A node without logins asks for it while it is out of touch with its cluster
+    #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_NODE_SECRET_FILE", value_name = "FILE")]
+    node_secret_file: Option<PathBuf>,
     #[command(flatten)]
     pub tls: TlsFiles,
 }
@@ -49,6 +52,14 @@ impl Login {
         let Some(user) = &self.user else { return Ok(None) };
         let file = (self.password_file.as_deref(), "--password-file");
         Ok(Some((user, read_password(user, PASSWORD_VARIABLE, file)?)))
+    }
+
+    pub fn operators_token(&self) -> Result<Option<Vec<u8>>> {
+        let Some(path) = &self.node_secret_file else { return Ok(None) };
+        let secret = NodeSecret::new(&read_secret(path, "--node-secret-file")?);
+        Ok(Some(
+            secret.context("--node-secret-file is too short for a node secret")?.operators_token(),
+        ))
     }
 
     pub fn for_kafka(&self) -> Result<Credentials> {

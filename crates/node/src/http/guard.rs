@@ -24,7 +24,7 @@ use hawser_model::Nonce;
 use super::listener::Visitor;
 use super::login::Login;
 use super::needs::{self, Need};
-use super::{Refusal, browsers, forbid, out_of_touch, refuse};
+use super::{Refusal, browsers, forbid, out_of_touch, refuse, strangers};
 use crate::api;
 use crate::authenticator::{Authenticator, NoRights};
 use crate::config::Config;
@@ -71,6 +71,7 @@ impl Guard {
     fn may_show_own_state(&self, request: &Parts) -> bool {
         let route = request.extensions.get().map(MatchedPath::as_str);
         self.authenticator.awaits_disks.load(Relaxed)
+            && self.authenticator.node_secret.is_none()
             && matches!(route, Some("/" | "/console/{*file}" | api::METRICS))
     }
 
@@ -135,6 +136,9 @@ async fn authorize(
     request: &Parts,
     body: &[u8],
 ) -> Result<Rights, Refusal> {
+    if user.proof == hawser_access::Proof::Nothing {
+        strangers::admit(authenticator, &request.headers).await?;
+    }
     if user.proof == hawser_access::Proof::Nothing
         && needs::lease(request.extensions.get().map(MatchedPath::as_str), body)
         && !authenticator.is_up_to_date().await

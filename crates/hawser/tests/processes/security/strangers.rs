@@ -116,16 +116,39 @@ fn is_refused_after_a_missed_first_acl(request: &str) -> Result<bool> {
 
 #[test]
 fn a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics() -> Result<()> {
-    for request in ["GET /api/records/1/pay/0/0", r#"POST /admin {"DeleteTopics":[1]}"#] {
+    let drain =
+        r#"POST /admin {"Operate":{"operations":[{"Drain":{"broker":2}}],"dry_run":false}}"#;
+    for request in ["GET /api/records/1/pay/0/0", r#"POST /admin {"DeleteTopics":[1]}"#, drain] {
         assert!(is_refused_after_a_missed_first_acl(request)?, "{request}");
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "a stranger is served")]
 fn nor_does_it_show_a_stranger_its_metrics() {
     assert!(is_refused_after_a_missed_first_acl("GET /metrics").unwrap(), "a stranger is served");
+}
+
+#[test]
+fn an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret() -> Result<()> {
+    let (secret, other) = (tempfile::NamedTempFile::new()?, tempfile::NamedTempFile::new()?);
+    std::fs::write(&secret, "sixteen or more bytes")?;
+    std::fs::write(&other, "sixteen other bytes")?;
+    let shape = crate::one_broker().brokers(3);
+    let mut cluster = shape.set("security.node_secret_file", secret.path().display()).start()?;
+    cluster.kill_together(&[1, 2, 3, 1001])?;
+    [1, 1001].into_iter().try_for_each(|id| cluster.spawn(id))?;
+    let resume = |file: &tempfile::NamedTempFile| {
+        run(command(&cluster, "resume --without 2,3").env("HAWSER_NODE_SECRET_FILE", file.path()))
+    };
+
+    wait_until("a refusal", || {
+        resume(&other).unwrap_err().to_string().contains("--node-secret-file")
+    })?;
+    resume(&secret)?;
+
+    cluster.wait_until_ready(1)?;
+    cluster.finish()
 }
 
 /// The controller sends a starting broker its last snapshot first, and then the changes since.
@@ -160,7 +183,6 @@ fn acls_bind_strangers_at_a_starting_broker_that_is_sent_a_snapshot_from_before_
 }
 
 #[test]
-#[should_panic(expected = "a stranger is served")]
 fn acls_bind_strangers_at_an_open_node_that_has_only_empty_disks() {
     let secret = tempfile::NamedTempFile::new().unwrap();
     let mut cluster = with_acls_and_no_logins(&secret).unwrap();
@@ -197,7 +219,6 @@ fn after_ten_wrong_proofs_of_the_node_secret_only_ten_a_second_are_answered() ->
 }
 
 #[test]
-#[should_panic(expected = "a stranger is served")]
 fn acls_bind_strangers_at_an_open_controller_whose_disk_cannot_be_read() {
     let secret = tempfile::NamedTempFile::new().unwrap();
     let mut cluster = with_acls_and_no_logins(&secret).unwrap();
