@@ -40,14 +40,6 @@ pub struct Settings {
     /// The minimum time without a message from the active controller after which the others elect a
     /// new one.
     pub election_timeout: Duration,
-    /// Standing consent to `hawser resume`: an offline partition goes on without its absent holders
-    /// once no replica has turned up for this long. `None` waits for them, or for an operator.
-    ///
-    /// With a time, a restart of everything needs no operator although a holder stays away. That gain
-    /// was not measured. It is off by default because a disk that was restored from an older image
-    /// then loses acknowledged records. Set it only where disks are never restored. See
-    /// journal/one-restart-rule.md.
-    pub comparison_wait: Option<Duration>,
     /// Whether lost replicas are rebuilt without being asked for.
     pub self_heal: bool,
     /// How long a broker may be away, or a disk stalled, before its replicas are rebuilt elsewhere.
@@ -92,7 +84,6 @@ impl Default for Settings {
             max_replicas_per_broker: 200_000,
             broker_session_timeout: Duration::from_millis(1200),
             election_timeout: Duration::from_millis(400),
-            comparison_wait: None,
             self_heal: true,
             repair_grace: Duration::from_secs(300),
             auto_balance: true,

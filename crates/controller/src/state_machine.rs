@@ -228,11 +228,7 @@ impl StateMachine {
         pending.set_unreachable(id, &heartbeat.unreachable);
         heartbeat.proposals.iter().for_each(|it| replicas::consider_proposal(pending, id, it));
         old_disks::discredit_old_disks(pending, id, &heartbeat.candidates);
-        for candidate in &heartbeat.candidates {
-            if replicas::consider_candidate(pending, id, candidate) {
-                resume::apply_standing_consent(pending, &self.progress, candidate.partition);
-            }
-        }
+        heartbeat.candidates.iter().for_each(|it| replicas::consider_candidate(pending, id, it));
         passed_over::hear(pending, &self.progress, heartbeat);
     }
 

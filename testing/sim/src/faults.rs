@@ -167,8 +167,7 @@ impl Storm {
         duration: Duration,
     ) -> Self {
         sim.weather = forecast.weather;
-        let is_impatient = sim.setup.controller.comparison_wait.is_some();
-        let budget = Budget::new(forecast.wipes_overlap, is_impatient);
+        let budget = Budget::new(forecast.wipes_overlap);
         let mut storm = Self { losses: Losses::new(budget, forecast.is_reckless), forecast };
         storm.losses.back_up_controllers(sim);
         let end = sim.now() + duration;

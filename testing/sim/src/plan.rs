@@ -136,10 +136,11 @@ fn broker_settings(dice: &mut Dice) -> hawser_broker::Settings {
 fn controller_settings(dice: &mut Dice) -> hawser_controller::Settings {
     let usual = hawser_controller::Settings::default();
     let is_hasty = dice.chance(0.25);
+    // The draw of a setting that is gone, so that each seed keeps its other settings.
+    dice.time(millis(200)..seconds(30));
     let settings = hawser_controller::Settings {
         broker_session_timeout: if is_hasty { millis(450) } else { usual.broker_session_timeout },
         election_timeout: if is_hasty { millis(200) } else { usual.election_timeout },
-        comparison_wait: Some(dice.time(millis(200)..seconds(30))).filter(|it| *it < seconds(10)),
         repair_grace: dice.time(millis(500)..seconds(300)),
         auto_balance: dice.chance(0.3),
         balance_delay: dice.time(millis(500)..seconds(60)),

@@ -67,8 +67,6 @@ pub struct PendingImage {
 #[derive(Clone)]
 pub struct Election {
     pub epoch: LeaderEpoch,
-    /// When a replica last made its first report.
-    pub last_arrival: Instant,
     /// The candidates' reports. Each is valid only for the disk session in which it was made.
     pub reports: BTreeMap<ReplicaId, (Nonce, Candidate)>,
     /// The replicas that stopped being holders during this election only because their producer
@@ -423,8 +421,7 @@ impl PendingImage {
             Some(it) if self.elections.get(&id).is_some_and(|known| known.epoch == it.epoch) => {}
             Some(it) => {
                 let (reports, up_to_date) = Default::default();
-                let election =
-                    Election { epoch: it.epoch, last_arrival: self.now, reports, up_to_date };
+                let election = Election { epoch: it.epoch, reports, up_to_date };
                 self.elections.insert(id, election);
             }
             None => drop(self.elections.remove(&id)),

@@ -38,26 +38,23 @@ fn is_same_run(pending: &PendingImage, replica: &Replica, joiner: &Joiner) -> bo
         && pending.disk_session(replica) == Some(joiner.disk_session)
 }
 
-/// Records a candidate's report. Returns false if the rules have yet to see it.
-pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) -> bool {
+/// Records a candidate's report.
+pub fn consider_candidate(pending: &mut PendingImage, from: NodeId, candidate: &Candidate) {
     let id = candidate.partition;
     let Some(replica) =
         pending.cluster().partition(id).and_then(|it| it.replica(candidate.replica_id))
     else {
-        return true;
+        return;
     };
     let is_usable = replica.node == from && pending.health(place(replica)) >= Health::Degraded;
     let Some(disk_session) = pending.disk_session(replica).filter(|_| is_usable) else {
-        return true;
+        return;
     };
-    let now = pending.now();
     let Some(election) = pending.election_mut(id).filter(|it| it.epoch == candidate.epoch) else {
-        return true;
+        return;
     };
     let earlier = election.reports.insert(candidate.replica_id, (disk_session, candidate.clone()));
-    if earlier.as_ref().is_none_or(|it| it.0 != disk_session) {
-        election.last_arrival = now;
+    if earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate)) {
+        pending.review_soon(id);
     }
-    let has_changed = earlier.is_none_or(|it| (it.0, &it.1) != (disk_session, candidate));
-    !has_changed || pending.review_soon(id)
 }

@@ -1,4 +1,4 @@
-//! `hawser resume`, and standing consent to it: offline partitions go on without absent holders.
+//! `hawser resume`: offline partitions go on without absent holders.
 //!
 //! # Invariant
 //!
@@ -12,7 +12,7 @@ use hawser_protocol::peer::admin::{Plan, Resume};
 
 use super::brokers::Sessions;
 use super::drain::known_places;
-use super::offline::{Wait, wait_given, wait_of};
+use super::offline::{Wait, wait_given};
 use super::outcome::{Outcome, reject};
 use super::pending::PendingImage;
 use super::progress::ReplicaProgress;
@@ -80,21 +80,6 @@ pub fn resume(
             remarks.extend(refusals.into_iter().chain(losses).take(MOST_NAMED));
             Ok(Plan { moves: Vec::new(), remarks })
         }
-    }
-}
-
-/// Goes on without all the absent holders, if `controller.comparison_wait` has passed since the last
-/// replica turned up. Brokers repeat their candidates, so this is called again and again.
-pub fn apply_standing_consent(
-    pending: &mut PendingImage,
-    progress: &ReplicaProgress,
-    id: PartitionId,
-) {
-    if let Some(wait) = pending.settings().comparison_wait
-        && pending.elections().get(&id).is_some_and(|it| pending.now() - it.last_arrival >= wait)
-        && let Wait::Operator { winner: Ok(winner), .. } = wait_of(pending, progress, id)
-    {
-        elect(pending, id, winner, false);
     }
 }
 

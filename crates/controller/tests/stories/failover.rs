@@ -155,26 +155,6 @@ fn two_doubtful_replicas_wait_for_the_third_until_its_broker_is_removed() {
 }
 
 #[test]
-fn standing_consent_resumes_a_partition_once_no_replica_has_turned_up_for_that_long() {
-    let settings = Settings { comparison_wait: Some(seconds(30)), ..Settings::default() };
-    let mut world = World::new(0, 1, 3, settings);
-    let scans = world.create_partition(&[A, B, C]);
-    [A, B, C].into_iter().for_each(|id| world.kill(id));
-    world.broker(B).log_end = 7;
-
-    world.start(A);
-    world.run_for(seconds(20));
-    assert_eq!(world.leader(scans), None);
-
-    world.start(B);
-    world.run_for(seconds(29));
-    assert_eq!(world.leader(scans), None);
-    world.run_for(seconds(2));
-    assert_eq!(world.leader(scans), Some(B));
-    assert_eq!(world.partition(scans).skips, []);
-}
-
-#[test]
 fn a_disk_that_failed_as_its_broker_died_is_waited_for() {
     let mut world = World::with_brokers(3);
     let scans = world.create_partition(&[A, B, C]);

@@ -108,7 +108,6 @@ keys! {
     controller.max_config_bytes,
     controller.broker_session_timeout,
     controller.election_timeout,
-    controller.comparison_wait,
     controller.self_heal,
     controller.repair_grace,
     controller.auto_balance,

@@ -6,9 +6,7 @@
 //! - Every partition keeps a holder that is unharmed, or whose disk has merely failed and will
 //!   come back intact. During a move it keeps one among the old replicas and one among the new.
 //! - A *silent* harm (a disk restored from an older image, or corruption) can pass for a sound
-//!   replica, and only a comparison with that holder shows it up. `controller.comparison_wait` is
-//!   consent to do without it. Where that is set, it is the operator's word that no disk is restored, so
-//!   none is. Nor is a replica corrupted while one on another broker is harmed.
+//!   replica, and only a comparison with that holder shows it up.
 //! - Wipes that the controller has yet to notice are on too few brokers to take a whole new topic.
 //!   For want of better, a new topic is also placed on failed disks. So those that are lost and
 //!   still listed, and older disks that have yet to be opened, are on at most two brokers.
@@ -42,8 +40,6 @@ pub enum Harm {
 
 pub struct Budget {
     wipes_overlap: bool,
-    /// Whether a comparison may go on without every holder.
-    is_impatient: bool,
     debts: Vec<Debt>,
     /// The controller that lost its disk last.
     scapegoat: Option<NodeId>,
@@ -56,12 +52,6 @@ struct Debt {
     next_replica: ReplicaId,
     /// How often the disk had been opened before.
     openings: usize,
-}
-
-impl Harm {
-    fn is_silent(self) -> bool {
-        matches!(self, Self::RestoreImage | Self::Corrupt)
-    }
 }
 
 impl Debt {
@@ -87,8 +77,8 @@ impl Debt {
 impl Budget {
     /// `wipes_overlap` allows wipes on several of a partition's brokers, which is safe only if
     /// every topic has three replicas or more, and keeps them.
-    pub fn new(wipes_overlap: bool, is_impatient: bool) -> Self {
-        Self { wipes_overlap, is_impatient, debts: Vec::new(), scapegoat: None }
+    pub fn new(wipes_overlap: bool) -> Self {
+        Self { wipes_overlap, debts: Vec::new(), scapegoat: None }
     }
 
     /// Books the harm, if it can be afforded.
@@ -96,7 +86,6 @@ impl Budget {
         self.book(checks, disk, harm);
         let mut partitions = checks.cluster().partitions();
         let affordable = partitions.all(|(id, it)| self.covers(checks, id, it))
-            && !(self.is_impatient && harm == Harm::RestoreImage)
             && self.brokers_wiped_unnoticed(checks) <= 1 + usize::from(self.wipes_overlap)
             && self.brokers_unfit_for_a_new_topic(checks) <= 2;
         if !affordable {
@@ -158,10 +147,8 @@ impl Budget {
         let all: Vec<(NodeId, Harm)> = partition.replicas.iter().copied().flat_map(harms).collect();
         let clashes = |&(node, harm): &(NodeId, Harm)| {
             let mut elsewhere = all.iter().filter(|(other, _)| *other != node);
-            elsewhere.any(|&(_, other)| {
-                self.is_impatient && harm.is_silent()
-                    || !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe)
-            })
+            elsewhere
+                .any(|&(_, other)| !self.wipes_overlap && (harm, other) == (Harm::Wipe, Harm::Wipe))
         };
         let is_intact =
             |replica: &&Replica| harms(**replica).all(|(_, harm)| harm == Harm::Failure);

@@ -421,11 +421,9 @@ fn a_partition_that_waits_for_brokers_after_a_restart_of_the_quorum_says_how_to_
 }
 
 #[test]
-fn one_dead_broker_holds_up_no_partition_after_a_restart_of_the_quorum() {
+fn one_resume_frees_every_partition_of_a_dead_broker_after_a_restart_of_the_quorum() {
     for (dead, is_blackout) in [(A, false), (A, true), (C, false), (C, true)] {
-        let mut setup = Setup::default();
-        setup.controller.comparison_wait = Some(seconds(1));
-        let mut sim = Sim::with(setup);
+        let mut sim = Sim::with(Setup::default());
         let lax = [("min.insync.replicas", "1")];
         let partitions = [
             sim.create_partition([A, B, C]),
@@ -436,7 +434,8 @@ fn one_dead_broker_holds_up_no_partition_after_a_restart_of_the_quorum() {
         CONTROLLERS.into_iter().for_each(|node| sim.kill(node, Crash));
         sim.nodes().filter(|&node| node != dead).for_each(|node| sim.start(node));
 
-        sim.run_for(seconds(10));
+        resume_without(&mut sim, [dead]);
+        sim.run_for(seconds(5));
 
         for id in partitions {
             let parcel = Parcel::plain(id, &format!("scan for {id}"));
@@ -495,9 +494,7 @@ fn a_deleted_topic_stays_deleted_though_restored_controllers_and_an_old_broker_s
 
 #[test]
 fn what_two_brokers_commit_under_restored_controllers_outlives_the_third_ones_later_metadata() {
-    let mut setup = Setup::default();
-    setup.controller.comparison_wait = Some(seconds(1));
-    let (mut sim, scans, mut truck) = three_replicas_in(setup);
+    let (mut sim, scans, mut truck) = three_replicas();
     sim.write(&truck.pack("before"));
     let backups = back_up_controllers(&mut sim);
     [A, C].into_iter().for_each(|node| sim.kill(node, PowerLoss));
@@ -507,7 +504,9 @@ fn what_two_brokers_commit_under_restored_controllers_outlives_the_third_ones_la
     restore_controllers(&mut sim, &backups);
     start(&mut sim, &CONTROLLERS);
     start(&mut sim, &[A, C]);
-    sim.run_for(seconds(15));
+    sim.run_for(seconds(10));
+    resume_without(&mut sim, [B]);
+    sim.run_for(seconds(2));
     let parcel = Parcel::plain(scans, "without B");
     assert!([A, C].into_iter().any(|node| sim.write_at(node, &parcel).is_ok()));
 

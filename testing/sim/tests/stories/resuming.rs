@@ -50,7 +50,6 @@ fn a_known_loss_is_accepted_only_by_saying_that_disks_were_restored() {
     let backup = sim.back_up(disks[0]);
     sim.write(&Parcel::plain(scans, "lost"));
     sim.run_for(seconds(5));
-    sim.controller_settings().comparison_wait = Some(seconds(1));
     sim.kill(A, Blackout);
     sim.restore_image(disks[0], &backup);
     disks[1..].iter().for_each(|&disk| sim.wipe(disk));
@@ -192,14 +191,6 @@ fn a_replica_that_a_skip_passed_over_sets_its_records_aside_and_rejoins() {
     assert_that_c_sets_its_records_aside_and_rejoins(|sim, _| {
         start_all_but(sim, C);
         resume_as_restored(sim);
-    });
-}
-
-#[test]
-fn a_replica_that_standing_consent_passed_over_sets_its_records_aside_and_rejoins() {
-    assert_that_c_sets_its_records_aside_and_rejoins(|sim, _| {
-        sim.controller_settings().comparison_wait = Some(seconds(1));
-        start_all_but(sim, C);
     });
 }
 

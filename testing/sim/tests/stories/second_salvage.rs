@@ -83,7 +83,6 @@ fn emptied_controllers_take_no_writes_with_one_half_of_the_holders_and_then_the_
     let scans = sim.create_partition([A, B, C, D]);
     sim.write(&Parcel::plain(scans, "before"));
     sim.run_for(seconds(5));
-    sim.controller_settings().comparison_wait = Some(seconds(1));
 
     for (present, absent) in [([C, D], [A, B]), ([A, B], [C, D])] {
         lose(&mut sim, &CONTROLLERS);
