@@ -54,6 +54,20 @@ fn newest_of_any_node(features: &FeatureStatus) -> FeatureLevel {
     newest.fold(features.level, FeatureLevel::max)
 }
 
+/// A line for the status, or nothing at the newest level. A lower one is healthy, so that a rolling upgrade can go on.
+pub fn advice(features: &FeatureStatus) -> String {
+    let (level, newest) = (features.level, newest_of_any_node(features));
+    let step = match &features.obstacles_to(newest)[..] {
+        _ if newest == level => return String::new(),
+        [] => "Once you will not go back to the earlier release, run `hawser features upgrade`",
+        _ => "Upgrade the other nodes; see `hawser features describe`",
+    };
+    format!(
+        "\nThe cluster is at feature level {level}, so the fixes of losses that need level {newest} are \
+         not in force. {step}"
+    )
+}
+
 fn describe(features: &FeatureStatus) -> String {
     let row = |(id, role, levels): (NodeId, &str, Option<FeatureLevels>)| {
         let levels = levels.map(|it| format!("{} to {}", it.oldest, it.newest));

@@ -227,6 +227,7 @@ fn summary(status: &Status) -> String {
         text += &format!("\nMetadata: {}", wait.text);
     }
     text += &transaction::advice(status);
+    text += &super::features::advice(&status.features);
     if totals.poorly_spread > 0 && totals.moving == 0 {
         text += "\nRack spread returns once each rack has a live broker with free space. If \
                  controller.self_heal is off, run `hawser rebalance`";

@@ -38,7 +38,10 @@ fn the_objects_of_an_earlier_release_are_read_restored_and_expired() -> Result<(
     delete_records(&old, "scans", 1)?;
     wait_until("a sweep", || earlier.iter().filter(|it| it.exists()).count() == 4)?;
 
+    let warns = || anyhow::Ok(say(&old, "status --wait 1m")?.contains("`hawser features upgrade`"));
+    assert!(warns()?);
     say(&old, "features upgrade")?;
+    assert!(!warns()?);
     assert_eq!(say(&old, "consume scans --until end")?, "2\n3\n4\n");
     say(&old, "topic settings scans --set retention.bytes=1")?;
     wait_until("the others to expire", || earlier.iter().all(|it| !it.exists()))?;
