@@ -280,6 +280,7 @@ impl ControllerLink {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            unreached_controllers: Vec::new(),
             debts: Vec::new(),
             lacks_token_keys: false,
             proposals: Vec::new(),

@@ -19,6 +19,7 @@ use hawser_protocol::peer::control::{AskId, FromBroker, FromController, Heartbea
 use hawser_protocol::peer::control::{ClockReading, Registration, TimeReply, WitnessReport};
 use hawser_protocol::peer::status_query::{Overview, PartitionView, TopicSearch, TopicSummary};
 
+use crate::addresses::Addresses;
 use crate::counting::{Counting, Storing, can_count, can_store, last_structural, must_count};
 use crate::creation_queue::{Ask, CreationQueue};
 use crate::heard::full_controllers;
@@ -61,6 +62,7 @@ pub struct Active {
     /// Committed answers, each with the index that must be stored first, and since when it waits.
     uncounted: BTreeMap<AskId, (u64, Instant, Answer)>,
     pub refusals: Refusals,
+    pub addresses: Addresses,
     /// The nodes that this one reaches only through a third.
     pub tunnels: Vec<NodeId>,
     next_warning: Instant,
@@ -115,6 +117,7 @@ impl Active {
             counting: Counting::new(image.cluster.position.index),
             uncounted: BTreeMap::new(),
             refusals: Refusals::default(),
+            addresses: Addresses::default(),
             tunnels: Vec::new(),
             // In an ordinary founding the other voters store the log a moment later.
             next_warning: since + WARNING_INTERVAL,
@@ -160,6 +163,7 @@ impl Active {
                 if it.witness_report == WitnessReport::Opening(None) && it.disks.is_empty() => {}
             FromBroker::Register(it) => self.register(now, from, &it, quorum.image(), out),
             FromBroker::Heartbeat(mut it) => {
+                self.addresses.hear(from, &it.unreached_controllers);
                 self.counting.hear(now, from, &mut it, &quorum.image().cluster);
                 self.heartbeat(now, from, &it, quorum.image(), out);
             }
@@ -268,7 +272,9 @@ impl Active {
         status.blocked_links.dedup();
         let too_few = || (!can_count(&quorum.image().cluster)).then(waits::for_half_of_the_brokers);
         let too_full = || self.counting.lacks_space(&quorum.image().cluster).then(waits::for_space);
-        status.metadata_wait = self.refusals.wait(now, quorum).or_else(too_few).or_else(too_full);
+        let moved = || self.addresses.wait(&quorum.image().cluster);
+        status.metadata_wait =
+            self.refusals.wait(now, quorum).or_else(too_few).or_else(too_full).or_else(moved);
         status.transactions.position = quorum.image().cluster.position;
     }
 

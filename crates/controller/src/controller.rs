@@ -329,6 +329,7 @@ impl Controller {
                 Active::take_over(self.id, pending, clocks, image, metadata_log_id, out);
             active.offer_secret(ClusterSecret::new(self.rng.random()));
             active.record_founders(&self.contacts);
+            active.addresses.contacts.clone_from(&self.contacts);
             for (node, at) in std::mem::take(&mut self.ended) {
                 if now - at < ENDS_REMEMBERED {
                     active.peer_down(now, node);

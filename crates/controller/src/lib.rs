@@ -10,6 +10,7 @@
 //! - [`rules`] are the few pure functions on one partition that the durability guarantees rest on.
 
 mod active;
+mod addresses;
 pub mod broker_quorum;
 mod clock;
 mod controller;

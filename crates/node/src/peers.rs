@@ -45,6 +45,9 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::tls::Tls;
 
+/// In heartbeats: about 2 s.
+const REDIAL_EVERY: u64 = 20;
+
 /// The mailboxes of the roles that this node has.
 #[derive(Clone)]
 pub struct Roles {
@@ -94,6 +97,7 @@ pub struct Peers {
     /// The far end of each link that is in a tunnel.
     tunnelled: Mutex<Vec<NodeId>>,
     live_links_started: AtomicU64,
+    reports_of_reach: AtomicU64,
     /// How many large admin requests have come for the controller since it began its last step.
     large_asks: AtomicU64,
     /// Why this process must exit, once it is known that another process has the same node id.
@@ -154,6 +158,7 @@ impl Peers {
             known: Mutex::new(known.collect()),
             tunnelled: Mutex::default(),
             live_links_started: AtomicU64::new(0),
+            reports_of_reach: AtomicU64::new(0),
             large_asks: AtomicU64::new(0),
             refusal: watch::Sender::default(),
         })
@@ -181,6 +186,24 @@ impl Peers {
 
     pub fn controllers(&self) -> Vec<NodeId> {
         self.controllers.lock().clone()
+    }
+
+    /// With the address that was tried. An idle link gives up, so those whose machines answer are called
+    /// again now and then.
+    pub fn unreached_controllers(self: &Arc<Self>) -> Vec<(NodeId, Address)> {
+        let is_due =
+            self.reports_of_reach.fetch_add(1, Ordering::Relaxed).is_multiple_of(REDIAL_EVERY);
+        let unreached = |id| {
+            let known = self.known.lock();
+            let peer = known.get(&id).filter(|it| !it.is_in_reach)?;
+            let (address, answers) = (peer.address.borrow().clone(), peer.blocked_since.is_none());
+            drop(known);
+            if is_due && answers {
+                self.send(id, Message::Ping);
+            }
+            Some((id, address))
+        };
+        self.controllers().into_iter().filter_map(unreached).collect()
     }
 
     pub fn set_controllers(&self, controllers: &[Controller]) {

@@ -9,10 +9,6 @@ macro_rules! scripts {
     )*};
 }
 
-scripts! { expect_failure:
-    status_is_healthy_amid_a_change_of_address
-}
-
 scripts! { expect_success:
     bare_mount_point_passes_for_a_new_disk
     hung_controller_disk_cannot_be_replaced
@@ -25,5 +21,6 @@ scripts! { expect_success:
     repair_gives_way_to_other_programs
     run_of_losses_fences_a_broker
     run_of_lost_answers_fences_a_broker
+    status_is_healthy_amid_a_change_of_address
     tunnel_hides_a_blocked_link
 }

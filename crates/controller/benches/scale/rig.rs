@@ -295,6 +295,7 @@ impl Rig {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            unreached_controllers: Vec::new(),
             debts: Vec::new(),
             lacks_token_keys: false,
             proposals,

@@ -239,8 +239,10 @@ pub struct Heartbeat {
     pub unreachable: Vec<NodeId>,
     /// The disks, of any broker, that have lately held up this one's commits.
     pub debts: Vec<DebtReport>,
-    /// The nodes that this one reaches only through a third. The I/O layer fills this in, and the next.
+    /// The nodes that this one reaches only through a third. The I/O layer fills this in, and the next two.
     pub tunnels: Vec<NodeId>,
+    /// The controllers that this node last failed to reach, each with the address that it tried.
+    pub unreached_controllers: Vec<(NodeId, Address)>,
     /// It takes tokens, and has yet to get any of their issuer's keys.
     pub lacks_token_keys: bool,
     /// A copy of the metadata on one of the `opened_disks`, if the broker's own does not include it.
@@ -328,5 +330,6 @@ hawser_format::schema! {
         50 transactions: DoubtReport [optional],
         55 upload_lag: Option<UploadLag> [optional],
         57 tunnels: Vec<NodeId> [since 5, ignorable], 58 lacks_token_keys: bool [since 5, ignorable],
+        81 unreached_controllers: Vec<(NodeId, Address)> [since 6, ignorable],
     }
 }

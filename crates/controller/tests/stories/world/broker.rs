@@ -166,6 +166,7 @@ impl Broker {
             set_aside: Vec::new(),
             unreachable: Vec::new(),
             tunnels: Vec::new(),
+            unreached_controllers: Vec::new(),
             debts: Vec::new(),
             lacks_token_keys: self.lacks_token_keys,
             proposals: Vec::new(),
