@@ -69,6 +69,14 @@ impl JournalId {
     }
 }
 
+/// Whether a broker or a controller may have written a file of this name that holds records or metadata.
+pub fn is_own_file(name: &str) -> bool {
+    Name::parse(name).is_some()
+        || CHECKPOINT_FILES.contains(&name)
+        || name.starts_with("metadata.")
+        || name.ends_with(".aside")
+}
+
 impl Name {
     pub fn parse(text: &str) -> Option<Self> {
         let (stem, kind) = text.split_once('.').unwrap_or((text, ""));

@@ -1,7 +1,9 @@
 //! The file system under each of a node's folders: the real one, unless a test asks otherwise.
 
 use std::collections::BTreeMap;
+use std::fs::Permissions;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -10,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hawser_model::DiskId;
 use hawser_storage::fs::{Fault, FaultyFileSystem, FileSystem, MemoryFileSystem};
 use hawser_storage::fs::{RealFileSystem, RetryingFileSystem, is_shortage};
-use hawser_storage::{OpenError, Owner, check_owner, peek_at_owner};
+use hawser_storage::{OpenError, Owner, check_owner, is_own_file, peek_at_owner};
 use parking_lot::Mutex;
 use rustix::fs::Access;
 use rustix::io::Errno;
@@ -91,6 +93,12 @@ impl Folders {
             && let Err(error) = RealFileSystem::create_folder(path)
         {
             if is_shortage(&error) { wait(&error) } else { return Err(error) }
+        }
+        if self.is_private
+            && self.are_real()
+            && let Err(error) = close_to_other_users(path)
+        {
+            tracing::warn!(disk = %path.display(), "other users may be able to read its files: {error}");
         }
         let disk = path.parent().filter(|_| path.ends_with(CONTROLLER_FOLDER)).unwrap_or(path);
         if let Some(Err(error)) = self.mounts.as_ref().map(|it| it.remember(disk)) {
@@ -202,6 +210,24 @@ impl Folders {
     }
 }
 
+/// For files from before the cluster had logins, or that an earlier release has migrated.
+fn close_to_other_users(folder: &Path) -> io::Result<()> {
+    const FOR_OTHER_USERS: u32 = 0o077;
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(is_own_file)
+            && let mode = entry.metadata()?.mode()
+            && mode & FOR_OTHER_USERS != 0
+        {
+            std::fs::set_permissions(
+                entry.path(),
+                Permissions::from_mode(mode & !FOR_OTHER_USERS),
+            )?;
+        }
+    }
+    Ok(())
+}
+
 /// What reading a folder's label came to.
 pub type Verdict<T> = (PathBuf, Result<T, OpenError>);
 
@@ -271,6 +297,23 @@ mod tests {
         });
         folders.await_release(dir.path()).unwrap();
         assert!(files.lock().is_ok());
+    }
+
+    #[test]
+    fn with_logins_a_start_closes_old_files_to_other_users_and_leaves_foreign_ones() {
+        let dir = tempfile::tempdir().unwrap();
+        let files =
+            ["a.checkpoint", "metadata.corrupted", "notes.txt"].map(|it| dir.path().join(it));
+        for file in &files {
+            std::fs::write(file, "").unwrap();
+            std::fs::set_permissions(file, Permissions::from_mode(0o644)).unwrap();
+        }
+        let (testing, folders) = Default::default();
+        let folders = Folders { testing, is_private: true, mounts: None, folders };
+
+        folders.for_use(dir.path(), "open it", || {}).unwrap();
+
+        assert_eq!(files.map(|it| it.metadata().unwrap().mode() & 0o777), [0o600, 0o600, 0o644]);
     }
 
     /// As it is while its other name is checked, if it is mounted twice.
