@@ -311,6 +311,8 @@ fn controllers_that_began_again_have_no_say_over_brokers_that_knew_the_old_ones(
         world.controllers[&id].disk.wipe();
     }
     world.run_for(seconds(1));
+    // An operator founds another cluster by mistake.
+    world.is_founded = false;
     world.controller_ids().into_iter().for_each(|id| world.start(id));
     world.history.clear();
     world.wipe(B);

@@ -101,6 +101,7 @@ fn one_controller_becomes_five_and_then_another_one_under_writes_and_failures() 
     let mut cluster = Cluster::builder().controllers(5).start()?;
     cluster.down()?;
     cluster.nodes().iter().try_for_each(|node| cluster.wipe(node.id))?;
+    cluster.init(1001, &[])?;
     [1001, 1, 2, 3].into_iter().try_for_each(|id| spawn(&mut cluster, id, &[1001]))?;
     [1, 2, 3].into_iter().try_for_each(|id| cluster.wait_until_ready(id))?;
 

@@ -158,6 +158,11 @@ fn start_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
     cluster.wait_until_ready(1)
 }
 
+fn found_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
+    cluster.init(1, &standalone_settings(cluster, disks).each_ref().map(String::as_str))?;
+    start_standalone(cluster, disks)
+}
+
 fn spawn_standalone(cluster: &mut Cluster, disks: &[&PathBuf]) -> Result<()> {
     let settings = standalone_settings(cluster, disks);
     cluster.spawn_with(1, |command| {
@@ -179,8 +184,7 @@ fn the_disk_with_the_controllers_store_is_retired_only_once_that_has_been_moved(
     let (old, new) = (&cluster.node(1).disks[0].clone(), &cluster.node(1).disks[1].clone());
     let bootstrap = cluster.bootstrap().to_owned();
     let drain = ["drain", "1", "--disk", "disk-0", "-b", &bootstrap];
-    cluster.init(1, &["--set=roles=broker,controller"])?;
-    start_standalone(&mut cluster, &[old, new])?;
+    found_standalone(&mut cluster, &[old, new])?;
     client::write(&bootstrap, "before")?;
     assert!(complaint_of(hawser().args(drain)).contains("the cluster's metadata"));
 
@@ -201,9 +205,7 @@ fn with_the_store_on_its_second_disk() -> Result<(Cluster, [PathBuf; 2])> {
     cluster.down()?;
     cluster.wipe(1)?;
     let [first, second] = [0, 1].map(|index| cluster.node(1).disks[index].clone());
-    cluster
-        .init(1, &standalone_settings(&cluster, &[&second, &first]).each_ref().map(|it| &**it))?;
-    start_standalone(&mut cluster, &[&second, &first])?;
+    found_standalone(&mut cluster, &[&second, &first])?;
     client::write(cluster.bootstrap(), "before")?;
     cluster.terminate(1)?;
     Ok((cluster, [first, second]))
@@ -285,7 +287,7 @@ fn a_store_that_is_also_seen_through_a_link_is_not_its_own_rival() -> Result<()>
 fn the_stores_of_two_clusters_are_left_to_the_operator_and_the_check_says_so() -> Result<()> {
     let (mut cluster, [_, second]) = with_the_store_on_its_second_disk()?;
     let new = cluster.dir().join("new");
-    start_standalone(&mut cluster, &[&new])?;
+    found_standalone(&mut cluster, &[&new])?;
     cluster.terminate(1)?;
 
     let mut check = hawser();
@@ -302,7 +304,7 @@ fn a_controller_whose_disk_failed_comes_back_with_no_restart() -> Result<()> {
     cluster.down()?;
     cluster.wipe(1)?;
     let disk = cluster.node(1).disks[0].clone();
-    start_standalone(&mut cluster, &[&disk])?;
+    found_standalone(&mut cluster, &[&disk])?;
     let node = cluster.node(1);
     client::write(cluster.bootstrap(), "before")?;
     cluster.hawser(&["fault", "--http", &node.http, "eio"])?;

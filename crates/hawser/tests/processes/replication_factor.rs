@@ -10,6 +10,7 @@ fn a_topic_asked_for_while_only_one_broker_has_ever_started_waits_for_the_others
     let mut cluster = Cluster::builder().controllers(1).start()?;
     cluster.down()?;
     [1, 2, 3, 1001].into_iter().try_for_each(|id| cluster.wipe(id))?;
+    cluster.init(1001, &[])?;
     cluster.spawn(1001)?;
     cluster.restart(1)?;
 

@@ -160,6 +160,7 @@ fn another_cluster_at_the_sources_address_is_not_read() -> Result<()> {
     let (mut source, copy) = pair()?;
     source.down()?;
     [1, 1001].into_iter().try_for_each(|id| source.wipe(id))?;
+    source.init(1001, &[])?;
     source.up()?;
     say(&source, "topic create bills --partitions 1")?;
 
