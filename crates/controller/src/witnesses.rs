@@ -109,12 +109,12 @@ impl Witnesses {
 
     /// The brokers that restarted controllers wait for, or `None` if they may go on.
     pub fn awaited(&self, roster: &Roster, log: Option<MetadataLogId>) -> Option<Vec<NodeId>> {
-        // A founding needs a broker, and waits for any that may be about to show an older cluster.
+        // The order to found a cluster may be a mistake, so brokers of an older one get time to show that.
         if roster.brokers.is_empty() {
             let mut ours = self.all().filter(|it| it.1.is_of(log));
             let has_one = ours.any(|it| self.showing(it.0, &[], log) != Showing::Nothing);
-            return (!has_one || !self.opening.is_empty())
-                .then(|| self.opening.keys().copied().collect());
+            let has_heard_enough = has_one && self.have_had_time && self.opening.is_empty();
+            return (!has_heard_enough).then(|| self.opening.keys().copied().collect());
         }
         let (_, shown) = self.showings(roster, log);
         let silent = self.silent(roster, log);

@@ -117,7 +117,6 @@ fn emptied_controllers_and_an_emptied_broker_wait_for_the_others_and_found_nothi
     sim.run_for(seconds(60));
 
     assert!(!sim.has_an_active_controller() && !sim.is_ready(C));
-    assert!(sim.metadata_wait().unwrap().text.contains("`hawser init "));
 
     start_all(&mut sim);
     sim.run_for(seconds(10));
