@@ -44,5 +44,6 @@ mod witnesses;
 pub use controller::Controller;
 pub use event::{Effect, Event};
 pub use image::{ENTRY_SHAPE, ImageSnapshot, SNAPSHOT_SHAPE, Snapshot};
+pub use quorum::is_founded;
 pub use settings::Settings;
 pub use store::{Store, Stored, Write};

@@ -37,6 +37,7 @@ pub use self::complaints::Complaint;
 use self::complaints::Retreat;
 use self::election::PreVotes;
 use self::follower::Following;
+pub use self::founding::is_founded;
 use self::guard::{Guard, Report};
 use self::leadership::Leadership;
 use self::link::Link;

@@ -30,7 +30,9 @@ pub fn is_founded(disks: &[PathBuf]) -> Result<bool> {
         let files = read_only(&folder);
         let names = if_found(hawser_storage::fs::FileSystem::list(&files));
         if names.with_context(unreadable)?.is_some_and(|it| Store::is_among(&it))
-            && Store::peek_as_its_owner(&files).with_context(unreadable)?.is_founded()
+            && hawser_controller::is_founded(
+                &Store::peek_as_its_owner(&files).with_context(unreadable)?,
+            )
         {
             return Ok(true);
         }

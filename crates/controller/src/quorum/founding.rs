@@ -29,12 +29,10 @@ impl Quorum {
     }
 }
 
-impl Stored {
-    /// Whether this is the log of a cluster that has been founded.
-    pub fn is_founded(&self) -> bool {
-        let mut roster = Roster::of(&MetadataImage::restore(&self.snapshot).cluster);
-        let decisions = self.entries.iter().flat_map(|it| Decisions::decode(&it.data));
-        decisions.flat_map(|it| it.records).for_each(|record| roster.follow(&record, false));
-        !roster.brokers.is_empty()
-    }
+/// Whether this is the log of a cluster that has been founded.
+pub fn is_founded(stored: &Stored) -> bool {
+    let mut roster = Roster::of(&MetadataImage::restore(&stored.snapshot).cluster);
+    let decisions = stored.entries.iter().flat_map(|it| Decisions::decode(&it.data));
+    decisions.flat_map(|it| it.records).for_each(|record| roster.follow(&record, false));
+    !roster.brokers.is_empty()
 }
