@@ -85,6 +85,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [Transactions in doubt are left to an operator](transactions-in-doubt.md)
 - [Telling a late request from the next transaction's](late-requests.md)
 - [Asking the connection whether its client still waits](abandoned-requests.md)
+- [One rule for late requests](one-rule-for-late-requests.md)
 - [One state for each producer, and one function](producer-state-machine.md)
 - [One place for what differs by client](client-profiles.md)
 - [Compaction on which copies cannot disagree](compaction.md)

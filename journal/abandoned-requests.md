@@ -1,6 +1,6 @@
 # Requests that their client may have abandoned
 
-Date: 2027-01-09. Status: current. It builds on [telling a late request from the next transaction's](late-requests.md), and replaces its closures at a coordinator's load.
+Date: 2027-01-09. Status: its rule was [replaced](one-rule-for-late-requests.md); the probe, the watch for cuts and what outlasts a move are current. It builds on [telling a late request from the next transaction's](late-requests.md), and replaces its closures at a coordinator's load.
 
 ## The problem
 

@@ -13,7 +13,7 @@ After the fix, a tester of the promises ran version 2.3.0 under its default clie
 **Cause.** These versions raise an `AttributeError` at any error in the answer to their offsets. And they keep one connection for each coordinator's node id. Once that has closed, they drop the next request for that id, and wait for its answer for ever.
 A coordinator that has returned probes a call on an old connection. It used to close that connection at an EndTxn that may be a late copy: if this transaction and an earlier one had both spanned a change of coordinator.
 
-**Fix.** From a client that gives no name, version 1 of that request gets `COORDINATOR_LOAD_IN_PROGRESS` eight times, and is then probed and taken. That takes about a second.
+**A fix that was [taken out again](../one-rule-for-late-requests.md#options-that-were-dropped),** since it could commit half of a transaction. From a client that gives no name, version 1 of that request gets `COORDINATOR_LOAD_IN_PROGRESS` eight times, and is then probed and taken. That takes about a second.
 A late one passes only if its client has left nine copies unanswered on one connection, and a proxy hides the closure, since [each coordinator counts for itself](repeats-before-a-move-vouch-for-a-late-end.md). We first guessed version 2 from its source, but it takes every broker for Kafka 2.6.
 
 Six busy producers of version 2.3.3 went through six rounds of each:
@@ -29,4 +29,4 @@ Six busy producers of version 2.3.3 went through six rounds of each:
 **What was tried.** A made-up node id at each lookup, and a closure in place of each error, carried it through moves between running brokers: none of six producers hung in 32 rounds of elections. But four hung in six restarts,
 it went by the client id, and it [hung that version's admin client](kafka-python-2-admin-passes-for-a-producer.md). So it was removed.
 
-**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` and `kafka_python_2_commits_by_repeating_although_two_transactions_have_spanned_a_move` pass. `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.
+**Tests.** `kafka_python_2_goes_on_at_coordinators_that_have_returned` passes. `kafka_python_2_follows_its_coordinators_away_and_back` and `kafka_python_2_goes_on_after_a_restart_of_its_coordinators_broker` are expected to fail.

@@ -1,16 +1,20 @@
-# A late admin request passes if its connection stays open, and no cut is noticed
+# A late request passes behind a proxy if it looks like plain use
 
-Status: open
+Status: not fixed
 
-Open. What [the fix for cuts](timed-out-change-arrives-on-an-open-connection.md) has left. Found by reading.
+Fixed where the request undoes another connection's change. A late `retention.ms` or DeleteRecords deleted 100 of 100 later records, and a late commit set offset 90 back to 10.
 
-**How it shows.** A request is held up, its client gives it up, and another changes the same thing. Then it arrives, and takes effect. The same holds for a commit that is [only probed](../abandoned-requests.md#the-rule). It takes one of these:
+**Cause.** A request in doubt was taken after a probe or a repeat. A proxy feigns both. We had written that no fix could work, but had shown only that late and timely requests look alike.
 
-- a proxy that holds the request, and keeps the broker's connection open;
-- a client that keeps its connection, and has been set to time out within a cut of under 11 s;
-- such a client's first admin request on a connection that has only produced, at a broker with over 1,000 connections.
+**Fix.** [Its connection is closed](../one-rule-for-late-requests.md#the-rule), and only a live client comes back.
 
-**Why no fix takes only the timely one.** The broker sees the same packets, at the same times, as when a long-lived admin client sends that request now.
-It could refuse both once. We did that where the harm is worst or the timely case rare: for re-created topics, transactions and readers' commits. Elsewhere it would fail stock admin clients in plain use.
+**What is left.** A request that is only probed can pass behind a proxy that keeps its connection open, or if its client keeps the connection through a cut of under 11 s.
+[Each such case has a twin](../one-rule-for-late-requests.md#what-is-left-and-why-no-rule-cures-it) that a refusal would fail every time:
 
-**Test.** `a_deletion_that_a_proxy_held_up_spares_a_topic_that_has_been_created_since` is expected to fail.
+- the deletion of a topic, a group or records that nobody has repeated;
+- a connection's first request, if the proxy connects late and no ApiVersions came before it, and any request over HTTP;
+- a change that the same client id has reversed at another broker, if its connection was in use within 20 s;
+- an operator's rewind, or a first commit or idempotent first batch for a re-created topic;
+- a change whose rival only an earlier controller or leader knew.
+
+**Tests.** `late_requests/proxied.rs` has the fixed cases. `a_deletion_that_a_proxy_held_up_spares_a_topic_that_has_been_created_since` is expected to fail.

@@ -15,6 +15,9 @@ No broker can cure the second. Take a client that opens a connection for each tr
 To let that client commit at all, a broker must take some try, say the third. The network can delay three tries of the transaction before, and the broker takes the third of those.
 Refusing a first request once would only help clients that repeat it on the same connection, and would refuse every other for good. A client is safe if it waits for any answer first, as to ApiVersions, a TLS handshake or a login.
 
+**Correction.** That proof holds only behind a proxy. Without one, the client has closed the delayed connection, so a [probe of its first request](../one-rule-for-late-requests.md#the-rule) fails. The same kept a late first OffsetCommit from setting 90 back to 10.
+The test is `the_first_request_of_a_delayed_connection_neither_ends_a_transaction_nor_sets_an_offset_back`.
+
 **Cost.** After a change of coordinator, franz-go and sarama reconnect once.
 
 **Tests.** `a_late_end_is_kept_out_by_a_broker_that_has_only_since_become_the_coordinator` was an expected failure. `a_late_end_is_kept_out_although_its_handshake_was_delayed_with_it` still is one.

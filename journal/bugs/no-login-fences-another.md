@@ -4,19 +4,10 @@ Status: open
 
 Open. What [the fix for a new login](retry-under-a-new-login-is-stored-twice.md) has left. Each case takes a change of login.
 
-**Fixed without a proxy.** A batch is [probed](../abandoned-requests.md#the-rule) if another login has gone past its epoch or [its sequence](delayed-copy-under-the-old-login.md) since its own last wrote, and that state is still in memory. A delayed one lies on a closed connection, and is dropped.
-That costs two further lookups for every batch under a login. Each new epoch of a thief can cost the producer one probe, and a retry of the batches behind it.
+**Fixed, also behind a proxy.** A batch [has its connection closed](../one-rule-for-late-requests.md#the-rule) if another login has gone past its epoch or [its sequence](delayed-copy-under-the-old-login.md) since its own last wrote, and that state is still in memory.
+If the producer comes back under the same login, the other is a stranger, and is not heeded again. So a thief costs it one reconnection. That costs two further lookups for every batch under a login.
 
-## A batch of an old epoch, on a connection that a proxy keeps open
-
-Found by reading. No fix can work. Take these requests, all with one producer id, on connections that stay open:
-
-1. `blue` writes sequence 0 of epoch 0.
-2. `green` writes sequence 0 of epoch 1.
-3. Sequence 1 of epoch 0 comes from `blue`.
-
-If `green` is the producer's new login, the third is late, and must be refused. If `green` is a thief who has read the id, it is timely, and refusing it lets any user fence any producer.
-The leader sees the same bytes at the same times, and nothing in the protocol ties two logins together. A retriable refusal would tell them apart only if no copy of the batch followed, and a proxy can hold several.
+We had written that no fix could work, since a thief's epoch and a new login's look the same. But only the thief's victim opens a new connection under the old login.
 
 ## A very old retry, on an open connection
 
@@ -28,5 +19,5 @@ One took 0.8 s through 500 MB in the page cache, so a week's log takes minutes. 
 
 **Untried.** The id in the body of the stranger's last batch would show that it is unrelated, for one read.
 
-**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes. `a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure` and `an_old_first_batch_is_not_appended_again_under_a_new_login` are expected to fail.
-The second used to fail on the right answer, since its batches never left memory. It now fails only on a second append.
+**Tests.** `a_fenced_epoch_is_refused_although_the_next_one_came_under_a_new_login` passes, with two copies on an open connection. `an_old_first_batch_is_not_appended_again_under_a_new_login` is expected to fail.
+It used to fail on the right answer, since its batches never left memory. It now fails only on a second append.

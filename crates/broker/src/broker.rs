@@ -18,12 +18,12 @@ use hawser_model::{Instant, NodeId, Now};
 use hawser_protocol::kafka::Response;
 use hawser_protocol::peer::Message;
 
-use crate::changes;
 use crate::config::Config;
 use crate::coordinators::Coordinators;
 use crate::env::Shared;
 use crate::event::Effect;
 use crate::input::{DiskEvent, Event};
+use crate::late::changes;
 use crate::lease::Lease;
 use crate::lifecycle::Phase;
 use crate::links::{self, Links};
@@ -163,9 +163,11 @@ impl Broker {
         match event {
             Event::Connected { connection, client, user, listener } => {
                 self.requests.connect(connection, (client, listener), user, env.view);
+                self.coordinators.late_mut().connect(connection, env.view);
             }
             Event::Software { connection, greeting } => {
-                self.requests.note_software(connection, &greeting)
+                self.requests.note_software(connection, &greeting);
+                self.coordinators.late_mut().note_greeting(connection);
             }
             Event::Request { id, request }
                 if env.controller.broker_epoch().is_none()
@@ -176,7 +178,7 @@ impl Broker {
             Event::Request { id, request } => {
                 self.with_requests(|it, cx| it.serve(cx, id, request))
             }
-            Event::Silent(connection) => self.requests.note_silence(connection, env.view),
+            Event::Silent(it) => self.coordinators.late_mut().note_silence(it, env.view.now()),
             Event::Disconnected(connection) => {
                 self.requests.disconnect(env.out, connection);
                 self.replicas.withdraw_reads(env, connection);
@@ -277,6 +279,9 @@ impl Broker {
                 env.out.push(Effect::Answer { id, reply: outcome.answer() })
             }
             (Waiter::Change(change), outcome) => changes::resume(env, change, outcome),
+            (Waiter::Parked(connection), outcome) => {
+                self.with_requests(|it, cx| it.unpark(cx, connection, outcome))
+            }
             (Waiter::Mirror { id, place }, outcome) => self.mirrors.resume(env, id, place, outcome),
             (Waiter::Nobody, _) => {}
         }

@@ -8,8 +8,6 @@
 mod add_partitions;
 mod hints;
 mod in_doubt;
-mod late_commits;
-mod late_writes;
 mod markers;
 mod outputs;
 mod pings;
@@ -27,6 +25,7 @@ use hawser_protocol::peer::transaction::{AddPartitions, Marker, Message, Protoco
 
 use crate::env::Env;
 use crate::event::ConnectionId;
+use crate::late::Late;
 use crate::outbox::Outbox;
 use crate::producer_ids::{ProducerIdKey, ProducerIds};
 use crate::replica_manager::ReplicaManager;
@@ -38,8 +37,6 @@ pub use add_partitions::Writer;
 pub use hints::{Hints, Origin};
 pub use in_doubt::Finding;
 use in_doubt::InDoubt;
-pub use late_commits::{Doubt, Doubts, LateCommits, REPEAT, Subjects};
-pub use late_writes::{Arrival, LateWrites};
 use markers::Markers;
 use outputs::Outputs;
 use pings::Pings;
@@ -56,7 +53,6 @@ pub struct Coordinators {
     producer_ids: ProducerIds,
     partition_adds: PartitionAdds,
     markers: Markers,
-    late_commits: LateCommits,
     in_doubt: InDoubt,
     pings: Pings,
     hints: Hints,
@@ -90,8 +86,7 @@ impl Coordinator for Transactions {
 
 impl Coordinators {
     pub fn new(key: ProducerIdKey) -> Self {
-        let (shards, outputs, partition_adds, markers, late_commits, in_doubt, pings) =
-            Default::default();
+        let (shards, outputs, partition_adds, markers, in_doubt, pings) = Default::default();
         let producer_ids = ProducerIds::new(key);
         Self {
             shards,
@@ -99,7 +94,6 @@ impl Coordinators {
             producer_ids,
             partition_adds,
             markers,
-            late_commits,
             in_doubt,
             pings,
             hints: Hints::default(),
@@ -222,28 +216,26 @@ impl Coordinators {
         let replicas = replicas.replicas();
         let leading = |it| replicas.leading(env.view.config.id, it).ok();
         let must_ask = writer.protocol == Protocol::V1
-            && (env.view.cluster.partition(partition).and_then(leading)).is_some_and(|it| {
-                self.markers.late_writes.lacks_last_abort(it, writer.producer.id)
-            });
+            && (env.view.cluster.partition(partition).and_then(leading))
+                .is_some_and(|it| self.late().lacks_last_abort(it, writer.producer.id));
         self.partition_adds.request(env, replicas, (writer, must_ask), partition, waiter);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.hints.disconnect(connection);
-        self.late_commits.disconnect(connection);
-        self.markers.late_writes.disconnect(connection);
+        self.late_mut().disconnect(connection);
     }
 
     pub fn hints(&mut self) -> &mut Hints {
         &mut self.hints
     }
 
-    pub fn late_commits(&mut self) -> &mut LateCommits {
-        &mut self.late_commits
+    pub fn late(&self) -> &Late {
+        &self.markers.late
     }
 
-    pub fn late_writes(&mut self) -> &mut LateWrites {
-        &mut self.markers.late_writes
+    pub fn late_mut(&mut self) -> &mut Late {
+        &mut self.markers.late
     }
 
     /// See [`Markers::append`].
@@ -286,7 +278,7 @@ impl Coordinators {
                 self.partition_adds.take_answer(env, id, result)
             }
             Message::LastAbort(producer, serial, abort) => self
-                .late_writes()
+                .late_mut()
                 .note_last_abort(hawser_coordinator::Granted { producer, serial }, abort),
             Message::WriteMarker(delivery) => {
                 self.markers.take_delivery(env, replicas, &mut self.shards.groups, from, delivery);

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | in front of the step | `admission` | `RequestChannel` |
 //! | the step | `broker`, `lifecycle`, `links`, `metadata`, `operator`, `group_lag` | `BrokerServer` |
-//! | client requests | `requests` | `KafkaApis`, and the purgatories |
+//! | client requests | `requests`, `late` | `KafkaApis`, and the purgatories |
 //! | copies from other clusters | `mirrors` | |
 //! | groups and transactions | `coordinators`, `producer_ids` | the coordinator runtime |
 //! | the replica manager | `replica_manager` | `ReplicaManager` |
@@ -20,7 +20,6 @@
 pub mod admission;
 mod backfills;
 mod broker;
-mod changes;
 mod clock;
 mod cluster_time;
 mod commit_waits;
@@ -38,6 +37,7 @@ mod generations;
 mod group_lag;
 mod input;
 mod intakes;
+mod late;
 mod lease;
 mod lifecycle;
 mod links;

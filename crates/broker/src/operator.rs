@@ -11,10 +11,10 @@ use hawser_protocol::kafka::{self, ErrorCode, RequestBody};
 use hawser_protocol::peer::admin::{MirrorChange, Rejection, Reply, Request, TransactionInDoubt};
 use hawser_protocol::peer::control::LEASE;
 
-use crate::changes;
 use crate::coordinators::check_size_if_internal;
 use crate::env::Env;
 use crate::event::{Caller, Effect};
+use crate::late::changes;
 use crate::requests::check_group_change;
 use crate::view::View;
 use crate::waiter::{Sent, Waiter};

@@ -9,8 +9,8 @@ pub mod admin;
 mod audit;
 mod connections;
 mod context;
-mod deletions;
 mod describe_producers;
+mod doubts;
 mod fetch;
 mod find_coordinator;
 mod group_admin;
@@ -35,19 +35,20 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use hawser_access::{Rights, User};
-use hawser_model::{Nonce, PartitionId};
+use hawser_model::{Map, Nonce, PartitionId};
 use hawser_protocol::kafka::{Request, RequestBody, Response, api_versions};
 
 use self::admin::{delete_records, describe_cluster, describe_log_dirs, list_config_resources};
 pub use self::prefetching::written_by;
 use crate::config::ListenerId;
-use crate::event::{ConnectionId, Effect, Greeting, RequestId};
+use crate::event::{Caller, ConnectionId, Effect, Greeting, Proof, RequestId};
 use crate::input::Event;
+use crate::late::table::Action;
 use crate::metrics::{Counters, WaitingRequests};
 use crate::outbox::Outbox;
 use crate::replicas::Replicas;
 use crate::view::{Standing, View};
-use crate::waiter::{Outcome, RequestItem, SessionKey};
+use crate::waiter::{Outcome, RequestItem, SessionKey, Waiter};
 pub use admin::describe_configs::is_own_identity;
 pub use admin::group_settings::check_group_change;
 use connections::{Connection, Connections};
@@ -66,6 +67,8 @@ const OLD_CONNECTION_AGE: Duration = Duration::from_secs(10);
 
 pub struct Requests {
     connections: Connections,
+    /// The requests of each connection that is being probed, in their order.
+    parked: Map<ConnectionId, Vec<(RequestId, Request)>>,
     purgatory: Purgatory,
     producers: produce::Producers,
     fetches: Fetches,
@@ -74,8 +77,8 @@ pub struct Requests {
 
 impl Requests {
     pub fn new(boot: Nonce) -> Self {
-        let (connections, purgatory, producers, metadata) = Default::default();
-        Self { connections, purgatory, producers, fetches: Fetches::new(boot), metadata }
+        let (connections, parked, purgatory, producers, metadata) = Default::default();
+        Self { connections, parked, purgatory, producers, fetches: Fetches::new(boot), metadata }
     }
 
     pub fn connect(
@@ -91,10 +94,6 @@ impl Requests {
 
     pub fn note_software(&mut self, connection: ConnectionId, greeting: &Greeting) {
         self.connections.note_software(connection, greeting);
-    }
-
-    pub fn note_silence(&mut self, connection: ConnectionId, view: &View) {
-        self.connections.note_silence(connection, view.now());
     }
 
     pub fn disconnect(&mut self, out: &mut Outbox, connection: ConnectionId) {
@@ -120,6 +119,9 @@ impl Requests {
     }
 
     pub fn serve(&mut self, cx: &mut Context, id: RequestId, request: Request) {
+        if let Some(parked) = self.parked.get_mut(&id.connection) {
+            return parked.push((id, request));
+        }
         // Responses leave in order, and a client that has lost its coordinator cannot commit until it
         // has this one. So it is not kept behind a Fetch that waits for records.
         if let RequestBody::FindCoordinator(_) = request.body {
@@ -129,14 +131,33 @@ impl Requests {
         }
         if let RequestBody::ApiVersions(it) = &request.body {
             self.note_software(id.connection, &Greeting::new(it, request.header.version));
+            cx.late_mut().note_greeting(id.connection);
         }
-        self.connections.note_use(id.connection, &request, cx.view.now());
+        self.connections.note_use(id.connection, &request);
         let reviewed =
             self.connections.review(id.connection, cx.view.cluster.access(), Some(&request.body));
         let reviewed = reviewed.filter(|(it, _)| !has_stayed_too_long(cx, it, &request.body));
         let Some((sender, rights)) = reviewed else {
             return self.purgatory.begin(cx, id, |_| respond(Response::HangUp));
         };
+        match doubts::judge(cx, id, (sender, &rights), &request) {
+            Action::Take => {}
+            Action::Probe => {
+                self.parked.insert(id.connection, vec![(id, request)]);
+                let waiter = Waiter::Parked(id.connection);
+                return cx.out().probe(Caller::Kafka(id), Proof::Acknowledged, waiter);
+            }
+            Action::Refuse => {
+                let response = match request.body {
+                    RequestBody::OffsetCommit(it) if sender.profile.repeats_after_error => {
+                        offset_commit::refusal_if_late(it)
+                    }
+                    _ => Response::HangUp,
+                };
+                cx.out().push(Effect::Respond { id, response });
+                return cx.out().push(Effect::Close(id.connection));
+            }
+        }
         let version = request.header.version;
         match request.body {
             RequestBody::Produce(request) => self.purgatory.begin(cx, id, |cx| {
@@ -165,20 +186,22 @@ impl Requests {
                     Err(refusal) => self.purgatory.begin(cx, id, |_| respond(refusal)),
                 }
             }
-            // These name what they delete only loosely, and it may have been replaced since they were sent.
-            RequestBody::DeleteRecords(_)
-            | RequestBody::DeleteGroups(_)
-            | RequestBody::OffsetDelete(_) => self.purgatory.begin(cx, id, |cx| {
-                if sender.is_held_up(cx.view) {
-                    return respond(deletions::refusal(request.body));
-                }
-                cx.late_commits().watch(sender.source);
-                cx.probe(0);
-                Progress::Wait(Waiting::Unproven((id, request).into()))
-            }),
             _ => self
                 .purgatory
                 .begin(cx, id, |cx| handle(cx, &mut self.metadata, sender, rights, request)),
+        }
+    }
+
+    /// Serves the requests that have waited for a probe, unless their client has gone.
+    pub fn unpark(&mut self, cx: &mut Context, connection: ConnectionId, outcome: Outcome) {
+        let (view, waits) = (cx.view, matches!(outcome, Outcome::Probed(true)));
+        if waits {
+            cx.late_mut().note_proof(connection, view);
+        } else {
+            self.connections.close(connection);
+        }
+        for (id, request) in self.parked.remove(&connection).unwrap_or_default() {
+            self.serve(cx, id, request);
         }
     }
 
@@ -200,16 +223,6 @@ impl Requests {
             DeleteGroups(it) => it.resume(cx, place, outcome).map(DeleteGroups),
             DeleteRecords(it) => it.resume(cx, place, outcome).map(DeleteRecords),
             Admin(it) => it.resume(cx, place, outcome).map(Admin),
-            Unproven(it) => {
-                let ((id, request), access) = (*it, cx.view.cluster.access());
-                match (outcome, self.connections.review(id.connection, access, Some(&request.body)))
-                {
-                    (Outcome::Probed(true), Some((sender, rights))) => {
-                        handle(cx, &mut self.metadata, sender, rights, request)
-                    }
-                    _ => respond(deletions::refusal(request.body)),
-                }
-            }
             Held(mut response) => {
                 purgatory::withdraw_if_unsafe(&mut response, place, outcome);
                 cx.complete(response, |response| *response).map(Held)
@@ -284,7 +297,7 @@ fn handle(
     audit::note(cx.view, sender, &rights, &request.body);
     match request.body {
         Produce(_) | Fetch(_) => unreachable!("these two have handlers with state of their own"),
-        Metadata(it) => metadata.handle(cx, rights, sender, version, it).map(Waiting::Metadata),
+        Metadata(it) => metadata.handle(cx, rights, sender, header, it).map(Waiting::Metadata),
         FindCoordinator(it) => find_coordinator::handle(cx, rights, listener, version, it)
             .map(Waiting::FindCoordinator),
         ApiVersions(_) => respond(api_versions(version)),
@@ -410,7 +423,6 @@ mod tests {
     use crate::env::Shared;
     use crate::event::Effect;
     use crate::fixtures::{SECOND, batch, fsync, manager, shared, submit};
-    use crate::waiter::Waiter;
 
     #[test]
     fn a_produce_request_can_be_counted_and_printed_until_its_last_batch_commits() {
@@ -484,6 +496,7 @@ mod tests {
             user,
             &shared.view,
         );
+        coordinators.late_mut().connect(ConnectionId(1), &shared.view);
 
         let topic = TopicRef::Name("scans".into());
         let partitions = vec![produce::PartitionData { topic, index: 0, batch: Ok(batch()) }];
@@ -510,9 +523,12 @@ mod tests {
                         manager.fall_back_on_controller(&mut shared.env());
                     }
                     while let Some((waiter, outcome)) = shared.out.pop_woken() {
-                        let Waiter::Request(item) = waiter else { continue };
                         let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-                        requests.resume(cx, item, outcome);
+                        match waiter {
+                            Waiter::Request(item) => requests.resume(cx, item, outcome),
+                            Waiter::Parked(it) => requests.unpark(cx, it, outcome),
+                            _ => {}
+                        }
                     }
                 }
                 manager.send(&mut shared.env());

@@ -32,6 +32,8 @@ pub enum Waiter {
     /// A request from the HTTP interface, by the id of its event.
     Operator(u64),
     Change(Box<Change>),
+    /// The requests of a connection that is being probed.
+    Parked(ConnectionId),
     /// One partition of a mirror's call.
     Mirror {
         id: u64,

@@ -1,14 +1,11 @@
-//! Keeps a change that its client may have abandoned from undoing a later one.
+//! Finds the changes that may have been abandoned by their clients, and made late.
 //!
 //! # Invariant
 //!
-//! A client's change is served only if none of its *subjects*, such as a topic or a user, has been
-//! changed by another connection, or by a later request of its own, since that client was last known to wait for it. A request counts as a change even if it
-//! left everything as it was. So however long a request lies in a socket, a paused broker or a queue,
-//! it takes no effect behind one that was made after its client had given up.
-//!
-//! A topic that another connection has deleted and created again is probably not the one that a deletion
-//! means. So that is refused once, even if its client seems to wait.
+//! A client's change is served only if none of its *subjects*, such as a topic or a user, has been changed by
+//! another connection, or by a later request of its own, since that client was last known to wait for it. A
+//! request counts as a change even if it left everything as it was. The reply says whether the request is only
+//! overtaken, or would undo the other. What follows from that is for the broker to decide.
 //!
 //! Nothing here is stored. All subjects count as changed when a controller takes over.
 
@@ -16,10 +13,11 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::metadata::{AccessChange, Cluster};
-use hawser_model::{FeatureLevel, PartitionId, TopicId};
-use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::peer::admin::{Operation, Rejection, Reply, Request};
+use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId};
+use hawser_protocol::peer::admin::{Edit, Operation, Reply, Request};
 use hawser_protocol::peer::control::{AsOf, AskId};
+
+use self::Use::*;
 
 /// With this many, all subjects count as just changed, and are forgotten.
 const MOST_SUBJECTS: usize = 100_000;
@@ -41,16 +39,26 @@ struct Change {
     author: Option<u64>,
     /// Orders one author's changes. A broken link can deliver one that has timed out behind the next.
     serial: u64,
+    broker: Nonce,
+    client: Option<u64>,
 }
 
 /// A hash. If two subjects share one, a client is asked once more whether it waits.
 type Subject = u64;
 
+/// A request's subjects, and what it does with each.
 #[derive(Default)]
-struct Subjects {
-    changed: Vec<Subject>,
-    /// What it must not follow a change of either, such as the name of a changed partition's topic.
-    named: Vec<Subject>,
+struct Subjects(Vec<(Subject, Use)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    /// It replaces or deletes that, and so would undo another's change.
+    Replaces,
+    /// It would undo another's change of that, but changes only a part, or something that has come in its place.
+    Follows,
+    Changes,
+    /// Such as the name of a changed partition's topic.
+    Names,
 }
 
 impl Overtaking {
@@ -71,104 +79,120 @@ impl Overtaking {
         if self.changes.len() > MOST_SUBJECTS {
             *self = Self::after(index);
         }
-        let Subjects { changed, named } = Subjects::of(cluster, request);
+        let Subjects(subjects) = Subjects::of(cluster, request);
         let contents = hash(hawser_format::encode(request, FeatureLevel::NEWEST));
-        let author = as_of.and_then(|it| it.connection).map(|it| hash((id.boot, it)));
-        let change = Change { index, contents, author, serial: id.serial };
+        let AsOf { index: since, connection, client, is_busy } =
+            as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
+        let author = connection.map(|it| hash((id.boot, it)));
+        let change = Change { index, contents, author, serial: id.serial, broker: id.boot, client };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
         let may_repeat = !matches!(request, Request::Operate { .. } | Request::Mirror(..));
-        let last_change = |subject| match self.changes.get(subject) {
-            Some(last) if may_repeat && last.contents == contents => 0,
-            Some(last) if author.is_some() && last.author == author && last.serial < id.serial => 0,
-            Some(last) => last.index,
-            None => self.forgotten,
+        let is_rival = |it: &Change| {
+            it.index > since && (author.is_none() || it.author != author || it.serial >= id.serial)
         };
-        let latest = changed.iter().chain(&named).map(last_change).max().unwrap_or_default();
-        let deleted = if let Request::DeleteTopics(_) = request { &changed[..] } else { &[] };
-        let deletions = Vec::from_iter(deleted.iter().map(|it| hash(("deletion", it))));
-        if let Some(since) = as_of.map(|it| it.index).filter(|&it| it < latest) {
-            let mut earlier = deletions.iter().filter_map(|it| self.changes.get(it));
-            if let (Request::DeleteTopics(topics), Some(_)) = (request, author)
-                && earlier.any(|it| it.index > since && it.author != author)
-                && !self.is_repeat(id, change)
+        // Stock clients send a topic's deletion to one broker, but many other changes to any. So those may
+        // follow the client's own at another broker. Before level 6 that cannot be told.
+        let is_by_same_client = |it: &Change| {
+            !matches!(request, Request::DeleteTopics(_))
+                && (client.is_none() || is_busy && it.client == client && it.broker != id.boot)
+        };
+        let conflicts = subjects.iter().map(|(subject, usage)| match self.changes.get(subject) {
+            None => self.forgotten,
+            Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
+            Some(last)
+                if matches!(usage, Replaces | Follows)
+                    && author.is_some()
+                    && !is_by_same_client(last) =>
             {
-                return Some(Reply::Each(vec![Err(replaced()); topics.len()]));
+                Reply::UNDOES
             }
+            Some(last) => last.index,
+        });
+        if let Some(latest) = conflicts.max().filter(|&it| it > since) {
             return Some(Reply::Overtaken(latest));
         }
-        for subject in changed.into_iter().chain(deletions) {
+        for (subject, _) in subjects.into_iter().filter(|it| matches!(it.1, Replaces | Changes)) {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
-            let is_twin = |it: &Change| {
-                it.contents == contents && (it.author != author || it.serial > id.serial)
-            };
-            let author = author.filter(|_| !self.changes.get(&subject).is_some_and(is_twin));
-            self.changes.insert(subject, Change { author, ..change });
+            let twin =
+                self.changes.get(&subject).filter(|it| it.contents == contents && is_rival(it));
+            let change = twin.map_or(change, |&it| Change { index, author: None, ..it });
+            self.changes.insert(subject, change);
         }
         None
     }
-
-    /// Whether its client has sent this change before. The broker's own repeat has the same `id`.
-    fn is_repeat(&mut self, id: AskId, change: Change) -> bool {
-        let refusal = self.changes.entry(hash(("refusal", change.author, change.contents)));
-        refusal.or_insert(change).serial != id.serial
-    }
-}
-
-/// Most admin clients meet this code by repeating their request.
-fn replaced() -> Rejection {
-    let why = "a topic of this request has been deleted and created again since this client \
-        connected; repeat the request to delete the new one";
-    Rejection::new(ErrorCode::NotController, why)
 }
 
 impl Subjects {
     fn of(cluster: &Cluster, request: &Request) -> Self {
-        let named = |name: &str| hash(("topic", name));
-        let topic = |id: TopicId| cluster.topic(id).map(|it| named(&it.name));
-        let changed = match request {
+        let mut all = Self::default();
+        let name = |id: TopicId| cluster.topic(id).map(|it| it.name.as_str());
+        match request {
             Request::CreateTopics { topics, .. } => {
                 let new = topics.iter().filter(|it| cluster.topic_named(&it.name).is_none());
-                new.map(|it| named(&it.name)).collect()
+                new.for_each(|it| all.add(Changes, ("topic", it.name.as_str())));
             }
-            Request::DeleteTopics(ids) => ids.iter().copied().filter_map(topic).collect(),
+            Request::DeleteTopics(ids) => {
+                for name in ids.iter().copied().filter_map(name) {
+                    all.add(Changes, ("topic", name));
+                    all.add(Replaces, ("deletion", name));
+                }
+            }
             Request::CreatePartitions { topics, .. } => {
-                topics.iter().filter_map(|it| topic(it.topic)).collect()
+                let names = topics.iter().filter_map(|it| name(it.topic));
+                names.for_each(|it| all.add(Changes, ("topic", it)));
             }
             Request::AlterTopics { topics, .. } => {
-                topics.iter().filter_map(|it| topic(it.topic)).collect()
+                for (name, it) in topics.iter().filter_map(|it| Some((name(it.topic)?, it))) {
+                    all.add(Changes, ("topic", name));
+                    all.add(Follows, ("deletion", name));
+                    all.add_configs(hash(it.topic), it.replace_all, &it.edits);
+                }
             }
             Request::AlterSettings { changes, .. } => {
-                changes.iter().map(|it| hash(("settings", &it.group))).collect()
+                for it in changes {
+                    all.add_configs(hash(("settings", &it.group)), it.replace_all, &it.edits);
+                }
             }
             Request::ChangeAccess(lists) => {
-                let changed = lists.iter().flatten().map(of_access).collect();
-                let mut all = Self { changed, named: Vec::new() };
-                // A filter stands for more ACLs than it has matched, and may have matched none.
                 for list in lists {
+                    list.iter().for_each(|it| all.add(Replaces, of_access(it)));
+                    // A filter stands for more ACLs than it has matched, and may have matched none.
                     match list.first() {
-                        None | Some(AccessChange::RemoveAcl(_)) => all.changed.push(hash("ACLs")),
-                        Some(AccessChange::AddAcl(_)) => all.named.push(hash("ACLs")),
+                        None | Some(AccessChange::RemoveAcl(_)) => all.add(Changes, "ACLs"),
+                        Some(AccessChange::AddAcl(_)) => all.add(Names, "ACLs"),
                         Some(AccessChange::Credential { .. }) => {}
                     }
                 }
-                return all;
             }
             Request::SetQuotas(lists) => {
-                lists.iter().flatten().map(|it| hash(format!("{:?}", it.entity))).collect()
+                lists.iter().flatten().for_each(|it| all.add(Replaces, format!("{:?}", it.entity)));
             }
             Request::Operate { operations, .. } => {
-                let mut all = Self::default();
-                for (subject, partition) in operations.iter().map(of_operation) {
-                    all.changed.push(subject);
-                    all.named.extend(partition.and_then(|it| topic(it.topic)));
+                for operation in operations {
+                    let partition = partition_of(operation);
+                    all.add(Changes, ("partition", partition));
+                    let topic = partition.and_then(|it| name(it.topic));
+                    topic.into_iter().for_each(|it| all.add(Names, ("topic", it)));
+                    if let Operation::Reassign { .. } | Operation::Cancel(_) = operation {
+                        all.add(Replaces, ("replicas", partition));
+                    }
                 }
-                return all;
             }
-            Request::Mirror(name, _) => vec![hash(("mirror", name))],
-            _ => vec![hash("cluster")],
-        };
-        Self { changed, named: Vec::new() }
+            Request::Mirror(name, _) => all.add(Changes, ("mirror", name)),
+            _ => all.add(Changes, ("partition", None::<PartitionId>)),
+        }
+        all
+    }
+
+    fn add(&mut self, usage: Use, subject: impl Hash) {
+        self.0.push((hash(subject), usage));
+    }
+
+    fn add_configs(&mut self, of: Subject, replaces_all: bool, edits: &[(String, Edit)]) {
+        self.add(if replaces_all { Replaces } else { Changes }, (of, "any config"));
+        self.add(if replaces_all { Replaces } else { Follows }, (of, "all configs"));
+        edits.iter().for_each(|it| self.add(Replaces, (of, &it.0)));
     }
 }
 
@@ -179,7 +203,7 @@ fn of_access(change: &AccessChange) -> Subject {
     }
 }
 
-fn of_operation(operation: &Operation) -> (Subject, Option<PartitionId>) {
+fn partition_of(operation: &Operation) -> Option<PartitionId> {
     use Operation::*;
     match *operation {
         Reassign { partition, .. }
@@ -189,8 +213,8 @@ fn of_operation(operation: &Operation) -> (Subject, Option<PartitionId>) {
         | ElectUnclean(partition)
         | ElectUncleanWith { partition, .. }
         | ElectSurvivor(partition)
-        | DecideTransaction { partition, .. } => (hash(("partition", partition)), Some(partition)),
-        _ => (hash("cluster"), None),
+        | DecideTransaction { partition, .. } => Some(partition),
+        _ => None,
     }
 }
 
@@ -211,7 +235,7 @@ mod tests {
         let mut ask = |serial: u64, index| {
             let id = AskId { boot: Nonce::default(), serial };
             let request = Request::ChangeAccess(vec![Vec::new(); 1 + serial as usize % 2]);
-            let as_of = AsOf { index: 0, connection: Some(1) };
+            let as_of = AsOf { index: 0, connection: Some(1), ..AsOf::default() };
             overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), index)
         };
 
@@ -234,7 +258,7 @@ mod tests {
         let mut ask = |serial, list| {
             let (id, request) =
                 (AskId { boot: Nonce::default(), serial }, Request::ChangeAccess(vec![list]));
-            let as_of = AsOf { index: 0, connection: Some(serial) };
+            let as_of = AsOf { index: 0, connection: Some(serial), ..AsOf::default() };
             overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), serial)
         };
 

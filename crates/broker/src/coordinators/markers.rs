@@ -18,11 +18,11 @@ use hawser_protocol::batch::Outcome::Commit;
 use hawser_protocol::peer::transaction::{Delivery, Marker, Message};
 use slab::Slab;
 
-use super::late_writes::LateWrites;
 use super::outputs::last;
 use super::shard::{self, Intent, Shards};
 use crate::env::Env;
 use crate::event::{Caller, ConnectionId, Effect, Proof, RequestId};
+use crate::late::Late;
 use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::Leading;
@@ -47,7 +47,7 @@ pub struct Markers {
     undecided: usize,
     /// The producers whose deliveries in `received` have closed a connection.
     closing: BTreeSet<ProducerId>,
-    pub late_writes: LateWrites,
+    pub late: Late,
 }
 
 struct Received {
@@ -216,7 +216,7 @@ impl Markers {
                 }
             }
         }
-        let suspects = self.late_writes.note_marker(leading, marker, offset_adds, view.now());
+        let suspects = self.late.note_marker(leading, marker, offset_adds, view.now());
         let end = shard::append(view, replicas, replica_id, &entry);
         replicas.await_commit(env, replica_id, last(end), COMMIT_TIMEOUT, waiter);
         suspects

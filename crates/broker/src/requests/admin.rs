@@ -37,6 +37,7 @@ use hawser_protocol::kafka::{ConfigRows, RequestBody, Response};
 
 use super::connections::Connection;
 use super::context::{Context, Progress};
+use crate::event::{ConnectionId, Effect};
 use crate::waiter::{Outcome, Sent};
 use controller::{Admin, Checked, Exchange};
 use parts::Parts;
@@ -50,6 +51,8 @@ pub struct Forwarded {
     body: RequestBody,
     exchange: Exchange,
     sent: Sent,
+    connection: ConnectionId,
+    repeats_after_error: bool,
     /// What a DescribeConfigs has built of its answer.
     rows: Option<ConfigRows>,
     /// The same for a DescribeAcls.
@@ -74,7 +77,7 @@ pub fn handle(
     version: i16,
     body: RequestBody,
 ) -> Progress<Box<Forwarded>> {
-    let sent = sender.sent(cx.view);
+    let sent = cx.late().sent(cx.view, sender.id(), sender.profile.least_timeout());
     let (author, client, exchange) = (sender.user.clone(), sender.client, Exchange::default());
     let (rows, acls, created, altered) = Default::default();
     Box::new(Forwarded {
@@ -85,6 +88,8 @@ pub fn handle(
         body,
         exchange,
         sent,
+        connection: sender.id(),
+        repeats_after_error: sender.profile.repeats_after_error,
         rows,
         acls,
         created,
@@ -122,7 +127,12 @@ impl Forwarded {
     }
 
     fn run(mut self: Box<Self>, cx: &mut Context) -> Progress<Box<Self>> {
-        self.try_complete(cx).map_or(Progress::Wait(self), Progress::Respond)
+        let Some(response) = self.try_complete(cx) else { return Progress::Wait(self) };
+        if !self.exchange.may_be_late {
+            return Progress::Respond(response);
+        }
+        cx.out().push(Effect::Close(self.connection));
+        Progress::Respond(if self.repeats_after_error { response } else { Response::HangUp })
     }
 
     fn try_complete(&mut self, cx: &mut Context) -> Option<Response> {

@@ -8,22 +8,19 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hawser_access::{Proof, Rights, User};
 use hawser_coordinator::transactions::Source;
+use hawser_model::Map;
 use hawser_model::metadata::{Access, AccessVersion};
-use hawser_model::{Instant, Map};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
-use hawser_protocol::peer::control::AsOf;
 
 use super::profile::{Profile, Software};
 use crate::config::ListenerId;
 use crate::event::{ConnectionId, Greeting};
 use crate::lease::needs_lease;
 use crate::view::View;
-use crate::waiter::Sent;
 
 #[derive(Default)]
 pub struct Connections {
@@ -36,12 +33,6 @@ pub struct Connection {
     pub listener: ListenerId,
     pub user: User,
     pub source: Source,
-    /// The index of the metadata log when it was opened.
-    as_of: u64,
-    /// When its client's machine was last found silent, if no request has come since.
-    silent_at: Option<Instant>,
-    /// Until then, its requests may have been sent during that silence.
-    held_up_until: Instant,
     /// For its latest request.
     pub profile: Profile,
     software: Software,
@@ -56,33 +47,9 @@ pub enum Payer {
     Address(IpAddr),
 }
 
-/// How long after a pause a connection that was opened during it may still be accepted, and a request that
-/// was held up by it, or by a cut, may still be read.
-const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
-const READ_WITHIN: Duration = Duration::from_secs(4);
-
-/// How long after a cut TCP may wait before it sends a request again.
-const RESENT_WITHIN: Duration = Duration::from_secs(130);
-
 impl Connection {
-    /// Whether the request that has just been read may have been held up, by a pause of this broker or a
-    /// cut, until its client has timed out. Some clients keep their connection then.
-    pub fn is_held_up(&self, view: &View) -> bool {
-        view.now() < self.held_up_until
-            || view.clock.woke_at().is_some_and(|at| {
-                self.source.opened_at < at + ACCEPTED_WITHIN && view.now() < at + READ_WITHIN
-            })
-    }
-
-    /// For the request that has just been read.
-    pub fn sent(&self, view: &View) -> Sent {
-        let is_held_up = self.is_held_up(view);
-        // After a pause, the metadata may have caught up before the connection was accepted.
-        let is_accepted_late = |at| (at..at + ACCEPTED_WITHIN).contains(&self.source.opened_at);
-        let is_unknown = is_held_up && view.clock.woke_at().is_some_and(is_accepted_late);
-        let index = if is_unknown { 0 } else { self.as_of };
-        let as_of = AsOf { index, connection: Some(self.source.connection) };
-        Sent { as_of, at: (!is_held_up).then(|| view.clock.outside()) }
+    pub fn id(&self) -> ConnectionId {
+        ConnectionId(self.source.connection)
     }
 
     pub fn payer(&self) -> Payer {
@@ -101,32 +68,15 @@ impl Connections {
         user: User,
         view: &View,
     ) {
-        let (since, as_of) = (view.now(), view.cluster.position.index);
         let source = Source {
             connection: id.0,
-            opened_at: since,
+            opened_at: view.now(),
             opened_after: view.clock.cluster_now().earliest,
-            abort_awaits_add: false,
-            is_probed: false,
-            repeats_end: false,
-            follows: None,
+            ..Source::default()
         };
-        let (silent_at, held_up_until, profile, software, rights) = Default::default();
-        self.open.insert(
-            id,
-            Connection {
-                client,
-                listener,
-                user,
-                source,
-                as_of,
-                silent_at,
-                held_up_until,
-                profile,
-                software,
-                rights,
-            },
-        );
+        let (profile, software, rights) = Default::default();
+        self.open
+            .insert(id, Connection { client, listener, user, source, profile, software, rights });
     }
 
     pub fn note_software(&mut self, id: ConnectionId, greeting: &Greeting) {
@@ -149,16 +99,9 @@ impl Connections {
         self.open.remove(&id);
     }
 
-    pub fn note_silence(&mut self, id: ConnectionId, now: Instant) {
-        self.open.get_mut(&id).into_iter().for_each(|it| it.silent_at = Some(now));
-    }
-
-    pub fn note_use(&mut self, id: ConnectionId, request: &Request, now: Instant) {
+    pub fn note_use(&mut self, id: ConnectionId, request: &Request) {
         if let Some(it) = self.open.get_mut(&id) {
             it.profile = it.software.profile(request.header.key, request.header.version);
-            if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
-                it.held_up_until = now + READ_WITHIN;
-            }
         }
     }
 

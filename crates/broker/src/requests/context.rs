@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_access::{Operation, Rights};
-use hawser_coordinator::transactions::{Call, Source};
-use hawser_coordinator::{Context as ShardContext, Name, Ticket, Workload};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
+use hawser_coordinator::{Context as ShardContext, Groups, Name, Ticket, Workload};
 use hawser_model::metadata::Partition;
 use hawser_model::{
     LeaderEpoch, NodeId, Offset, PartitionId, ProducerId, ReplicaId, Timestamp, TransactionSerial,
@@ -18,18 +18,20 @@ use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
 use hawser_protocol::peer::admin::{self, DeletionReason};
 use hawser_protocol::peer::transaction::{Hint, Marker};
 
-use crate::changes;
+use super::profile::Profile;
 use crate::coordinators::{
-    self, Arrival, Coordinator, Coordinators, Finding, Hints, Intent, LateCommits, LateWrites,
-    Origin, Writer,
+    self, Coordinator, Coordinators, Finding, Hints, Intent, Origin, Writer,
 };
 use crate::disks::{Disks, Query};
 use crate::env::Env;
 use crate::event::{Caller, ConnectionId, Proof, RequestId};
+use crate::late::table::{self, Action, Proven, Work};
+use crate::late::writes::Arrival;
+use crate::late::{Late, changes};
 use crate::outbox::Outbox;
 use crate::replica_manager::ReplicaManager;
 use crate::replicas::{Leading, Replicas};
-use crate::view::View;
+use crate::view::{Named, View};
 use crate::waiter::{RequestItem, Sent, Waiter};
 
 pub struct Context<'a> {
@@ -317,14 +319,24 @@ impl Context<'_> {
         );
     }
 
-    pub fn late_commits(&mut self) -> &mut LateCommits {
-        self.coordinators.late_commits()
+    pub fn late(&self) -> &Late {
+        self.coordinators.late()
+    }
+
+    pub fn late_mut(&mut self) -> &mut Late {
+        self.coordinators.late_mut()
     }
 
     /// The log of the coordinator of a group id or a transactional id, if this broker leads it.
     pub fn coordinating<M: Coordinator>(&self, key: &str) -> Option<Leading<'_>> {
         let log = coordinators::coordinating_partition::<M>(self.view, key).ok()?;
         self.leading(self.view.cluster.partition(log)?).ok()
+    }
+
+    /// A group's coordinator, once it is loaded here.
+    pub fn groups_with(&self, group: &str) -> Option<&Groups> {
+        let log = coordinators::coordinating_partition::<Groups>(self.view, group).ok()?;
+        self.coordinators.groups().find(|it| it.0 == log.index).map(|it| it.1)
     }
 
     pub fn hints(&mut self) -> &mut Hints {
@@ -335,8 +347,15 @@ impl Context<'_> {
         self.coordinators.hint(&mut self.env, self.replicas, hint, origin);
     }
 
-    pub fn late_writes(&mut self) -> &mut LateWrites {
-        self.coordinators.late_writes()
+    /// For a write of transactions v1 that has just come.
+    pub fn arrival(&self, source: Source, profile: Profile) -> Arrival {
+        let Profile { closes_at_abort, renews_epoch_after_abort: renews_epoch, .. } = profile;
+        Arrival {
+            source: self.late().following(source),
+            closes_at_abort,
+            renews_epoch,
+            offsets: None,
+        }
     }
 
     /// Refuses a transaction's write if it may have been sent for an earlier transaction. It must
@@ -347,14 +366,14 @@ impl Context<'_> {
         arrival: Arrival,
         write: (Stamp, Option<TransactionSerial>),
     ) -> Result<(), ErrorCode> {
-        let partition = self.view.cluster.partition(partition);
-        let partition = partition.ok_or(ErrorCode::UnknownTopicOrPartition)?;
-        let leading = self.replicas.replicas().leading(self.view.config.id, partition)?;
-        let log = (
-            leading,
-            partition.written_off.is_some() || partition.retained_skips().next().is_some(),
-        );
-        self.coordinators.late_writes().admit(log, arrival, write, self.view.clock.cluster_now())
+        let (view, id) = (self.view, partition);
+        let found = view.cluster.topic(id.topic).zip(view.cluster.partition(id));
+        let (topic, partition) = found.ok_or(ErrorCode::UnknownTopicOrPartition)?;
+        let leading = self.replicas.replicas().leading(view.config.id, partition)?;
+        let log = (Named { id, topic, partition }, leading);
+        let conflict = self.coordinators.late_mut().conflict_of_write(view, log, arrival, write);
+        let action = table::look_up(Work::Producing, conflict, Proven::Opened, false);
+        if action == Action::Take { Ok(()) } else { Err(MAY_BE_LATE) }
     }
 
     /// A transaction's offsets are stored, and their client is being told so.
@@ -367,7 +386,7 @@ impl Context<'_> {
         if let Some(partition) = self.view.cluster.partition(log)
             && let Ok(leading) = self.replicas.replicas().leading(self.view.config.id, partition)
         {
-            self.coordinators.late_writes().note_answer(leading, producer, source);
+            self.coordinators.late_mut().note_answer(leading, producer, source);
         }
     }
 

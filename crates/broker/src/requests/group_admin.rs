@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use hawser_access::Operation::{Delete, Describe, Read};
 use hawser_access::{Resource, Rights};
-use hawser_coordinator::transactions::Source;
 use hawser_coordinator::{Context as ShardContext, Entry, Groups};
-use hawser_model::PartitionId;
 use hawser_protocol::kafka::messages::delete_groups_response::DeletableGroupResult;
 use hawser_protocol::kafka::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
@@ -22,7 +20,9 @@ use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use super::connections::Connection;
 use super::context::{Context, Progress};
 use super::wire::{code_of, distinct, message};
-use crate::coordinators::{Intent, REPEAT, Subjects};
+use crate::coordinators::Intent;
+use crate::event::ConnectionId;
+use crate::late::ledger::Subject;
 use crate::waiter::Outcome;
 
 /// Before this version, DescribeGroups shows a group that does not exist as dead.
@@ -112,7 +112,7 @@ fn explain(code: ErrorCode, group: &str) -> Option<StrBytes> {
 /// A DeleteGroups that is under way.
 #[derive(Debug)]
 pub struct Deletion {
-    sender: Source,
+    sender: ConnectionId,
     rights: Rights,
     results: Vec<DeletableGroupResult>,
     /// How many of the groups have been looked at.
@@ -128,7 +128,7 @@ pub fn delete(
 ) -> Progress<Deletion> {
     let groups = distinct(request.groups_names, GroupId::clone).into_iter();
     let results = groups.map(|it| DeletableGroupResult::default().with_group_id(it)).collect();
-    Deletion { sender: sender.source, rights, results, done: 0, written_bytes: 0 }.resume(
+    Deletion { sender: sender.id(), rights, results, done: 0, written_bytes: 0 }.resume(
         cx,
         0,
         Outcome::Due,
@@ -161,33 +161,19 @@ impl Deletion {
                 self.written_bytes += context.out.entries.iter().map(Entry::bytes).sum::<usize>();
                 deleted
             };
-            let result = (self.rights.check(Delete, Resource::Group(group))).and_then(|()| {
-                delete_unless_late(cx, self.sender, (group, &[]), |cx| {
-                    cx.call_coordinator(place, group, Intent::Write, delete)
-                })
-            });
+            let result = (self.rights.check(Delete, Resource::Group(group)))
+                .and_then(|()| cx.call_coordinator(place, group, Intent::Write, delete));
+            // Its client also knows the group to be gone if there was none.
+            if matches!(result, Ok(_) | Err(ErrorCode::GroupIdNotFound)) {
+                let now = cx.view.now();
+                cx.late_mut().note_deletion(self.sender, Subject::GroupDeletion(group), now);
+            }
             self.results[place].error_code = code_of(&result);
         }
         if self.done < self.results.len() {
             cx.sleep(0, PAUSE_BETWEEN_SLICES);
         }
     }
-}
-
-/// A probe has shown that the client waits. But a deletion that a newer connection has made already
-/// must be repeated too, since a proxy may have answered. No partition stands for the whole group.
-fn delete_unless_late<T>(
-    cx: &mut Context,
-    source: Source,
-    (group, partitions): (&str, &[PartitionId]),
-    delete: impl FnOnce(&mut Context) -> Result<T, ErrorCode>,
-) -> Result<T, ErrorCode> {
-    let (subjects, now) = (Subjects::partitions(group, partitions.iter().copied()), cx.view.now());
-    let doubt = cx.late_commits().doubts(&subjects, source, None).forward;
-    if cx.late_commits().must_be_repeated((&subjects, source), doubt, now) {
-        return Err(REPEAT);
-    }
-    delete(cx).inspect(|_| cx.late_commits().note(&subjects, source, true, now))
 }
 
 /// Lets `act` read from each group's coordinator, if the client may describe the group.
@@ -223,19 +209,18 @@ pub fn delete_offsets(
         found.extend(indexes.map(|index| Ok(cx.view.find_for(rights, Read, &name, index)?.id)));
     }
     let known: Vec<_> = found.iter().flatten().copied().collect();
-    let delete = |cx: &mut Context| {
+    let results =
         cx.call_coordinator(0, &group_id, Intent::Write, |groups: &mut Groups, context| {
             groups.delete_offsets(context, &group_id, &known)
-        })
-    };
-    let results = match known[..] {
-        [] => delete(cx),
-        _ => delete_unless_late(cx, sender.source, (&group_id, &known), delete),
-    };
+        });
     let mut results = match results {
         Ok(results) => results.into_iter(),
         Err(code) => return refuse_offset_delete(code),
     };
+    let (offsets, now) = (known.iter().map(|&it| Subject::Offset(&group_id, it)), cx.view.now());
+    for subject in offsets.chain([Subject::OffsetDeletion(&group_id)]) {
+        cx.late_mut().note_deletion(sender.id(), subject, now);
+    }
     let mut verdicts =
         found.into_iter().map(|it| it.and_then(|_| results.next().expect("each has a result")));
     let topics = topics.into_iter().map(|topic| {

@@ -72,17 +72,12 @@ impl Member {
 pub fn join(
     cx: &mut Context,
     rights: &Rights,
-    &Connection { client: host, source, .. }: &Connection,
+    &Connection { client: host, .. }: &Connection,
     header: &Header,
     request: JoinGroupRequest,
 ) -> Progress<Member> {
     let joining = Member::Joining { member_id: request.member_id.clone() };
-    // A static member's late first try has no member id, and would fence the one that followed it.
-    let member = request.group_instance_id.as_ref().unwrap_or(&request.member_id);
-    let (member, now) = ((request.group_id.as_str(), member.as_str()), cx.view.now());
-    let admitted = (rights.check(Read, Resource::Group(&request.group_id)))
-        .and_then(|()| cx.late_commits().admit_member(member, source, now));
-    if let Err(code) = admitted {
+    if let Err(code) = rights.check(Read, Resource::Group(&request.group_id)) {
         return joining.answer(Reply::Refused(code));
     }
     cx.call_deferred(&request.group_id, |groups: &mut Groups, context, ticket| {
@@ -186,7 +181,7 @@ pub fn refuse_leave(code: ErrorCode) -> LeaveGroupResponse {
 pub fn consumer_heartbeat(
     cx: &mut Context,
     rights: &Rights,
-    &Connection { client: host, source, .. }: &Connection,
+    &Connection { client: host, .. }: &Connection,
     header: &Header,
     request: ConsumerGroupHeartbeatRequest,
 ) -> ConsumerGroupHeartbeatResponse {
@@ -195,10 +190,6 @@ pub fn consumer_heartbeat(
         .and_then(|()| topics.try_for_each(|name| rights.demand(Describe, Resource::Topic(name))));
     if let Err(why) = permitted {
         return refuse_heartbeat(why.code, Some(text(why.message)));
-    }
-    let (member, now) = ((request.group_id.as_str(), request.member_id.as_str()), cx.view.now());
-    if let Err(code) = cx.late_commits().admit_member(member, source, now) {
-        return refuse_heartbeat(code.code(), None);
     }
     let joins_or_leaves = request.member_epoch <= 0;
     let intent = if joins_or_leaves { Intent::Write } else { Intent::Read };

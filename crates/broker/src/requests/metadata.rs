@@ -2,7 +2,7 @@
 
 mod cache;
 mod departed;
-mod describe;
+pub mod describe;
 mod extras;
 pub mod pages;
 mod slices;
@@ -13,9 +13,10 @@ use std::time::Duration;
 use hawser_access::Operation::{Create, Describe};
 use hawser_access::{Resource, Rights};
 use hawser_model::metadata::Topic;
+use hawser_protocol::kafka::client::CLIENT_ID;
 use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
 use hawser_protocol::kafka::messages::{MetadataRequest, MetadataResponse};
-use hawser_protocol::kafka::{ErrorCode, Response, TopicRef};
+use hawser_protocol::kafka::{ErrorCode, Header, Response, TopicRef};
 use hawser_protocol::peer::admin::{Layout, NewTopic, Reply, Request};
 
 use self::cache::MetadataCache;
@@ -83,10 +84,10 @@ impl Responder {
         cx: &mut Context,
         rights: Rights,
         sender: &Connection,
-        version: i16,
+        header: &Header,
         request: MetadataRequest,
     ) -> Progress<Awaiting> {
-        let (view, listener) = (cx.view, sender.listener);
+        let (view, listener, version) = (cx.view, sender.listener, header.version);
         let lists_departed = sender.profile.lists_departed_brokers;
         if listener != ListenerId::default()
             && self.listener_warnings.is_due(WARNING_INTERVAL, view.now())
@@ -103,7 +104,11 @@ impl Responder {
         };
         let (question, denied) = remove_denied(view, &rights, question, may_create);
         let names = if may_create { missing_topics(view, &question) } else { Vec::new() };
-        let audience = self.departed.audience(view, listener, asking.is_told_of_departed);
+        let mut audience = self.departed.audience(view, listener, asking.is_told_of_departed);
+        // That is how Hawser's own programs learn which broker they have reached.
+        if header.client_id.as_deref() == Some(CLIENT_ID) {
+            audience.controller = view.config.id;
+        }
         let extras = Extras {
             rights,
             denied,
@@ -143,7 +148,7 @@ impl Responder {
         });
         let request = Request::CreateTopics { topics: topics.collect(), validate_only: false };
         let may_wait = self.awaited_partitions < MOST_AWAITED_PARTITIONS;
-        cx.sent = sender.sent(cx.view);
+        cx.sent = cx.late().sent(cx.view, sender.id(), Duration::ZERO);
         cx.change(may_wait.then_some(0), request, WAIT_FOR_CREATION);
         let existing = question.iter().flatten().filter_map(|named| cx.view.find_topic(named).ok());
         let partitions = existing.map(|topic| topic.partitions.len()).sum();

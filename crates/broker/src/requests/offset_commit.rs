@@ -7,10 +7,13 @@ use std::time::Duration;
 use hawser_access::Operation::{Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
-use hawser_coordinator::groups::{Commit, Committed, Committer, Position};
-use hawser_coordinator::transactions::{MAY_BE_LATE, NEEDS_PROBE, Source};
+use hawser_coordinator::groups::{Commit, Committed, Committer};
+use hawser_coordinator::transactions::{MAY_BE_LATE, Source};
 use hawser_model::{LeaderEpoch, PartitionId, ProducerId, ProducerIdentity};
 use hawser_protocol::batch::Stamp;
+use hawser_protocol::kafka::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
 use hawser_protocol::kafka::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
@@ -27,9 +30,11 @@ use super::connections::Connection;
 use super::context::{Context, Progress};
 use super::profile::Profile;
 use super::wire::{code_of, user_of};
-use crate::coordinators::{
-    Arrival, Doubt, Doubts, Intent, REPEAT, Subjects, Writer, coordinating_partition,
-};
+use crate::coordinators::{Intent, Writer, coordinating_partition};
+use crate::event::ConnectionId;
+use crate::late::Evidence;
+use crate::late::table::Conflict;
+use crate::late::writes::Arrival;
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -53,18 +58,6 @@ pub struct OffsetCommit {
     joining: Option<Joining>,
     /// Where a transaction's offsets are being stored and by whom, if their answer earns trust.
     storing: Option<(PartitionId, ProducerId, Source)>,
-    /// Offsets that are in doubt, while they wait for proof that their client still waits.
-    doubted: Option<Plain>,
-}
-
-/// An OffsetCommit, whose valid offsets have been taken out of its request.
-#[derive(Debug)]
-struct Plain {
-    request: OffsetCommitRequest,
-    rights: Rights,
-    version: i16,
-    source: Source,
-    offsets: Vec<(PartitionId, Committed)>,
 }
 
 #[derive(Debug)]
@@ -73,7 +66,6 @@ struct Joining {
     rights: Rights,
     version: i16,
     arrival: Arrival,
-    source: Source,
     /// How it is refused if it may be late.
     if_late: ErrorCode,
     producer: ProducerIdentity,
@@ -114,6 +106,23 @@ impl<'a> Offsets<'a> {
         self.valid.push((named.id, offset));
         Ok(())
     }
+
+    fn add_row(
+        &mut self,
+        request: &OffsetCommitRequest,
+        version: i16,
+        topic: &OffsetCommitRequestTopic,
+        row: &OffsetCommitRequestPartition,
+    ) -> Result<(), ErrorCode> {
+        let named = match version {
+            TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
+            _ => TopicRef::Name(topic.name.0.clone()),
+        };
+        let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
+        let (epoch, metadata) = (row.committed_leader_epoch, row.committed_metadata.as_ref());
+        let offset = committed(self.view, row.committed_offset, epoch, metadata);
+        self.add(&named, row.partition_index, Committed { retention, ..offset })
+    }
 }
 
 fn committed(view: &View, offset: i64, epoch: i32, metadata: Option<&StrBytes>) -> Committed {
@@ -131,58 +140,71 @@ pub fn handle(
     sender: &Connection,
     rights: &Rights,
     version: i16,
-    mut request: OffsetCommitRequest,
+    request: OffsetCommitRequest,
 ) -> Progress<OffsetCommit> {
-    let retention = request.retention_time_ms.try_into().ok().map(Duration::from_millis);
     let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
-    let topics = request.topics.drain(..).map(|topic| {
-        let named = match version {
-            TOPIC_ID_VERSION.. => TopicRef::Id(topic.topic_id),
-            _ => TopicRef::Name(topic.name.0.clone()),
-        };
-        let partitions = topic.partitions.iter().map(|it| {
-            let (epoch, metadata) = (it.committed_leader_epoch, it.committed_metadata.as_ref());
-            let offset =
-                Committed { retention, ..committed(cx.view, it.committed_offset, epoch, metadata) };
-            let code = code_of(&offsets.add(&named, it.partition_index, offset));
-            let answer = OffsetCommitResponsePartition::default().with_error_code(code);
-            answer.with_partition_index(it.partition_index)
-        });
-        let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
-        answer.with_name(topic.name).with_topic_id(topic.topic_id)
-    });
-    let response = OffsetCommitResponse::default().with_topics(topics.collect()).into();
-    let mut commit = OffsetCommit {
-        response,
-        stored: offsets.permitted,
-        joining: None,
-        storing: None,
-        doubted: None,
-    };
-    if commit.stored.is_ok() {
-        let source = sender.source;
-        let plain =
-            Plain { request, rights: rights.clone(), version, source, offsets: offsets.valid };
-        let timing = if sender.is_held_up(cx.view) { Timing::HeldUp } else { Timing::Unknown };
-        cx.late_commits().watch(source);
-        commit.stored = store(cx, rights, plain.commit(), (source, timing));
-        if commit.stored == Err(NEEDS_PROBE) {
-            (commit.stored, commit.doubted) = (Err(REPEAT), Some(plain));
-        }
-    }
+    let response = response(&request, |topic, row| offsets.add_row(&request, version, topic, row));
+    let commit = commit(&request, version, offsets.valid);
+    let stored = offsets.permitted.and_then(|()| store(cx, rights, commit, sender.source));
+    let commit = OffsetCommit { response, stored, joining: None, storing: None };
     cx.complete(commit, OffsetCommit::into_response)
 }
 
-impl Plain {
-    fn commit(&self) -> Commit<'_> {
-        Commit {
-            group: &self.request.group_id,
-            member: &self.request.member_id,
-            instance: self.request.group_instance_id.as_deref(),
-            generation: self.request.generation_id_or_member_epoch,
-            by: Committer::Client { version: self.version },
-            offsets: self.offsets.clone(),
-        }
+pub fn conflict(
+    cx: &Context,
+    sender: (&Evidence, Source),
+    rights: &Rights,
+    version: i16,
+    request: &OffsetCommitRequest,
+) -> Conflict {
+    let mut offsets = Offsets::new(cx.view, rights, &request.group_id, None);
+    for topic in &request.topics {
+        topic.partitions.iter().for_each(|row| _ = offsets.add_row(request, version, topic, row));
+    }
+    let elected_at = cx.coordinating::<Groups>(&request.group_id).map(|it| it.elected_at());
+    let groups =
+        cx.groups_with(&request.group_id).zip(elected_at).filter(|_| !offsets.valid.is_empty());
+    let commit = commit(request, version, offsets.valid);
+    groups.map_or(Conflict::None, |it| cx.late().conflict_of_commit(cx.view, sender, &commit, it))
+}
+
+/// Makes a client send its commit again, to the same broker.
+pub fn refusal_if_late(request: OffsetCommitRequest) -> Response {
+    response(&request, |_, _| Err(ErrorCode::CoordinatorLoadInProgress))
+}
+
+fn response(
+    request: &OffsetCommitRequest,
+    mut judge: impl FnMut(
+        &OffsetCommitRequestTopic,
+        &OffsetCommitRequestPartition,
+    ) -> Result<(), ErrorCode>,
+) -> Response {
+    let topics = request.topics.iter().map(|topic| {
+        let partitions = topic.partitions.iter().map(|it| {
+            let answer = OffsetCommitResponsePartition::default();
+            answer
+                .with_error_code(code_of(&judge(topic, it)))
+                .with_partition_index(it.partition_index)
+        });
+        let answer = OffsetCommitResponseTopic::default().with_partitions(partitions.collect());
+        answer.with_name(topic.name.clone()).with_topic_id(topic.topic_id)
+    });
+    OffsetCommitResponse::default().with_topics(topics.collect()).into()
+}
+
+fn commit(
+    request: &OffsetCommitRequest,
+    version: i16,
+    offsets: Vec<(PartitionId, Committed)>,
+) -> Commit<'_> {
+    Commit {
+        group: &request.group_id,
+        member: &request.member_id,
+        instance: request.group_instance_id.as_deref(),
+        generation: request.generation_id_or_member_epoch,
+        by: Committer::Client { version },
+        offsets,
     }
 }
 
@@ -219,31 +241,19 @@ pub fn in_transaction(
         let transactional_id = request.transactional_id.as_str().into();
         let is_trusted = rights.are_unlimited();
         let writer = Writer { transactional_id, producer, protocol, is_trusted };
-        cx.late_commits().watch(source);
         cx.add_to_transaction(0, writer, partition);
         if profile.counts_offset_commits && offsets.valid.len() == count {
             storing = Some((partition, producer.id, source));
         }
-        let mut arrival = cx.late_writes().arrive(source, profile.closes_at_abort);
-        arrival.offsets = digest;
+        let arrival = Arrival { offsets: digest, ..cx.arrival(source, profile) };
         let (rights, offsets) = (rights.clone(), offsets.valid);
         let if_late =
             if profile.fails_doubtful_writes { ErrorCode::InvalidTxnState } else { MAY_BE_LATE };
-        Ok(Joining {
-            request,
-            rights,
-            version,
-            arrival,
-            source,
-            if_late,
-            producer,
-            partition,
-            offsets,
-        })
+        Ok(Joining { request, rights, version, arrival, if_late, producer, partition, offsets })
     });
     let stored = joining.as_ref().map(drop).map_err(|&code| code);
     cx.complete(
-        OffsetCommit { response, stored, joining: joining.ok(), storing, doubted: None },
+        OffsetCommit { response, stored, joining: joining.ok(), storing },
         OffsetCommit::into_response,
     )
 }
@@ -268,7 +278,7 @@ impl OffsetCommit {
                 let stamp = Stamp { id: producer.id, epoch: producer.epoch, sequence: None };
                 let admission = admission
                     .and_then(|serial| cx.refuse_if_late(partition, arrival, (stamp, serial)));
-                let Joining { request, rights, version, source, if_late, offsets, .. } = joining;
+                let Joining { request, rights, version, if_late, offsets, .. } = joining;
                 let commit = Commit {
                     group: &request.group_id,
                     member: &request.member_id,
@@ -281,19 +291,9 @@ impl OffsetCommit {
                     .map_err(
                         |code| if code == MAY_BE_LATE { if_late } else { refusal(code, version) },
                     )
-                    .and_then(|()| store(cx, &rights, commit, (source, Timing::Timely)))
-            }
-            (None, Outcome::Released(Ok(()))) if self.doubted.is_some() => {
-                cx.probe(0);
-                Err(REPEAT)
+                    .and_then(|()| store(cx, &rights, commit, arrival.source))
             }
             (None, Outcome::Released(safety)) => safety.and(self.stored),
-            (None, Outcome::Probed(true)) if let Some(plain) = self.doubted.take() => {
-                let now = cx.view.now();
-                cx.late_commits().note_proof(plain.source, now);
-                store(cx, &plain.rights, plain.commit(), (plain.source, Timing::Timely))
-            }
-            (_, Outcome::Probed(_)) => Err(REPEAT),
             (_, other) => unreachable!("a commit of offsets does not wait for {other:?}"),
         };
         if let (Some((log, producer, source)), Ok(()), 0) = (self.storing, self.stored, cx.waits())
@@ -325,90 +325,23 @@ impl OffsetCommit {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Timing {
-    Timely,
-    Unknown,
-    /// It may have been on its way for so long that its client has timed out.
-    HeldUp,
-}
-
-/// A commit that is in doubt fails with [`NEEDS_PROBE`] or [`REPEAT`].
 fn store(
     cx: &mut Context,
     rights: &Rights,
     commit: Commit,
-    (source, timing): (Source, Timing),
+    source: Source,
 ) -> Result<(), ErrorCode> {
-    let (subjects, now) = (Subjects::of(&commit), cx.view.now());
-    let elected_at = cx.coordinating::<Groups>(commit.group).and_then(|it| it.elected_at());
-    let late = cx.late_commits();
-    let [if_unchanged, if_changed] = [None, elected_at].map(|elected_at| match timing {
-        Timing::Timely => Doubts::default(),
-        _ => late.doubts(&subjects, source, elected_at),
-    });
-    // Without a probe, a late commit would raise `advanced_at`, and so vouch for the one behind it.
-    let least = if_changed.forward.min(Doubt::Overtaken);
-    let (advanced_at, stored_at) =
-        (late.advanced_at(source), commit.offsets.first().map(|it| it.1.at));
-    // A reader may have been rewound before the last commit, so its author speaks only for an operator's.
-    let is_operators = commit.member.is_empty() && advanced_at.is_none();
-    let is_after_election = least != Doubt::None && is_operators;
-    let places = (0..commit.offsets.len()).filter(|_| is_after_election);
-    let changed_here =
-        Vec::from_iter(places.map(|it| late.has_changed_since(&subjects, it, elected_at)));
-    let (mut doubt, mut is_rewind) = (Doubt::None, false);
-    let stored =
+    let is_rewind =
         cx.call_coordinator(0, commit.group, Intent::Write, |groups: &mut Groups, context| {
-            let (mut undoes, mut doubts) = (false, if_unchanged);
-            for (place, (partition, new)) in commit.offsets.iter().enumerate() {
-                let Position { committed: old, pending, is_by_member } =
-                    groups.position(commit.group, *partition, context.cluster);
-                is_rewind |= old.is_some_and(|old| new.offset < old.offset);
-                // It would take the place of an open transaction's offset.
-                undoes |= pending
-                    || old.is_some_and(|old| {
-                        old.offset == new.offset && old.metadata != new.metadata
-                    });
-                // It may be meant for an earlier topic of the same name.
-                let topic = context.cluster.topic(partition.topic);
-                if old.is_none()
-                    && timing != Timing::Timely
-                    && topic.is_some_and(|it| it.recreation.is_some())
-                {
-                    doubt = Doubt::Overtaken;
-                }
-                // Its own client may have changed it at another coordinator.
-                let is_author_known = changed_here.get(place).is_some_and(|&it| it || is_by_member);
-                let is_recent = |old: &Committed| {
-                    Some(old.at) > advanced_at
-                        && !source.was_opened_after(context.now.corrected(old.at), context.now)
-                };
-                if pending || !is_author_known && old.is_some_and(is_recent) {
-                    doubts = if_changed;
-                }
-            }
-            doubt = doubt.max(least).max(if is_rewind || undoes {
-                doubts.back
-            } else {
-                doubts.forward
+            let is_rewind = commit.offsets.iter().any(|(partition, new)| {
+                let old = groups.position(commit.group, *partition, context.cluster).committed;
+                old.is_some_and(|old| new.offset < old.offset)
             });
-            if doubt != Doubt::None {
-                return Err(REPEAT);
-            }
             context.user = user_of(rights);
-            groups.commit(context, commit)
-        });
-    let late = cx.late_commits();
-    if doubt != Doubt::None
-        && timing != Timing::HeldUp
-        && !late.must_be_repeated((&subjects, source), doubt, now)
-    {
-        return Err(NEEDS_PROBE);
-    }
-    stored?;
-    late.note(&subjects, source, is_rewind, now);
-    stored_at.filter(|_| !is_rewind).into_iter().for_each(|at| late.note_advance(source, at));
+            groups.commit(context, commit.clone()).map(|()| is_rewind)
+        })?;
+    let now = cx.view.now();
+    cx.late_mut().note_commit(ConnectionId(source.connection), &commit, is_rewind, now);
     Ok(())
 }
 

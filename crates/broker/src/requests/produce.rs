@@ -14,7 +14,6 @@
 
 mod decision;
 mod denials;
-mod namesake;
 mod newcomers;
 mod origin;
 mod ownership;
@@ -47,9 +46,9 @@ use self::state::Event;
 use super::context::{Context, Progress};
 use super::profile::Profile;
 use crate::config::ListenerId;
-use crate::coordinators::{Arrival, Writer};
 use crate::disks::Query;
 use crate::event::ConnectionId;
+use crate::late::writes::Arrival;
 use crate::metrics::Counters;
 use crate::replica_manager::LONGEST_HAND_OVER;
 use crate::waiter::Outcome;
@@ -84,9 +83,6 @@ pub struct Produce {
 
 #[derive(Debug)]
 enum Stage {
-    /// May be meant for a deleted topic of the same name, or be fenced, and waits for proof that its client still waits.
-    /// It comes with its writer if it is of a transaction.
-    Probing(Submitted, Option<Box<Writer>>),
     /// Waits for the partition to be added to the producer's transaction.
     Joining(Submitted),
     /// Waits for the leader to be confirmed, in order to return this final error. It comes with the
@@ -185,27 +181,10 @@ impl Producers {
             Kind::Plain => None,
             _ => Some(transactional::writer(sender, origin)?),
         };
-        if origin.can_be_probed && namesake::may_be_meant(cx, sender.source, origin) {
-            return Ok(self.probe(cx, place, origin, batch, writer));
-        }
         match writer {
             Some(writer) => transactional::join(cx, place, origin, batch, writer),
             None => self.write(cx, place, origin, batch, None, timeout),
         }
-    }
-
-    /// Holds a batch back until its client is known to wait for the answer.
-    fn probe(
-        &mut self,
-        cx: &mut Context,
-        place: usize,
-        origin: &Origin,
-        batch: Submitted,
-        writer: Option<Writer>,
-    ) -> Stage {
-        self.refusals.hold_back_later_batches(origin, cx.view.now());
-        cx.probe(place);
-        Stage::Probing(batch, writer.map(Box::new))
     }
 
     /// Takes the batch at `place` on from a wait that is over.
@@ -218,17 +197,8 @@ impl Producers {
     ) -> Progress<Produce> {
         let unset = Stage::Rejecting(ErrorCode::UnknownServerError, None);
         let stage = std::mem::replace(&mut request.batches[place].1, unset);
-        request.batches[place].0.can_be_probed &= !matches!(stage, Stage::Probing(..));
         let origin = &request.batches[place].0;
         let next = match (stage, outcome) {
-            (Stage::Probing(batch, writer), Outcome::Probed(true)) => match writer {
-                Some(writer) => transactional::join(cx, place, origin, batch, *writer),
-                None => self.write(cx, place, origin, batch, None, request.timeout),
-            },
-            (Stage::Probing(..), Outcome::Probed(false)) => {
-                // Nobody will repeat it, so its producer's later batches must not wait for that.
-                Ok(self.fail(ErrorCode::NotLeaderOrFollower.into()))
-            }
             (Stage::Joining(batch), Outcome::Admitted(admission)) => admission
                 .map_err(|code| transactional::fit_for_producer(code, request.version))
                 .and_then(|serial| self.write_unless_late(cx, &request, place, batch, serial)),

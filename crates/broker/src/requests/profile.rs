@@ -5,8 +5,10 @@
 //! A profile follows from the greeting and the request's version, never from the client id. It
 //! decides how a request is refused, and not whether. A client that gives no name is only guessed at, so
 //! it gets nothing but what any client must expect: a later answer, an error, a closed connection, or its
-//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::repeats_doubtful_end`] and
+//! records from the leader. Only [`Profile::counts_offset_commits`], [`Profile::least_timeout`] and
 //! [`Profile::writes_one_at_a_time`] trust it.
+
+use std::time::Duration;
 
 use hawser_protocol::kafka::messages::ApiKey;
 
@@ -28,6 +30,8 @@ enum Library {
     /// Of version 1, or of none that can be told.
     OldLibrdkafka,
     KafkaPython3,
+    /// Java's and franz-go, which repeat any change after a closure.
+    Persistent,
     Other,
 }
 
@@ -55,8 +59,11 @@ pub struct Profile {
     /// An abort leaves a connection trusted if each AddOffsetsToTxn was followed by offsets that were
     /// answered there. kafka-python 2 never reconnects to a coordinator.
     pub counts_offset_commits: bool,
-    /// An EndTxn that a new coordinator doubts gets retriable errors, and no closure. Also for kafka-python 2.
-    pub repeats_doubtful_end: bool,
+    /// A change that may be late gets an error before its connection is closed, since the client repeats it
+    /// after that. Others would hide the error in a result, or repeat the change only after a closure.
+    pub repeats_after_error: bool,
+    /// Whether its client repeats a refused change unseen.
+    repeats_after_closure: bool,
     /// It has one idempotent write in flight, and KafkaJS can lose records when it retries. So a write waits
     /// while its producer is read from the archive, and is not refused for a re-created topic.
     pub writes_one_at_a_time: bool,
@@ -68,6 +75,14 @@ pub struct Profile {
     pub fails_doubtful_writes: bool,
 }
 
+impl Profile {
+    /// For how long its client is taken to wait for a change. Stock clients wait for 30 s or more by default.
+    /// That is relied on only for those that would show their application a needless refusal.
+    pub fn least_timeout(self) -> Duration {
+        Duration::from_secs(if self.repeats_after_closure { 2 } else { 20 })
+    }
+}
+
 impl Software {
     pub fn note(&mut self, Greeting { name, version, request_version }: &Greeting) {
         let is_librdkafka = name.contains("rdkafka") || name.starts_with("confluent-kafka");
@@ -75,6 +90,7 @@ impl Software {
             "" if (self.0, *request_version) == (Library::Unnamed, 0) => Library::LikeAiokafka,
             "" => self.0,
             "kafka-python" => Library::KafkaPython3,
+            "apache-kafka-java" | "kgo" => Library::Persistent,
             _ if !is_librdkafka => Library::Other,
             _ if major_of_librdkafka(version) >= Some(2) => Library::Librdkafka,
             _ => Library::OldLibrdkafka,
@@ -82,7 +98,8 @@ impl Software {
     }
 
     pub fn profile(self, key: ApiKey, version: i16) -> Profile {
-        let none = Profile::default();
+        let is_commit = key == ApiKey::OffsetCommit;
+        let none = Profile { repeats_after_error: is_commit, ..Profile::default() };
         match self.0 {
             Library::Unnamed => {
                 let is_like_kafkajs = version_of_kafkajs(key) == Some(version);
@@ -92,7 +109,7 @@ impl Software {
                     ignores_rack: is_like_kafkajs,
                     fails_doubtful_writes: is_like_kafkajs,
                     counts_offset_commits: (key, version) == (ApiKey::TxnOffsetCommit, 2),
-                    repeats_doubtful_end: (key, version) == (ApiKey::EndTxn, 1),
+                    repeats_after_error: true,
                     ..none
                 }
             }
@@ -104,9 +121,15 @@ impl Software {
                 calls_offsets_unstable: true,
                 abort_awaits_add: true,
                 renews_epoch_after_abort: self.0 == Library::Librdkafka,
+                repeats_after_error: false,
                 ..none
             },
-            Library::KafkaPython3 => Profile { makes_transaction_errors_fatal: true, ..none },
+            Library::KafkaPython3 => Profile {
+                makes_transaction_errors_fatal: true,
+                repeats_after_error: key == ApiKey::DeleteTopics,
+                ..none
+            },
+            Library::Persistent => Profile { repeats_after_closure: true, ..none },
             Library::Other => none,
         }
     }
@@ -148,7 +171,7 @@ mod tests {
     #[test]
     fn a_client_that_names_itself_is_not_guessed_at() {
         assert_eq!(profile(&[("kafka-go", "0.4.47", 3)], 7), Profile::default());
-        assert_eq!(profile(&[("kgo", "1.22.3", 3), ("", "", 0)], 7), Profile::default());
+        assert_eq!(profile(&[("sarama", "1.62.0", 3), ("", "", 0)], 7), Profile::default());
         assert!(profile(&[], 7).writes_one_at_a_time && !profile(&[], 8).writes_one_at_a_time);
     }
 

@@ -7,7 +7,7 @@
 
 use std::fmt;
 
-use hawser_protocol::kafka::{ErrorCode, Request, Response};
+use hawser_protocol::kafka::{ErrorCode, Response};
 use slab::Slab;
 
 use super::context::{Context, Progress};
@@ -54,8 +54,6 @@ pub enum Waiting {
     Transaction(Box<transactions::Transaction>),
     DeleteRecords(Box<admin::delete_records::DeleteRecords>),
     Admin(Box<admin::Forwarded>),
-    /// A deletion that is served once its client has shown that it still waits.
-    Unproven(Box<(RequestId, Request)>),
     /// A response that is built, but not yet safe to send. See [`withdraw_if_unsafe`].
     Held(Box<Response>),
 }
@@ -112,7 +110,7 @@ impl Purgatory {
                 Metadata(_) | FindCoordinator(_) => &mut counts.metadata,
                 Member(_) | OffsetCommit(_) | OffsetFetch(_) | Transaction(_) | Listing(_)
                 | DeleteGroups(_) | Held(_) => &mut counts.coordinator,
-                DeleteRecords(_) | Admin(_) | Unproven(_) => &mut counts.admin,
+                DeleteRecords(_) | Admin(_) => &mut counts.admin,
             } += 1;
         }
         counts

@@ -5,7 +5,7 @@ use hawser_access::Operation::{IdempotentWrite, Read, Write};
 use hawser_access::{Resource, Rights};
 use hawser_coordinator::Groups;
 use hawser_coordinator::Name;
-use hawser_coordinator::transactions::{Call, MAY_BE_LATE, NEEDS_PROBE, Source};
+use hawser_coordinator::transactions::{Call, MAY_BE_LATE, Source};
 use hawser_model::{PartitionId, ProducerEpoch, ProducerIdentity};
 use hawser_protocol::batch;
 use hawser_protocol::kafka::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -25,6 +25,8 @@ use super::profile::Profile;
 use super::wire::code_of;
 use super::wire::user_of;
 use crate::coordinators::{Origin, coordinating_partition};
+use crate::event::{ConnectionId, Effect};
+use crate::late::table::{self, Action, Conflict, Proven, Work};
 use crate::view::View;
 use crate::waiter::Outcome;
 
@@ -168,11 +170,10 @@ pub fn end(
     let producer = may_transact(rights, &request.transactional_id)
         .and(producer(*request.producer_id, request.producer_epoch));
     let end = producer.map(|producer| Call::End { producer, outcome, protocol });
-    let follows = cx.late_writes().last_transaction(source);
-    let source = Source { follows, repeats_end: profile.repeats_doubtful_end, ..source };
+    let source = cx.late().following(source);
     let is_v1_abort = (protocol, outcome) == (Protocol::V1, batch::Outcome::Abort);
     if is_v1_abort {
-        cx.late_writes().note_abort(source);
+        cx.late_mut().note_transaction(source, None);
     }
     let renews = is_v1_abort && profile.renews_epoch_after_abort;
     Transaction::new(source, version, Asked::End { renews }).call(
@@ -200,7 +201,6 @@ impl Transaction {
         call: Result<Call, ErrorCode>,
     ) -> Progress<Self> {
         if let (Ok(call), false) = (&call, self.source.is_probed) {
-            cx.late_writes().watch(self.source);
             self.again = Some((user.clone(), id.into(), call.clone()));
             match call {
                 &Call::Add { producer, .. } => {
@@ -229,22 +229,24 @@ impl Transaction {
         }
         let Asked::AwaitingGroupsTopic(request) = self.asked else {
             let granted = outcome.granted();
-            if granted == Err(NEEDS_PROBE) {
-                // Every client repeats this request, which is the better proof.
-                if matches!(self.asked, Asked::Init)
-                    && !cx.late_writes().is_repeated_start(self.source)
-                {
-                    return self.answer(Err(ErrorCode::ConcurrentTransactions));
+            let conflict =
+                granted.map_or_else(|it| Conflict::named_by(it, cx.view.now()), |_| Conflict::None);
+            match table::look_up(Work::Producing, conflict, Proven::Opened, false) {
+                Action::Take => {}
+                Action::Probe => {
+                    cx.probe(0);
+                    return Progress::Wait(self);
                 }
-                cx.probe(0);
-                return Progress::Wait(self);
+                Action::Refuse => {
+                    cx.out().push(Effect::Close(ConnectionId(self.source.connection)))
+                }
             }
             // A probe is not enough to vouch for the writes behind a request.
             if let (Ok(granted), Asked::AddPartitions(..) | Asked::AddOffsets) =
                 (granted, &self.asked)
                 && !self.source.is_probed
             {
-                cx.late_writes().note_transaction(self.source, granted);
+                cx.late_mut().note_transaction(self.source, Some(granted));
             }
             match (granted, &self.asked, self.hint.take()) {
                 (Ok(ended), Asked::End { .. }, _) => cx.hints().note_end(self.source, ended),
@@ -262,16 +264,18 @@ impl Transaction {
     }
 
     fn answer(self, result: Result<ProducerIdentity, ErrorCode>) -> Progress<Self> {
-        // A probe has begun the answer, and KafkaJS crashes on one that breaks off.
-        if result == Err(MAY_BE_LATE) && !self.source.is_probed {
+        // KafkaJS repeats an InitProducerId only after an error, and crashes on an answer that breaks off
+        // behind a probe's byte.
+        let is_init = matches!(self.asked, Asked::Init);
+        if result == Err(MAY_BE_LATE) && !self.source.is_probed && !is_init {
             return respond(Response::HangUp);
         }
-        let fenced_version =
-            if matches!(self.asked, Asked::Init) { INIT_FENCED_VERSION } else { FENCED_VERSION };
+        let fenced_version = if is_init { INIT_FENCED_VERSION } else { FENCED_VERSION };
         let result = result.map_err(|code| match code {
             ErrorCode::ProducerFenced if self.version < fenced_version => {
                 ErrorCode::InvalidProducerEpoch
             }
+            MAY_BE_LATE if is_init => ErrorCode::ConcurrentTransactions,
             MAY_BE_LATE => ErrorCode::CoordinatorLoadInProgress,
             code => code,
         });

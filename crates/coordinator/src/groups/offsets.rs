@@ -21,7 +21,7 @@ use crate::memory_budget::{Charge, OFFSET_BYTES};
 /// The first OffsetCommit version that knows of member epochs and their errors.
 const MEMBER_EPOCH_VERSION: i16 = 9;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Commit<'a> {
     pub group: &'a str,
     /// The member id. Empty if the client is not a member of the group.

@@ -23,15 +23,11 @@ use hawser_protocol::peer::transaction::{Ended, Protocol};
 use super::state::{Call, Phase, State};
 use crate::Granted;
 
-/// The refusal of a request that may be late. It is never sent: the broker closes the connection.
+/// The request would undo a later one. This code is never sent: the broker closes the connection.
 pub const MAY_BE_LATE: ErrorCode = ErrorCode::NetworkException;
 
 /// The call is taken if a probe shows that its client still waits. This is never sent either.
 pub const NEEDS_PROBE: ErrorCode = ErrorCode::StaleControllerEpoch;
-
-/// A new coordinator believes an EndTxn in doubt once it has itself refused it this often. Its client
-/// has then heard a refusal, unless it has left all of them unanswered on one connection.
-const MOST_REFUSED_ENDS: u32 = 8;
 
 /// The client's connection on which a request has come.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,8 +40,6 @@ pub struct Source {
     pub abort_awaits_add: bool,
     /// Whether a probe has just shown that its client still waits.
     pub is_probed: bool,
-    /// Whether its client repeats a refused EndTxn on the same connection, and would hang at a closure.
-    pub repeats_end: bool,
     /// The last transaction of which the connection is known to have carried a request.
     pub follows: Option<Granted>,
 }
@@ -77,8 +71,6 @@ pub struct LateCalls {
     opener: Option<u64>,
     /// The connection that has last added partitions.
     adder: Option<u64>,
-    /// The connection that was last told to repeat its EndTxn, and how often.
-    refused_ends: Option<(u64, u32)>,
     /// An InitProducerId on a connection that was opened before this may be an earlier try of the
     /// running producer's own, and would fence it.
     newest_start: Instant,
@@ -137,15 +129,12 @@ impl LateCalls {
         let last_end = self.last_end.as_ref().filter(|end| end.producer == current);
         let own = Some(source.connection);
         let is_unknown = last_end.is_none() && !follows_load && self.earlier_ender != own;
-        let refusals =
-            self.refused_ends.filter(|it| it.0 == source.connection).map_or(0, |it| it.1);
         let is_past =
             |it: Ended| source.is_past(current, Ended { at: time.corrected(it.at), ..it }, time);
         match *call {
-            Call::Init { former: None, .. } if source.is_probed => self.newest_start = now,
             Call::Init { former: None, .. } => {
                 if !follows_load || source.opened_at < self.newest_start {
-                    return Err(NEEDS_PROBE);
+                    return Err(MAY_BE_LATE);
                 }
                 self.newest_start = source.opened_at;
             }
@@ -160,14 +149,9 @@ impl LateCalls {
                     && self.adder != own
                     && source.follows != Some(state.granted())
                     && !state.has_repeated_no_end
-                    && !state.last_repeatable_end.is_some_and(is_past)
-                    && refusals < MOST_REFUSED_ENDS =>
+                    && !state.last_repeatable_end.is_some_and(is_past) =>
             {
-                if !source.repeats_end {
-                    return Err(MAY_BE_LATE);
-                }
-                self.refused_ends = Some((source.connection, refusals + 1));
-                return Err(ErrorCode::CoordinatorLoadInProgress);
+                return Err(MAY_BE_LATE);
             }
             Call::Add { .. } | Call::End { protocol: Protocol::V1, .. }
                 if is_unknown && !source.is_probed =>
@@ -180,7 +164,7 @@ impl LateCalls {
                 (self.has_begun, self.opener) = (true, own.filter(|_| opens || self.opener == own));
             }
             Call::End { producer, outcome, protocol } => {
-                (self.opener, self.refused_ends) = (own.filter(|_| self.opener == own), None);
+                self.opener = own.filter(|_| self.opener == own);
                 state.has_repeated_no_end &= self.opener.is_some();
                 if (self.opener, protocol) == (None, Protocol::V1) {
                     state.last_repeatable_end =

@@ -38,7 +38,7 @@ impl Identity {
             .with_topics(Some(Vec::new()))
             .with_allow_auto_topic_creation(false);
         let metadata = connection.call(&no_topics, METADATA_VERSION)?;
-        // A broker names itself as the controller.
+        // To this client id a broker names itself as the controller.
         let broker = metadata.controller_id;
         let told =
             connection.settings(Resource::Broker, &broker.to_string(), Some("hawser.identity"))?;

@@ -129,7 +129,7 @@ impl Cluster {
                 let topic = self.topics.remove(id).expect("only a known topic is removed");
                 self.topic_ids.remove(&topic.name);
                 Arc::make_mut(&mut self.intents).forget_topic(*id);
-                self.reused_names.deleted(topic.name.clone());
+                self.reused_names.deleted(topic.name.clone(), self.feature_level);
                 self.catalog_version += 1;
             }
             Record::SetAside { id, name } => self.set_aside(*id, name),

@@ -7,17 +7,22 @@
 //!
 //! Each re-creation gets the next number, and each producer id carries the last number that the
 //! issuing broker had seen. So a producer that is older than a topic is never mistaken for a newer
-//! one. When too many names have been deleted to remember, a new producer may be mistaken for an
-//! older one, which at worst costs that producer one retry.
+//! one. All but the latest deleted names are kept in a Bloom filter. So a new name may pass for a reused
+//! one, which at worst costs an older producer one retry.
 //!
 //! An id has only ten bits for that number, so it counts from the *base* of its range: the last number
 //! when that range was chosen. A broker is given a new range in the change that half fills its count.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{ProducerId, ProducerRange, Recreation};
+use siphasher::sip::SipHasher13;
+
+use crate::{FeatureLevel, ProducerId, ProducerRange, Recreation};
 
 const MOST_REMEMBERED: usize = 4096;
+/// After 10,000 more deletions one new name in 2,800 passes for a reused one, and after 100,000 one in 33.
+const FILTER_BITS: u64 = 1 << 20;
+const FILTER_SINCE: FeatureLevel = FeatureLevel::new(6);
 /// Half of what an id can count, so that a range is renewed with room to spare.
 const RENEWED_AFTER: u32 = ProducerId::RECREATIONS / 2;
 
@@ -25,7 +30,9 @@ const RENEWED_AFTER: u32 = ProducerId::RECREATIONS / 2;
 pub struct ReusedNames {
     /// The names of deleted topics, oldest first.
     deleted: VecDeque<String>,
-    /// Once a name has been dropped from `deleted`, no name is known to be new.
+    /// The words of the Bloom filter that are not 0, for the names that have been dropped from `deleted`.
+    dropped: BTreeMap<u32, u64>,
+    /// Whether one was dropped before there was that filter. Then no name is known to be new.
     has_forgotten: bool,
     last: Recreation,
     /// Of the ranges whose base is not 0. None is dropped, since a producer may live for any time.
@@ -36,10 +43,15 @@ hawser_format::schema! {
     struct ReusedNames {
         0 deleted: VecDeque<String>, 1 has_forgotten: bool, 2 last: Recreation,
         3 bases: BTreeMap<ProducerRange, Recreation> [optional],
+        4 dropped: BTreeMap<u32, u64> [since 6],
     }
 }
 
 impl ReusedNames {
+    pub fn last(&self) -> Recreation {
+        self.last
+    }
+
     /// The re-creations that a new id of this range counts.
     pub fn since_base(&self, range: ProducerRange) -> u32 {
         self.last.get().saturating_sub(self.base(range))
@@ -56,7 +68,12 @@ impl ReusedNames {
     }
 
     pub(super) fn may_have_deleted(&self, name: &str) -> bool {
-        self.has_forgotten || self.deleted.iter().any(|it| it == name)
+        self.may_have_dropped(name) || self.deleted.iter().any(|it| it == name)
+    }
+
+    fn may_have_dropped(&self, name: &str) -> bool {
+        let is_set = |(word, bit)| self.dropped.get(&word).is_some_and(|it| it & bit != 0);
+        self.has_forgotten || bits_of(name).into_iter().all(is_set)
     }
 
     fn base(&self, range: ProducerRange) -> u32 {
@@ -70,10 +87,15 @@ impl ReusedNames {
         }
     }
 
-    pub(super) fn deleted(&mut self, name: String) {
-        if self.deleted.len() == MOST_REMEMBERED {
-            self.deleted.pop_front();
-            self.has_forgotten = true;
+    pub(super) fn deleted(&mut self, name: String, level: FeatureLevel) {
+        let is_full = self.deleted.len() == MOST_REMEMBERED;
+        match self.deleted.pop_front_if(|_| is_full) {
+            Some(oldest) if level >= FILTER_SINCE => {
+                for (word, bit) in bits_of(&oldest) {
+                    *self.dropped.entry(word).or_default() |= bit;
+                }
+            }
+            oldest => self.has_forgotten |= oldest.is_some(),
         }
         self.deleted.push_back(name);
     }
@@ -82,12 +104,18 @@ impl ReusedNames {
     pub(super) fn created(&mut self, name: &str) -> Option<Recreation> {
         match self.deleted.iter().position(|it| it == name) {
             Some(place) => drop(self.deleted.remove(place)),
-            None if self.has_forgotten => {}
+            None if self.may_have_dropped(name) => {}
             None => return None,
         }
         self.last = Recreation::new(self.last.get() + 1);
         Some(self.last)
     }
+}
+
+/// A name's bits in the filter, each with the number of its word. They are stored, so the hash may never change.
+fn bits_of(name: &str) -> [(u32, u64); 2] {
+    let hash = SipHasher13::new().hash(name.as_bytes());
+    [hash, hash >> 32].map(|it| ((it % FILTER_BITS / 64) as u32, 1 << (it % 64)))
 }
 
 #[cfg(test)]
@@ -105,7 +133,7 @@ mod tests {
     }
 
     fn recreate(names: &mut ReusedNames, name: &str) -> Recreation {
-        names.deleted(name.to_owned());
+        names.deleted(name.to_owned(), FILTER_SINCE);
         names.created(name).unwrap()
     }
 
@@ -134,9 +162,20 @@ mod tests {
 
     #[test]
     fn a_name_that_may_have_been_forgotten_counts_as_reused() {
+        for level in [FeatureLevel::new(5), FILTER_SINCE] {
+            let mut names = ReusedNames::default();
+            assert_eq!(names.created("new"), None);
+            (0..5000).for_each(|number| names.deleted(number.to_string(), level));
+            assert!((0..5000).all(|number| names.created(&number.to_string()).is_some()));
+        }
+    }
+
+    #[test]
+    fn new_names_stay_new_however_many_others_are_dropped() {
         let mut names = ReusedNames::default();
-        assert_eq!(names.created("new"), None);
-        (0..5000).for_each(|number| names.deleted(number.to_string()));
-        assert!((0..5000).all(|number| names.created(&number.to_string()).is_some()));
+        (0..14_000).for_each(|number| names.deleted(format!("test-{number}"), FILTER_SINCE));
+
+        let reused = (0..1000).filter_map(|number| names.created(&format!("new-{number}")));
+        assert!(reused.count() < 5);
     }
 }

@@ -53,7 +53,7 @@ pub fn cluster_id(connection: &mut Connection) -> Result<String> {
     );
     let metadata = connection.call(&metadata_request(Some(&[])), METADATA_VERSION)?;
     let name = metadata.cluster_id.context("that broker names no cluster")?;
-    // A Hawser broker names itself as the controller. Kafka has no such config.
+    // To this client id a Hawser broker names itself as the controller. Kafka has no such config.
     let own = connection.setting(
         Resource::Broker,
         &metadata.controller_id.to_string(),

@@ -86,6 +86,9 @@ impl From<Invalid> for Refusal {
 /// retry, and gives a failed batch's sequence to the next batch.
 pub const UNCHANGED_RETRIES_VERSION: i16 = 8;
 
+/// The first version that leaves it to the leader to add its partition to the transaction.
+pub const TRANSACTIONS_V2_VERSION: i16 = 12;
+
 /// What KafkaJS writes for a batch's leader epoch. franz-go writes -1, and its equal records with other
 /// timestamps are new ones.
 pub const KAFKAJS_LEADER_EPOCH: i32 = 0;

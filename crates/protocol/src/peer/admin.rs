@@ -132,6 +132,11 @@ pub enum Reply {
     Overtaken(u64),
 }
 
+impl Reply {
+    /// In place of the index in [`Self::Overtaken`]: the request would undo that change, and must be refused.
+    pub const UNDOES: u64 = u64::MAX;
+}
+
 /// A leader's proposal to delete the committed records before an offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartProposal {

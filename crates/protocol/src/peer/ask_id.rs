@@ -16,9 +16,16 @@ pub struct AsOf {
     pub index: u64,
     /// The broker's number for the client's connection, unless that is one of HTTP.
     pub connection: Option<u64>,
+    /// A hash of its user and client id.
+    pub client: Option<u64>,
+    /// The connection's previous request came so shortly before that this one cannot have timed out.
+    pub is_busy: bool,
 }
 
 hawser_format::schema! {
-    struct AsOf { 0 index: u64, 1 connection: Option<u64> }
+    struct AsOf {
+        0 index: u64, 1 connection: Option<u64>,
+        2 client: Option<u64> [since 6, ignorable], 3 is_busy: bool [since 6, ignorable],
+    }
     fixed AskId { boot: Nonce, serial: u64 }
 }

@@ -23,6 +23,7 @@ pub use super::time::{ClockReading, TimeReply, Uptime};
 use super::{admin, transaction};
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "few are in flight at a time")]
 pub enum FromBroker {
     /// Repeated until the broker finds its own `boot` in the metadata.
     Register(Box<Registration>),

@@ -362,7 +362,9 @@ impl Checks {
                 if let Some(id) = self.partition_of(&topic.name, Uuid::nil(), asked.partition_index)
                 {
                     let history = self.histories.entry(id).or_default();
-                    history.deleted_end = history.deleted_end.max(offset(asked.offset));
+                    // -1 asks for all that is committed by now.
+                    let end = Offset::from_wire(asked.offset).unwrap_or(history.told_end);
+                    history.deleted_end = history.deleted_end.max(end);
                 }
             }
         }

@@ -154,6 +154,7 @@ fn offset(wire: i64) -> Offset {
 impl Sim {
     pub fn begin<R: Call>(&mut self, node: NodeId, request: &R, version: i16) -> Pending {
         let connection = self.new_connection(node);
+        self.connections.greeters.insert(connection.ends.0);
         self.begin_on(&connection, request, version)
     }
 
@@ -231,6 +232,19 @@ impl Sim {
         self.call(on.ends, request, version, millis(1));
         self.stall_connection(on.ends, delay + Duration::from_secs(60));
         self.run_for(millis(2));
+    }
+
+    /// Like [`Self::abandon`], on a new connection whose handshake the network holds up too.
+    pub fn abandon_connection<R: Call>(
+        &mut self,
+        node: NodeId,
+        request: &R,
+        version: i16,
+        delay: Duration,
+    ) {
+        let connection = self.new_connection(node);
+        self.connect(connection.ends, delay);
+        self.abandon(&connection, request, version, delay);
     }
 
     pub fn request_on<R: Call>(

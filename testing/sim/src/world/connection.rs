@@ -7,7 +7,7 @@
 
 mod unread;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -63,6 +63,8 @@ pub struct Connections {
     connections_made: u64,
     /// The `client.id` of each client that has one of its own.
     pub(super) names: BTreeMap<ClientId, &'static str>,
+    /// The clients that are taken to have sent an ApiVersions on each connection, as stock clients do.
+    pub(super) greeters: BTreeSet<ClientId>,
     /// The clients' ends.
     sockets: BTreeMap<(ClientId, NodeId), Socket>,
     /// The brokers' ends. Each is forgotten once it is closed and owed nothing.
@@ -132,7 +134,7 @@ impl Sim {
             .expect("a valid request");
         self.add_to_trace(&bytes);
         if !self.connections.sockets.contains_key(&(client, node)) {
-            self.connect(client, node);
+            self.connect((client, node), Duration::ZERO);
         }
         let socket = self.connections.sockets.get_mut(&(client, node)).expect("just connected");
         socket.awaited.push_back((call, version));
@@ -170,11 +172,13 @@ impl Sim {
         self.coverage().count("client: gave up a connection with a request on its way");
     }
 
-    fn connect(&mut self, client: ClientId, node: NodeId) {
+    /// The broker hears of the connection no sooner than after `delay`.
+    pub(crate) fn connect(&mut self, (client, node): (ClientId, NodeId), delay: Duration) {
         self.connections.connections_made += 1;
         let id = ConnectionId(self.connections.connections_made);
         let life = self.node(node).life;
-        let socket = Socket { id, life, awaited: VecDeque::new(), last_arrival: Time::ZERO };
+        let socket =
+            Socket { id, life, awaited: VecDeque::new(), last_arrival: self.now() + delay };
         self.connections.sockets.insert((client, node), socket);
         if !self.is_ready(node) {
             if self.node(node).powered {
@@ -196,6 +200,7 @@ impl Sim {
                 last_arrival,
             };
             sim.connections.sessions.insert(id, session);
+            let greets = sim.connections.greeters.contains(&client);
             let client = Ipv4Addr::LOCALHOST.into();
             sim.tell_broker(
                 node,
@@ -206,6 +211,10 @@ impl Sim {
                     listener: Default::default(),
                 },
             );
+            if greets {
+                let greeting = hawser_broker::Greeting::new(&Default::default(), 2);
+                sim.tell_broker(node, Event::Software { connection: id, greeting });
+            }
         });
     }
 

@@ -199,7 +199,10 @@ fn a_standby_takes_over_on_a_connection_that_is_older_than_the_running_producers
 
     sim.abandon(&abandoned, &init, 1, millis(10));
     sim.run_for(seconds(1));
-    let [refused, granted] = [(); 2].map(|()| sim.request_on(&standby, &init, 1).unwrap());
+    let refused = sim.request_on(&standby, &init, 1).unwrap();
+    // Its backoff.
+    sim.run_for(millis(300));
+    let granted = sim.request_on(&standby, &init, 1).unwrap();
 
     assert_eq!(refused.error_code, ErrorCode::ConcurrentTransactions.code(), "it retries this one");
     assert_eq!(granted.producer_epoch, running.identity.epoch.to_wire() + 1);

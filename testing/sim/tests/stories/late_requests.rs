@@ -4,6 +4,7 @@
 mod abandoned;
 mod joins;
 mod operators;
+mod proxied;
 
 use std::time::Duration;
 

@@ -15,6 +15,8 @@ use hawser_protocol::peer::admin::{ActiveController, Operation, Plan, Rejection,
 use hawser_protocol::peer::control::LEASE;
 
 use crate::disks::Disks;
+use crate::event::ConnectionId;
+use crate::late::ledger::Subject;
 use crate::requests::context::Context;
 use crate::requests::wire::text;
 use crate::view::View;
@@ -66,6 +68,8 @@ pub struct Exchange {
     began: Option<Instant>,
     /// Whether the audit log has its changes, and so is to have their refusals.
     pub is_audited: bool,
+    /// Whether one of its changes has been refused for that.
+    pub may_be_late: bool,
 }
 
 impl Exchange {
@@ -74,6 +78,7 @@ impl Exchange {
     }
 
     pub fn take_reply(&mut self, slot: usize, reply: Option<Reply>) {
+        self.may_be_late |= matches!(reply, Some(Reply::Overtaken(_)));
         self.replies[slot] = reply;
     }
 }
@@ -180,6 +185,29 @@ impl<'a, 'b> Admin<'a, 'b> {
         self.exchange.replies.first()
     }
 
+    /// The controller hears nothing of a deletion that finds no topic. But its client may then create one, which
+    /// a late first try of that deletion must spare.
+    pub fn check_deletion(
+        &mut self,
+        topic: &TopicRef,
+        found: Checked<TopicId>,
+    ) -> Checked<TopicId> {
+        let (TopicRef::Name(name), Some(own)) = (topic, self.cx.sent.as_of.connection) else {
+            return found;
+        };
+        let (own, subject) = (ConnectionId(own), Subject::TopicDeletion(name));
+        let late = self.cx.late_mut();
+        if found.is_err() {
+            late.note_deletion(own, subject, self.view.now());
+        } else if !self.exchange.has_sent_changes()
+            && late.of(own).is_some_and(|it| late.was_repeated(it, subject))
+        {
+            self.exchange.may_be_late = true;
+            return Err(may_be_late());
+        }
+        found
+    }
+
     pub fn operate(
         &mut self,
         operations: impl IntoIterator<Item = Checked<Operation>>,
@@ -234,11 +262,12 @@ impl<'a, 'b> Admin<'a, 'b> {
             self.exchange.routes = Some(routes);
             return None;
         }
+        let undecided = if self.exchange.may_be_late { may_be_late } else { unanswered };
         let lists = self.exchange.replies.drain(..).map(|reply| reply.and_then(T::list_in));
         let mut decided: Vec<_> = lists.map(|list| list.unwrap_or_default().into_iter()).collect();
         let results = routes
             .into_iter()
-            .map(|slot| decided[slot?].next().unwrap_or_else(|| Err(unanswered())));
+            .map(|slot| decided[slot?].next().unwrap_or_else(|| Err(undecided())));
         Some(results.collect())
     }
 
@@ -263,6 +292,12 @@ fn monotonic_time(view: &View) -> Instant {
 fn unanswered() -> Rejection {
     let advice = "no controller answered in time; the change may still take effect";
     Rejection::new(ErrorCode::RequestTimedOut, advice)
+}
+
+/// Clients meet this code by repeating their request.
+fn may_be_late() -> Rejection {
+    let why = "another connection has changed the same thing since this one was opened; repeat the request";
+    Rejection::new(ErrorCode::NotController, why)
 }
 
 fn silence() -> Rejection {

@@ -20,6 +20,7 @@ use hawser_protocol::kafka::{self, ErrorCode, Response, StrBytes, TopicRef};
 use hawser_protocol::peer::admin::Request;
 
 use crate::clock::TICK;
+use crate::late::ledger::Subject;
 use crate::replicas::Leading;
 use crate::requests::connections::Connection;
 use crate::requests::context::{Context, Progress};
@@ -27,7 +28,7 @@ use crate::requests::wire::{by_topic, code_of};
 use crate::waiter::Outcome;
 
 /// The offset with which a client asks to delete all committed records.
-const HIGH_WATERMARK: i64 = -1;
+pub const HIGH_WATERMARK: i64 = -1;
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -80,15 +81,15 @@ pub fn handle(
             leader.map(|it| Stage::Confirming(it.replica_id, asked.offset, it.log.end())),
         )
     }));
+    let now = cx.view.now();
+    for (topic, index, _) in deletions.iter().filter(|it| it.2.is_ok()) {
+        cx.late_mut().note_deletion(sender.id(), Subject::RecordDeletion(topic, *index), now);
+    }
     let must_check =
         cx.view.config.security.authenticates && deletions.iter().any(|it| it.2.is_ok());
     let unchecked = must_check.then(|| Author(sender.user.clone(), sender.client));
-    let request = DeleteRecords {
-        deadline: cx.view.now() + timeout,
-        unchecked,
-        is_storing: false,
-        deletions,
-    };
+    let request =
+        DeleteRecords { deadline: now + timeout, unchecked, is_storing: false, deletions };
     if must_check {
         cx.ask(Some(0), Request::Barrier, patience(cx, request.deadline));
         return Progress::Wait(request);

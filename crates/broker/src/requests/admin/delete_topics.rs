@@ -25,13 +25,13 @@ pub fn handle(admin: &mut Admin, request: &DeleteTopicsRequest) -> Option<Delete
             asked.push(topic);
         }
     }
-    let resolve = |topic| match mentions[topic] {
+    let mut resolve = |topic| match mentions[topic] {
         1 => (view.name_of(topic).into_iter())
             .try_for_each(|name| rights.demand_of_topic_or_cluster(Delete, name))
-            .and_then(|()| controller::topic_id(view, topic)),
+            .and_then(|()| admin.check_deletion(topic, controller::topic_id(view, topic))),
         _ => Err(Rejection::new(ErrorCode::InvalidRequest, "name each topic only once")),
     };
-    let topics = asked.iter().map(|topic| freshness.qualify(resolve(topic)));
+    let topics = Vec::from_iter(asked.iter().map(|topic| freshness.qualify(resolve(topic))));
     let results = admin.forward(topics, request.timeout_ms, Request::DeleteTopics)?;
     let rows = asked.into_iter().zip(results).map(|(topic, result)| row(topic, &result));
     Some(DeleteTopicsResponse::default().with_responses(rows.collect()))

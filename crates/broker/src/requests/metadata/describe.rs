@@ -12,7 +12,7 @@ use hawser_protocol::kafka::{ErrorCode, TopicRef};
 
 use crate::config::ListenerId;
 use crate::requests::wire::{broker_id, broker_ids, text};
-use crate::view::View;
+use crate::view::{Standing, View};
 
 /// The topics that a Metadata request asks for. `None` means all topics.
 pub type Question = Option<BTreeSet<TopicRef>>;
@@ -23,6 +23,7 @@ pub struct Audience {
     pub listener: ListenerId,
     /// The brokers that are listed although they are down.
     pub departed: Vec<Listed>,
+    pub controller: NodeId,
 }
 
 /// What a Metadata response says of a broker.
@@ -60,12 +61,12 @@ pub fn describe(
         Some(named) => named.iter().map(describe_named).collect(),
         None => cluster.topics().map(|topic| describe_topic(view, topic, listener)).collect(),
     };
-    without_topics(view, describe_brokers(view, audience).collect()).with_topics(topics)
+    without_topics(view, audience, describe_brokers(view, audience).collect()).with_topics(topics)
 }
 
 pub fn describe_brokers(
     view: &View,
-    Audience { listener, departed }: &Audience,
+    Audience { listener, departed, .. }: &Audience,
 ) -> impl Iterator<Item = MetadataResponseBroker> {
     let up = view.cluster.brokers().filter(|it| it.is_up());
     let up = up.filter_map(|it| Listed::of(view, it, *listener));
@@ -78,11 +79,22 @@ pub fn describe_brokers(
     })
 }
 
-pub fn without_topics(view: &View, brokers: Vec<MetadataResponseBroker>) -> MetadataResponse {
+/// Any broker forwards admin requests to the controller. All name the same, so that a client's changes come
+/// on one connection, and keep their order. One that is out of touch names itself, which the client can reach.
+pub fn controller(view: &View, listener: ListenerId) -> NodeId {
+    let mut up =
+        view.cluster.brokers().filter(|it| it.is_up() && view.standing == Standing::InTouch);
+    up.find(|it| view.config.address_of(it, listener).is_some()).map_or(view.config.id, |it| it.id)
+}
+
+pub fn without_topics(
+    view: &View,
+    audience: &Audience,
+    brokers: Vec<MetadataResponseBroker>,
+) -> MetadataResponse {
     MetadataResponse::default()
         .with_cluster_id(Some(text(&view.config.cluster)))
-        // Any broker forwards admin requests to the controller, and the client can reach this one.
-        .with_controller_id(broker_id(view.config.id))
+        .with_controller_id(broker_id(audience.controller))
         .with_brokers(brokers)
 }
 

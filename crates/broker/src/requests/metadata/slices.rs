@@ -143,7 +143,8 @@ impl Slices {
             cx.sleep(0, PAUSE);
             return Progress::Wait(shared);
         }
-        let mut rest = without_topics(cx.view, draft.brokers.into_values().collect());
+        let mut rest =
+            without_topics(cx.view, &answer.key.2, draft.brokers.into_values().collect());
         if let Some(extras) = &answer.extras {
             rest = extras.add_to(rest);
             rest.topics.drain(..).for_each(|denied| draft.rows.push(&denied).expect(ENCODES));
@@ -270,7 +271,8 @@ mod tests {
         let ids = 2..2 + MOST_SLICES_AT_ONCE as u32;
         ids.clone().for_each(|id| add_topic(&mut shared.view, id, &id.to_string()));
         let named = ids.map(|id| TopicRef::Name(id.to_string().into())).collect();
-        let key = (10, Some(named), Default::default());
+        let audience = Departed::default().audience(&shared.view, Default::default(), false);
+        let key = (10, Some(named), audience);
         let extras = Extras {
             rights: hawser_access::Rights::UNLIMITED,
             denied: vec![(TopicRef::Name("secret".into()), ErrorCode::TopicAuthorizationFailed)],

@@ -7,12 +7,12 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
+use hawser_coordinator::transactions::MAY_BE_LATE;
 use hawser_model::{Instant, ProducerId, ReplicaId, Sequence};
 use hawser_protocol::batch::{Kind, Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
 use hawser_replication::{Finding, Log, RetrySearch, Verdict};
 
-use super::namesake::resumes_at_once;
 use super::origin::Origin;
 use super::ownership::rename;
 use super::refusals::Refusals;
@@ -47,14 +47,14 @@ pub fn decide(
     let (finding, id) = aliases.judge((&cx.view.cluster, log), (batch, stamp), is_in_doubt);
     if finding == Finding::Judged(Verdict::Next)
         && batch.contents.kind == Kind::Plain
-        && let Some(later) = aliases.overtaking_epoch((&cx.view.cluster, log), stamp)
-        && let writer = (named.id, stamp.id, stamp.epoch)
-        && refusals.strangers_epochs.get(writer).is_none_or(|it| *it < later)
+        && let Some(other) = aliases.overtaker((&cx.view.cluster, log), stamp)
     {
-        if origin.can_be_probed {
-            return Ok((replica_id, Break(Found::MaybeOvertaken)));
+        let writer = (named.id, stamp.id, stamp.epoch);
+        let refused_at = refusals.overtakers.get(writer).filter(|it| it.0 == other).map(|it| it.1);
+        if refused_at.is_none_or(|at| origin.opened_at <= at) {
+            refusals.overtakers.insert(writer, (other, refused_at.unwrap_or(cx.view.now())));
+            return Err(MAY_BE_LATE);
         }
-        refusals.strangers_epochs.insert(writer, later);
     }
     // The log is searched for one of a producer's batches at a time.
     if finding == Finding::StateLost
@@ -79,7 +79,11 @@ pub fn decide(
         verdict,
         due: attempt.sequence,
         is_behind: false,
-        is_alone: verdict == Verdict::Unverifiable && resumes_at_once(cx, origin),
+        // KafkaJS's retry would spread the records without keys anew, even those of other requests.
+        is_alone: verdict == Verdict::Unverifiable
+            && origin.writes_one_at_a_time
+            && is_carried_over(cx, aliases.sent, named)
+            && !log.may_know(stamp.id),
         missing: Missing::Unexplained,
         inherited: None,
         obstacle: check_writable(cx, leading, batch).err().map(Decision::Refuse),
@@ -122,14 +126,13 @@ pub fn due_sequence(log: &Log, stamp: Stamp) -> Sequence {
 
 /// Whether the producer may have begun its sequence in records that have been lost together with
 /// their producer state: in a deleted topic of the same name, or in an unclean election.
-fn may_have_lost_state(
-    cx: &Context,
-    sent_id: ProducerId,
-    Named { topic, partition, .. }: Named,
-) -> bool {
-    let names = cx.view.cluster.reused_names();
-    partition.written_off.is_some()
-        || topic.recreation.is_some_and(|it| names.may_predate(sent_id, it))
+fn may_have_lost_state(cx: &Context, sent_id: ProducerId, named: Named) -> bool {
+    named.partition.written_off.is_some() || is_carried_over(cx, sent_id, named)
+}
+
+/// Whether the topic may have been re-created since the producer began.
+fn is_carried_over(cx: &Context, sent_id: ProducerId, Named { topic, .. }: Named) -> bool {
+    topic.recreation.is_some_and(|it| cx.view.cluster.reused_names().may_predate(sent_id, it))
 }
 
 /// Some clients never write again after a final error, so they may go on past batches that are gone.

@@ -2,6 +2,7 @@
 
 use hawser_access::{Rights, User};
 use hawser_coordinator::transactions::Source;
+use hawser_model::Instant;
 use hawser_model::metadata::Cluster;
 use hawser_protocol::batch::{Keyless, Stamp, Submitted};
 use hawser_protocol::kafka::produce::{self, PartitionData, Refusal};
@@ -40,8 +41,8 @@ pub struct Origin {
     pub version: i16,
     pub writes_one_at_a_time: bool,
     pub keyless: Keyless,
-    /// False once a probe has shown that its client waits, and if that expects no answer.
-    pub can_be_probed: bool,
+    /// When its connection was opened.
+    pub opened_at: Instant,
 }
 
 impl Origin {
@@ -65,7 +66,7 @@ impl Origin {
             version: sender.version,
             writes_one_at_a_time: sender.profile.writes_one_at_a_time,
             keyless: sealed.map(|it| it.keyless.clone()).unwrap_or_default(),
-            can_be_probed: sender.acks != 0,
+            opened_at: sender.source.opened_at,
         };
         (origin, batch)
     }

@@ -17,7 +17,7 @@ mod tests;
 
 use hawser_access::{Proof, User};
 use hawser_model::metadata::Cluster;
-use hawser_model::{FeatureLevel, ProducerEpoch, ProducerId};
+use hawser_model::{FeatureLevel, ProducerId};
 use hawser_protocol::batch::{Contents, Kind, Stamp, Submitted};
 use hawser_replication::{Finding, Log, Verdict};
 
@@ -97,21 +97,17 @@ impl Aliases {
         table::look_up(&evidence).1
     }
 
-    /// The latest epoch in which another login has gone past this stamp, since this one last wrote. That is
-    /// either a stranger, or the producer itself, which has then closed this batch's connection.
-    pub fn overtaking_epoch(
-        self,
-        (cluster, log): (&Cluster, &Log),
-        stamp: Stamp,
-    ) -> Option<ProducerEpoch> {
+    /// The id of another login that has gone past this stamp, since this one last wrote. That is either a
+    /// stranger, or the producer itself, which has then given this batch's connection up.
+    pub fn overtaker(self, (cluster, log): (&Cluster, &Log), stamp: Stamp) -> Option<ProducerId> {
         let (own, secret) = (stamp.id, cluster.secret().filter(|_| log.has_families())?);
         let family = if own.has_family() { own.family() } else { self.sent.of_any_user(secret) };
         let others = log.members_of(family).chain([self.sent]).filter(|&it| it != own);
-        let later = others.filter_map(|it| log.producer(it)).filter(|it| {
+        let later = others.filter_map(|id| Some((id, log.producer(id)?))).filter(|(_, it)| {
             (it.epoch > stamp.epoch || it.has_passed(stamp))
                 && it.latest_batch() > log.producer(own).and_then(|it| it.latest_batch())
         });
-        later.map(|it| it.epoch).max()
+        later.max_by_key(|it| it.1.latest_batch()).map(|it| it.0)
     }
 
     /// The ids that a newcomer is looked up under, besides its own.

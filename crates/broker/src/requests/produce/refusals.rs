@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use hawser_model::{Instant, PartitionId, Sequence};
+use hawser_model::{Instant, PartitionId, ProducerId, Sequence};
 use hawser_protocol::batch::Stamp;
 use hawser_protocol::kafka::ErrorCode;
 
@@ -22,8 +22,9 @@ pub struct Refusals {
     errors: RetriableErrors,
     pub newcomers: Newcomers,
     pub unfinished_searches: Searches,
-    /// For a producer, the latest epoch of another login that a probe has shown not to be its own.
-    pub strangers_epochs: Generations<hawser_model::ProducerEpoch>,
+    /// For a producer, another login's state that has gone past it, and when a batch was first refused for that.
+    /// It is a stranger's if the producer comes back on a later connection.
+    pub overtakers: Generations<(ProducerId, Instant)>,
 }
 
 fn writer(origin: &Origin) -> Option<(Writer, Sequence)> {

@@ -24,8 +24,6 @@ use crate::view::Named;
 pub enum Found {
     /// The batch is a retry of the one that is in the log at `base`.
     Original { base: Offset, log_append_time: Option<Timestamp> },
-    /// The batch is due, but its producer may have gone past it under another login.
-    MaybeOvertaken,
     /// Nothing can be said until this page of the archive has been read for this id.
     UnreadPage(u32, ProducerId),
     /// The search needs the headers of this range. Unless the batch is known to have a used

@@ -8,27 +8,27 @@ use hawser_coordinator::transactions::MAY_BE_LATE;
 use hawser_model::{ProducerIdentity, TransactionSerial};
 use hawser_protocol::batch::{Stamp, Submitted};
 use hawser_protocol::kafka::ErrorCode;
+use hawser_protocol::kafka::produce::TRANSACTIONS_V2_VERSION;
 use hawser_protocol::peer::transaction::Protocol;
 
 use super::origin::{Origin, Sender};
 use super::{Produce, Producers, Stage};
-use crate::coordinators::{Arrival, Writer};
+use crate::coordinators::Writer;
 use crate::event::Effect;
+use crate::late::writes::Arrival;
 use crate::requests::context::Context;
 
 /// How long the refusal of a write that may be late is held back, if it is answered at all. A lookup
 /// that the same election has set off then waits behind it, and does not cross the closure.
 const CLOSING_PAUSE: Duration = Duration::from_millis(500);
 
-/// The first version that knows TRANSACTION_ABORTABLE, and the first that leaves it to the leader
-/// to add its partition to the transaction.
+/// The first version that knows TRANSACTION_ABORTABLE.
 const ABORTABLE_VERSION: i16 = 11;
-const TRANSACTIONS_V2_VERSION: i16 = 12;
 
 /// Notes when a request of transactions v1 has come.
-pub fn arrival(cx: &mut Context, sender: &Sender) -> Option<Box<Arrival>> {
+pub fn arrival(cx: &Context, sender: &Sender) -> Option<Box<Arrival>> {
     (sender.transactional_id.is_some() && sender.version < TRANSACTIONS_V2_VERSION)
-        .then(|| cx.late_writes().arrive(sender.source, sender.profile.closes_at_abort).into())
+        .then(|| cx.arrival(sender.source, sender.profile).into())
 }
 
 pub fn writer(sender: &Sender, origin: &Origin) -> Result<Writer, ErrorCode> {
@@ -103,7 +103,7 @@ impl Producers {
         let stage = self.write(cx, place, origin, batch, None, request.timeout)?;
         if let (Stage::Committing { is_retry: false, .. }, Some(serial)) = (&stage, serial) {
             let producer = ProducerIdentity { id: stamp.id, epoch: stamp.epoch };
-            cx.late_writes().note_transaction(request.source, Granted { producer, serial });
+            cx.late_mut().note_transaction(request.source, Some(Granted { producer, serial }));
         }
         Ok(stage)
     }

@@ -55,7 +55,6 @@ impl Producers {
                 self.counters.batches_duplicate += 1;
                 (base, log_append_time)
             }
-            Break(Found::MaybeOvertaken) => return Ok(self.probe(cx, place, origin, batch, None)),
             // A wait would let the producer's later batches overtake this one, and be refused. So only
             // a client that has one in flight waits, and never a batch that is behind another.
             Break(Found::UnreadPage(page, id)) => {

@@ -16,7 +16,7 @@ impl Cluster {
         let old = std::mem::replace(&mut Arc::make_mut(topic).name, name.to_owned());
         self.topic_ids.remove(&old);
         self.topic_ids.insert(name.to_owned(), id);
-        self.reused_names.deleted(old);
+        self.reused_names.deleted(old, self.feature_level);
         self.catalog_version += 1;
         // Each id without a topic counts among the revocations.
         self.last_topic = self.last_topic.next();

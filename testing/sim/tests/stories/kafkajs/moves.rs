@@ -150,7 +150,7 @@ fn a_new_leader_takes_its_first_write_on_a_connection_that_has_been_idle_since_a
 
 // The same bug.
 #[test]
-#[should_panic = "left: Ok(14)"]
+#[should_panic = "left: Err(NetworkException)"]
 fn its_commit_is_taken_at_a_second_move_on_a_connection_that_has_been_idle_since_the_first() {
     let (mut sim, mut truck) = truck(Protocol::V1);
     let kept = sim.open(sim.leader(truck.log).unwrap());

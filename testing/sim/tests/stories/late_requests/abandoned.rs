@@ -27,6 +27,13 @@ pub fn commit_on(
     result(sim.request_on(on, &request, 9)?.topics[0].partitions[0].error_code)
 }
 
+/// With the leader epoch of its last record, which an operator does not know.
+pub fn commit_as_reader(sim: &mut Sim, on: &Connection, read: PartitionId, at: i64) {
+    let mut request = requests::offset_commit(&GROUP, &sim.target(read), at);
+    request.topics[0].partitions[0].committed_leader_epoch = 0;
+    assert_eq!(sim.request_on(on, &request, 9).unwrap().topics[0].partitions[0].error_code, 0);
+}
+
 #[test]
 fn a_deletion_does_not_follow_a_later_change_of_its_topic_unless_its_client_waits() {
     for is_held_up_by_its_broker in [false, true] {
@@ -68,7 +75,7 @@ fn a_paused_broker_makes_no_overtaken_change_although_its_client_has_kept_the_co
     sim.resume(D);
 
     let answer = sim.finish::<DeleteTopicsRequest>(&pending).unwrap();
-    assert_eq!(result(answer.responses[0].error_code), Err(ErrorCode::RequestTimedOut));
+    assert_eq!(result(answer.responses[0].error_code), Err(ErrorCode::NotController));
     sim.run_for(seconds(10));
     assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
 }
@@ -129,7 +136,7 @@ fn a_paused_broker_makes_a_change_that_only_its_own_connection_has_overtaken() {
     assert_eq!(sim.request_on(&kept, &deletion, 4).unwrap().responses[0].error_code, 0);
 }
 
-fn create_on(sim: &mut Sim, on: &Connection, name: &TopicName) {
+pub fn create_on(sim: &mut Sim, on: &Connection, name: &TopicName) {
     let topic = CreatableTopic::default().with_name(name.clone()).with_num_partitions(1);
     let creation =
         CreateTopicsRequest::default().with_topics(vec![topic.with_replication_factor(3)]);
@@ -241,17 +248,21 @@ fn two_instances_that_overlap_both_move_their_offset_forward() {
 
 #[test]
 fn a_rewind_on_an_old_connection_is_taken_at_once_or_when_it_is_repeated() {
-    let refused = Err(ErrorCode::CoordinatorLoadInProgress);
-    let clients = [LIBRDKAFKA, "sarama", "kafka-python 3.0.12", ""];
-    for (software, first) in clients.into_iter().flat_map(|it| [(it, Ok(())), (it, refused)]) {
+    let (error, closure) =
+        (Err(ErrorCode::CoordinatorLoadInProgress), Err(ErrorCode::NetworkException));
+    let clients =
+        [(LIBRDKAFKA, closure), ("sarama", error), ("kafka-python 3.0.12", closure), ("", error)];
+    for (software, first) in clients.into_iter().flat_map(|it| [(it.0, Ok(())), it]) {
         let (mut sim, scans, _, coordinator) = billing();
         let [admin, reader] = [(); 2].map(|()| sim.open_as(coordinator, software));
-        commit_on(&mut sim, &reader, scans, 100).unwrap();
+        commit_as_reader(&mut sim, &reader, scans, 100);
         if first.is_ok() {
             sim.close(&reader);
         }
 
-        assert_eq!([7; 2].map(|it| commit_on(&mut sim, &admin, scans, it)), [first, Ok(())]);
+        assert_eq!(commit_on(&mut sim, &admin, scans, 7), first);
+        sim.run_for(millis(100));
+        assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
         assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(7));
     }
 }
@@ -280,9 +291,7 @@ fn a_late_end_is_kept_out_although_its_client_has_kept_the_connection_open() {
         truck.write(sim, "half of the second").unwrap();
     });
 
-    let refused = sim.request_on(&kept, &late, KAFKAJS).unwrap();
-    assert_eq!(result(refused.error_code), Err(ErrorCode::CoordinatorLoadInProgress));
-    assert_eq!(sim.request_on(&kept, &late, 3).err(), Some(ErrorCode::NetworkException));
+    assert_eq!(sim.request_on(&kept, &late, KAFKAJS).err(), Some(ErrorCode::NetworkException));
     assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
 }
 

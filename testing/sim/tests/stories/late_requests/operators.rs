@@ -3,7 +3,7 @@
 use hawser_protocol::kafka::messages::{ConsumerGroupHeartbeatRequest, DeleteTopicsRequest};
 use hawser_sim::clients::requests;
 
-use super::abandoned::{commit_on, create_anew};
+use super::abandoned::{commit_as_reader, commit_on, create_anew};
 use super::lead_elsewhere;
 use crate::groups::{GROUP, billing, commit_offset, commits_of_a_member, fetch_offset};
 use crate::stage::*;
@@ -31,7 +31,7 @@ fn a_new_coordinator_takes_a_rewind_of_what_it_has_stored_itself() {
     let admin = sim.open(coordinator);
     lead_elsewhere(&mut sim, offsets, |_| {});
     let reader = sim.open(coordinator);
-    commit_on(&mut sim, &reader, scans, 100).unwrap();
+    commit_as_reader(&mut sim, &reader, scans, 100);
     sim.close(&reader);
 
     assert_eq!(commit_on(&mut sim, &admin, scans, 7), Ok(()));
@@ -103,7 +103,7 @@ fn a_topic_that_another_has_created_again_is_deleted_at_the_first_try() {
 
 // The same bug.
 #[test]
-#[should_panic = "left: Err(RequestTimedOut)"]
+#[should_panic = "left: Err(NetworkException)"]
 fn records_are_deleted_at_the_first_try_just_after_a_pause() {
     let mut sim = Sim::with_brokers(1);
     let (scans, admin) = (sim.create_partition([A]), sim.open(A));
@@ -113,6 +113,6 @@ fn records_are_deleted_at_the_first_try_just_after_a_pause() {
     sim.run_for(seconds(3));
 
     let deletion = requests::delete_records(&sim.target(scans), Default::default());
-    let deleted = sim.request_on(&admin, &deletion, 2).unwrap();
-    assert_eq!(result(deleted.topics[0].partitions[0].error_code), Ok(()));
+    let deleted = sim.request_on(&admin, &deletion, 2);
+    assert_eq!(deleted.map(|it| it.topics[0].partitions[0].error_code), Ok(0));
 }

@@ -1,7 +1,7 @@
 use hawser_access::Rights;
 use hawser_coordinator::transactions::Source;
 use hawser_model::metadata::{ClusterSecret, Record};
-use hawser_model::{Offset, Sequence, Timestamp};
+use hawser_model::{Offset, ProducerEpoch, Sequence, Timestamp};
 use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::TopicRef;
 use hawser_protocol::kafka::produce::{PartitionData, Request};
@@ -11,21 +11,20 @@ use super::*;
 use crate::coordinators::Coordinators;
 use crate::fixtures::{SECOND, fsync, manager, shared, submit};
 use crate::requests::Context;
-use crate::waiter::Outcome;
 
 /// A row at which all batches leave memory.
 const EVICTION: (&str, u16, u32, Option<u64>) = ("(eviction)", 0, 0, None);
 
 /// Each row has a user, an epoch, a sequence, and the offset that is due in answer. The records differ
 /// only for the thief. The feature level rises to 5 before the row `upgrade`. A user whose name ends in
-/// `?` has closed its connection.
+/// `?` has given its connection up, and left two copies of the batch on it. Others reconnect after a closure.
 #[track_caller]
 fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
     let mut shared = shared();
     shared.view.cluster.apply(&Record::Secret(ClusterSecret::new([7; 16])));
     let (mut manager, mut producers) = (manager(&mut shared), Producers::default());
     let mut coordinators = Coordinators::new(shared.view.config.producer_id_key);
-    let (anonymous, opened_at) = (User::anonymous(), shared.view.now());
+    let (anonymous, mut reconnected) = (User::anonymous(), Vec::new());
     let rights = Rights::of(&anonymous, [127, 0, 0, 1].into(), shared.view.cluster.access());
     for (row, &(name, epoch, sequence, due)) in rows.iter().enumerate() {
         if row == upgrade {
@@ -45,20 +44,23 @@ fn check(upgrade: usize, rows: &[(&str, u16, u32, Option<u64>)]) {
         let value: &[u8] = if name == "thief" { b"forged" } else { b"scan" };
         let (epoch, sequence) = (ProducerEpoch::new(epoch), Some(Sequence::new(sequence)));
         let batch = Builder::new().producer(Stamp { id: ProducerId::new(7), epoch, sequence });
-        let batch = Ok(batch.record(Timestamp::new(0), None, Some(value)).finish());
-        let topic = TopicRef::Name("scans".into());
-        let partitions = vec![PartitionData { topic, index: 0, batch }];
-        let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
-        let source = Source { connection: 1, opened_at, ..Source::default() };
-        let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
-        let sender = (user, rights.as_ref().unwrap());
-        let connection = (source, Default::default(), Default::default());
-        let progress = match producers.handle(cx, connection, sender, 9, request) {
-            Progress::Wait(it) if matches!(it.batches[0].1, Stage::Probing(..)) => {
-                producers.resume(cx, it, 0, Outcome::Probed(waits))
-            }
-            progress => progress,
+        let batch = batch.record(Timestamp::new(0), None, Some(value)).finish();
+        let mut send = |is_reconnected: bool| {
+            let (topic, batch) = (TopicRef::Name("scans".into()), Ok(batch.clone()));
+            let partitions = vec![PartitionData { topic, index: 0, batch }];
+            let request = Request { transactional_id: None, acks: -1, timeout: SECOND, partitions };
+            let opened_at = shared.view.now() + SECOND * is_reconnected.into();
+            let source = Source { connection: 1, opened_at, ..Source::default() };
+            let cx = &mut Context::new(shared.env(), &mut manager, &mut coordinators);
+            let connection = (source, Default::default(), Default::default());
+            producers.handle(cx, connection, (user, rights.as_ref().unwrap()), 9, request)
         };
+        let mut progress = send(reconnected.contains(&name));
+        if matches!(progress, Progress::Respond(hawser_protocol::kafka::Response::HangUp)) {
+            assert!(!reconnected.contains(&name), "a second closure in row {row}");
+            reconnected.extend(waits.then_some(name));
+            progress = send(waits);
+        }
         let answer = match progress {
             Progress::Wait(it) if let Stage::Committing { base, .. } = it.batches[0].1 => {
                 Some(base)
@@ -131,7 +133,7 @@ fn a_delayed_copy_is_dropped_although_its_original_came_long_ago_under_a_new_log
 }
 
 #[test]
-fn anothers_lead_in_sequences_costs_a_producer_only_one_probe() {
+fn anothers_lead_in_sequences_costs_a_producer_only_one_connection() {
     let writes = [("thief", 0), ("thief", 1), ("truck", 0), ("thief", 2), ("truck?", 1)];
     check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, 0, it.1, Some(at)))));
 }
@@ -144,19 +146,19 @@ fn a_newcomer_waits_for_no_search_through_a_strangers_batches() {
 }
 
 #[test]
-fn anothers_later_epoch_costs_a_producer_only_one_probe() {
+fn anothers_later_epoch_costs_a_producer_only_one_connection() {
     let writes = [("thief", 1, 0), ("truck", 0, 0), ("thief", 1, 1), ("truck?", 0, 1)];
     check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
 }
 
-// A known bug: journal/bugs/no-login-fences-another.md
 #[test]
-#[should_panic = "in row 2\n  left: Some("]
-fn a_fenced_epoch_is_refused_under_its_old_login_although_a_proxy_hides_the_closure() {
-    check(0, &[("blue", 0, 0, Some(0)), ("green", 1, 0, Some(1)), ("blue", 0, 1, None)]);
+fn a_thiefs_new_epochs_cost_a_producer_no_further_connection() {
+    let writes =
+        [("truck", 0, 0), ("thief", 1, 0), ("truck", 0, 1), ("thief", 2, 0), ("truck", 0, 2)];
+    check(0, &Vec::from_iter(writes.iter().zip(0..).map(|(it, at)| (it.0, it.1, it.2, Some(at)))));
 }
 
-// The same bug. It should wait for a search of the log.
+// A known bug: journal/bugs/no-login-fences-another.md. It should wait for a search of the log.
 #[test]
 #[should_panic = "in row 7\n  left: Some(Offset(6))"]
 fn an_old_first_batch_is_not_appended_again_under_a_new_login() {

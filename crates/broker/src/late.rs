@@ -1,0 +1,204 @@
+//! Keeps a request that its client has given up from undoing what was acknowledged afterwards.
+//!
+//! # Invariant
+//!
+//! Requests on one connection stay in order, and none is sent before its connection is open. So each
+//! connection has one record of [`Evidence`] of when its requests were sent. Whoever keeps the state that a
+//! request changes names its [`Conflict`] with what other connections have done since, and the [`table`] decides.
+//!
+//! | state | its conflicts are found by |
+//! |---|---|
+//! | a group's offsets and members, and deletions of records | [`ledger`] |
+//! | a transaction's records and offsets | [`writes`] |
+//! | a transaction's beginning and end | the transaction coordinator |
+//! | the metadata | the controller, through [`changes`] |
+//!
+//! A refusal closes the connection. A repeat on it would prove nothing, since both copies may be late.
+
+pub mod changes;
+pub mod ledger;
+pub mod table;
+pub mod writes;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::time::Duration;
+
+use hawser_coordinator::Granted;
+use hawser_model::metadata::Topic;
+use hawser_model::{Instant, Map, Recreation, Timestamp};
+use hawser_protocol::peer::control::AsOf;
+
+use self::ledger::Ledger;
+use self::table::{Action, Conflict, Proven, Work};
+use self::writes::Writes;
+use crate::event::ConnectionId;
+use crate::view::View;
+use crate::waiter::Sent;
+
+/// How long after a pause a connection that was opened during it may still be accepted, and a request that
+/// was held up by it, or by a cut, may still be read.
+const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
+const READ_WITHIN: Duration = Duration::from_secs(4);
+
+/// How long after a cut TCP may wait before it sends a request again.
+const RESENT_WITHIN: Duration = Duration::from_secs(130);
+
+#[derive(Default)]
+pub struct Late {
+    connections: Map<ConnectionId, Evidence>,
+    ledger: Ledger,
+    writes: Writes,
+}
+
+/// What is known of when an open connection's requests were sent.
+#[derive(Debug, Default)]
+pub struct Evidence {
+    id: u64,
+    opened: Moment,
+    /// When a probe last showed that it was open. A proxy can feign that, so it excuses no undoing.
+    probed: Option<Moment>,
+    /// Its client has waited for the answer to an ApiVersions, so it sent nothing else before the accept.
+    is_greeted: bool,
+    /// A hash of its user and client id, which its client's other connections share.
+    client: Option<u64>,
+    /// When its last request came, and how long after the one before. Produce and Fetch do not count.
+    heard: (Instant, Duration),
+    /// When its client's machine was last found silent, if no request has come since.
+    silent_at: Option<Instant>,
+    /// Until then, its requests may have been sent during that silence.
+    held_up_until: Instant,
+    /// The time that is stored with its last commit of offsets that was no rewind.
+    advanced_at: Option<Timestamp>,
+    /// The last transaction of which it has carried a request.
+    transaction: Option<Granted>,
+    /// It has just carried an abort, so it will carry the next transaction's first request.
+    is_aborting: bool,
+}
+
+/// One moment on this broker's clock, and in its metadata.
+#[derive(Clone, Copy, Debug, Default)]
+struct Moment {
+    at: Instant,
+    index: u64,
+    recreation: Recreation,
+}
+
+impl Moment {
+    fn now(view: &View) -> Self {
+        let (index, names) = (view.cluster.position.index, view.cluster.reused_names());
+        Self { at: view.now(), index, recreation: names.last() }
+    }
+
+    fn precedes_recreation_of(self, topic: &Topic) -> bool {
+        topic.recreation > Some(self.recreation)
+    }
+}
+
+impl Evidence {
+    fn last_proof(&self) -> Moment {
+        self.probed.unwrap_or(self.opened)
+    }
+
+    /// For a request that may be meant for a deleted topic of this one's name.
+    pub fn conflict_with_namesake(&self, topic: &Topic, now: Instant) -> Conflict {
+        match self.last_proof().precedes_recreation_of(topic) {
+            true => Conflict::Overtaken(now),
+            false => Conflict::None,
+        }
+    }
+
+    pub fn is_older_than_namesake(&self, topic: &Topic) -> bool {
+        self.opened.precedes_recreation_of(topic)
+    }
+
+    /// Whether the request that has just been read may have been held up, by a pause of this broker or a
+    /// cut, until its client has timed out. Some clients keep their connection then.
+    fn is_held_up(&self, view: &View) -> bool {
+        view.now() < self.held_up_until
+            || view.clock.woke_at().is_some_and(|at| {
+                self.opened.at < at + ACCEPTED_WITHIN && view.now() < at + READ_WITHIN
+            })
+    }
+}
+
+impl Late {
+    pub fn connect(&mut self, id: ConnectionId, view: &View) {
+        let (opened, heard) = (Moment::now(view), (view.now(), Duration::ZERO));
+        self.connections.insert(id, Evidence { id: id.0, opened, heard, ..Evidence::default() });
+    }
+
+    pub fn disconnect(&mut self, id: ConnectionId) {
+        self.connections.remove(&id);
+    }
+
+    /// `None` once the connection has closed.
+    pub fn of(&self, id: ConnectionId) -> Option<&Evidence> {
+        self.connections.get(&id)
+    }
+
+    fn note(&mut self, id: ConnectionId, learn: impl FnOnce(&mut Evidence)) {
+        self.connections.get_mut(&id).map(learn);
+    }
+
+    pub fn note_greeting(&mut self, id: ConnectionId) {
+        self.note(id, |it| it.is_greeted = true);
+    }
+
+    pub fn note_proof(&mut self, id: ConnectionId, view: &View) {
+        self.note(id, |it| it.probed = Some(Moment::now(view)));
+    }
+
+    pub fn note_silence(&mut self, id: ConnectionId, now: Instant) {
+        self.note(id, |it| it.silent_at = Some(now));
+    }
+
+    pub fn note_request(&mut self, id: ConnectionId, client: impl Hash, now: Instant) {
+        self.note(id, |it| {
+            it.client.get_or_insert_with(|| hash(client));
+            it.heard = (now, now - it.heard.0);
+            if it.silent_at.take().is_some_and(|at| now < at + RESENT_WITHIN) {
+                it.held_up_until = now + READ_WITHIN;
+            }
+        });
+    }
+
+    /// Decides on the request that has just been read. `may_be_first` says that it may have come with the
+    /// last packet of its connection's handshake.
+    pub fn decide(
+        &self,
+        view: &View,
+        (id, may_be_first): (ConnectionId, bool),
+        work: Work,
+        conflict: Conflict,
+    ) -> Action {
+        let Some(own) = self.of(id) else { return Action::Refuse };
+        let is_new = may_be_first && view.now() < own.opened.at + READ_WITHIN;
+        let proven = match (own.probed, conflict) {
+            (Some(probed), Conflict::Overtaken(at)) if probed.at >= at => Proven::Probed,
+            (None, _) if is_new && !own.is_greeted => Proven::Nothing,
+            _ => Proven::Opened,
+        };
+        table::look_up(work, conflict, proven, own.is_held_up(view))
+    }
+
+    /// What the controller is told of a change that has just been read. Its client is taken to wait for at
+    /// least `patience`.
+    pub fn sent(&self, view: &View, id: ConnectionId, patience: Duration) -> Sent {
+        let Some(own) = self.of(id) else { return Sent::default() };
+        let is_held_up = own.is_held_up(view);
+        // After a pause, the metadata may have caught up before the connection was accepted.
+        let is_accepted_late = |at| (at..at + ACCEPTED_WITHIN).contains(&own.opened.at);
+        let is_unknown = is_held_up && view.clock.woke_at().is_some_and(is_accepted_late);
+        let as_of = AsOf {
+            index: if is_unknown { 0 } else { own.opened.index },
+            connection: Some(id.0),
+            client: own.client,
+            is_busy: own.heard.1 < patience,
+        };
+        Sent { as_of, at: (!is_held_up).then(|| view.clock.outside()) }
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
+}

@@ -1,0 +1,221 @@
+//! A proxy holds requests back and keeps their connection open, so every probe passes. None of the copies undoes a
+//! later change, and a client that still waits succeeds on its next connection.
+
+use hawser_protocol::batch::Outcome::{Abort, Commit};
+use hawser_protocol::kafka::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use hawser_protocol::kafka::messages::{
+    DeleteGroupsRequest, DeleteTopicsRequest, IncrementalAlterConfigsRequest, MetadataRequest,
+    TopicName,
+};
+use hawser_protocol::peer::transaction::Protocol;
+use hawser_sim::clients::requests::{self, LIBRDKAFKA};
+use hawser_sim::story::Connection;
+
+use super::abandoned::{commit_on, create_anew, create_on};
+use super::{under_way, write};
+use crate::groups::{GROUP, billing, commit_offset, fetch_offset};
+use crate::stage::*;
+use crate::transactions::{result, truck};
+
+/// Tries until the broker closes the connection, which the story would open again.
+fn deliver_copies(sim: &mut Sim, on: &Connection, mut send: impl FnMut(&mut Sim)) {
+    for _ in 0..10 {
+        if sim.is_open(on) {
+            send(sim);
+            sim.run_for(millis(300));
+        }
+    }
+}
+
+fn set(
+    sim: &mut Sim,
+    on: &Connection,
+    of: PartitionId,
+    (name, value): Config,
+) -> Result<(), ErrorCode> {
+    let config = AlterableConfig::default().with_name(name.into()).with_value(Some(value.into()));
+    let resource = AlterConfigsResource::default().with_resource_type(2).with_configs(vec![config]);
+    let resources = vec![resource.with_resource_name(sim.target(of).topic.0)];
+    let request = IncrementalAlterConfigsRequest::default().with_resources(resources);
+    result(sim.request_on(on, &request, 1)?.responses[0].error_code)
+}
+
+type Config = (&'static str, &'static str);
+const BRIEF: Config = ("retention.ms", "1");
+const WEEK: Config = ("retention.ms", "604800000");
+
+#[test]
+fn a_late_config_undoes_no_later_value() {
+    // The second is its own client's, at another broker, after as long as that would wait.
+    for (elsewhere, waited) in [(A, 0), (B, 30)] {
+        let (mut sim, scans, _) = three_replicas();
+        let [proxied, other] = [A, elsewhere].map(|it| sim.open_as(it, "sarama"));
+        sim.run_for(seconds(waited));
+        set(&mut sim, &other, scans, WEEK).unwrap();
+        let settings = |sim: &Sim| sim.cluster().topic(scans.topic).unwrap().settings.clone();
+        let before = settings(&sim);
+
+        deliver_copies(&mut sim, &proxied, |sim| _ = set(sim, &proxied, scans, BRIEF));
+
+        assert_eq!(settings(&sim), before);
+        assert_eq!(set(&mut sim, &proxied, scans, BRIEF), Ok(()));
+    }
+}
+
+#[test]
+fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
+    let (mut sim, scans, _) = three_replicas();
+    let pool = [A, B, C].map(|it| sim.open_as(it, "sarama"));
+    for (broker, config) in [(2, WEEK), (0, WEEK), (0, BRIEF), (1, WEEK), (2, BRIEF), (2, WEEK)] {
+        assert_eq!(set(&mut sim, &pool[broker], scans, config), Ok(()));
+    }
+}
+
+#[test]
+fn a_change_is_taken_after_anothers_change_of_another_config_or_its_own_repeat_of_an_old_one() {
+    let (mut sim, scans, _) = three_replicas();
+    let [old, other] = [(); 2].map(|()| sim.open(A));
+    set(&mut sim, &other, scans, ("max.message.bytes", "99999")).unwrap();
+    assert_eq!(set(&mut sim, &old, scans, WEEK), Ok(()));
+
+    let new = sim.open(A);
+    assert_eq!([WEEK, BRIEF].map(|it| set(&mut sim, &new, scans, it)), [Ok(()); 2]);
+}
+
+#[test]
+fn no_copy_of_a_deletion_takes_a_topic_that_was_created_after_its_repeat() {
+    for did_exist in [false, true] {
+        let mut sim = Sim::with_brokers(3);
+        let (other, name) = (sim.open(A), TopicName("scans".into()));
+        if did_exist {
+            create_on(&mut sim, &other, &name);
+        }
+        let proxied = sim.open_as(A, LIBRDKAFKA);
+        let deletion = DeleteTopicsRequest::default().with_topic_names(vec![name.clone()]);
+        sim.request_on(&other, &deletion, 4).unwrap();
+        create_on(&mut sim, &other, &name);
+
+        deliver_copies(&mut sim, &proxied, |sim| _ = sim.request_on(&proxied, &deletion, 4));
+
+        assert!(sim.cluster().topic_named(&name).is_some(), "the new topic is deleted");
+        assert_eq!(sim.request_on(&proxied, &deletion, 4).unwrap().responses[0].error_code, 0);
+    }
+}
+
+/// Its `delete_topics` raises nothing, whatever the answer says.
+#[test]
+fn aiokafka_gets_no_answer_to_a_deletion_that_is_refused() {
+    let (mut sim, scans, _) = three_replicas();
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![sim.target(scans).topic]);
+    let admin = sim.open_with_id(A, "aiokafka", 0);
+    create_anew(&mut sim, scans);
+
+    let codes = [(); 2].map(|()| Ok(sim.request_on(&admin, &deletion, 3)?.responses[0].error_code));
+
+    assert_eq!(codes, [Err(ErrorCode::NetworkException), Ok(0)]);
+}
+
+#[test]
+fn all_brokers_name_one_controller_that_is_up() {
+    let mut sim = Sim::with_brokers(3);
+    let named = |sim: &mut Sim, node| {
+        let admin = sim.open_with_id(node, "rdkafka", 2);
+        *sim.request_on(&admin, &MetadataRequest::default(), 9).unwrap().controller_id
+    };
+    assert_eq!([A, B, C].map(|it| named(&mut sim, it)), [A.get() as i32; 3]);
+
+    sim.kill(A, Crash);
+    sim.run_for(seconds(15));
+
+    assert_eq!([B, C].map(|it| named(&mut sim, it)), [B.get() as i32; 2]);
+}
+
+#[test]
+fn no_copy_of_a_deletion_of_all_records_takes_those_that_followed_its_repeat() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let mut deletion = requests::delete_records(&sim.target(scans), Default::default());
+    deletion.topics[0].partitions[0].offset = -1;
+    let proxied = sim.open(A);
+    sim.write(&truck.pack("old"));
+    sim.request(A, &deletion, 2).unwrap();
+    sim.write(&truck.pack("later"));
+
+    deliver_copies(&mut sim, &proxied, |sim| _ = sim.request_on(&proxied, &deletion, 2));
+
+    assert_eq!(sim.start_offset(scans), 1);
+    sim.request_on(&proxied, &deletion, 2).unwrap();
+    assert_eq!(sim.start_offset(scans), 2);
+}
+
+#[test]
+fn no_copy_of_a_first_commit_or_of_a_groups_deletion_undoes_a_successor_that_has_gone() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [reader, admin, successor] = [(); 3].map(|()| sim.open(coordinator));
+    let deletion = DeleteGroupsRequest::default().with_groups_names(vec![GROUP.into()]);
+    commit_on(&mut sim, &successor, scans, 50).unwrap();
+    sim.request_on(&successor, &deletion, 2).unwrap();
+    commit_on(&mut sim, &successor, scans, 90).unwrap();
+    sim.close(&successor);
+
+    deliver_copies(&mut sim, &reader, |sim| _ = commit_on(sim, &reader, scans, 10));
+    deliver_copies(&mut sim, &admin, |sim| _ = sim.request_on(&admin, &deletion, 2));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(90));
+}
+
+#[test]
+fn an_aborted_first_write_does_not_enter_a_new_topic_of_the_same_name() {
+    let (mut sim, mut truck) = truck(Protocol::V1);
+    truck.begin(&mut sim);
+    let (late, proxied) = (truck.write_request(&sim, "aborted"), [A, B, C].map(|it| sim.open(it)));
+    truck.end(&mut sim, Abort).unwrap();
+    truck.scans = create_anew(&mut sim, truck.scans);
+    truck.begin(&mut sim);
+
+    for on in &proxied {
+        deliver_copies(&mut sim, on, |sim| _ = write(sim, on, &late));
+    }
+
+    assert_eq!(truck.bounds(&mut sim), [0, 0]);
+}
+
+#[test]
+fn the_first_request_of_a_delayed_connection_neither_ends_a_transaction_nor_sets_an_offset_back() {
+    let (mut sim, mut truck) = under_way();
+    let late = truck.end_request(Commit);
+    sim.abandon_connection(sim.leader(truck.log).unwrap(), &late, 1, seconds(2));
+    truck.end(&mut sim, Commit).unwrap();
+    truck.begin(&mut sim);
+    truck.write(&mut sim, "half of the second").unwrap();
+    sim.run_for(seconds(3));
+    assert_eq!(truck.bounds(&mut sim), [2, 3], "half of the second transaction is committed");
+
+    let (mut sim, scans, _, coordinator) = billing();
+    let late = requests::offset_commit(&GROUP, &sim.target(scans), 10);
+    sim.abandon_connection(coordinator, &late, 9, seconds(2));
+    commit_offset(&mut sim, coordinator, scans, 90).unwrap();
+    sim.run_for(seconds(3));
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(90));
+}
+
+#[test]
+fn batches_behind_a_probed_first_one_wait_for_it_and_the_proof_is_remembered() {
+    let (mut sim, scans, mut truck) = three_replicas();
+    let connections = [A, B, C].map(|it| (it, sim.open_as(it, LIBRDKAFKA)));
+    let scans = create_anew(&mut sim, scans);
+    let (leader, target) = (sim.leader(scans).unwrap(), sim.target(scans));
+    let kept = &connections.iter().find(|it| it.0 == leader).unwrap().1;
+    truck = truck.carried_over_to(scans);
+
+    for epoch in 0..3 {
+        let batches = ["first", "second"].map(|it| truck.pack(it).batch);
+        let [_, last] = batches
+            .map(|it| sim.begin_on(kept, &requests::produce(&[(&target, &it)], seconds(10)), 9));
+        sim.run_for(millis(100));
+
+        assert_eq!(sim.receipt(&last), Ok(2 * epoch + 1));
+        truck = truck.reborn();
+    }
+}
