@@ -17,7 +17,10 @@ const RECORDS_PER_TRANSACTION: usize = 5;
 macro_rules! plays {
     ($($module:ident($client:ident): $($scenario:ident),*;)*) => {$(
         mod $module {
-            plays!(@each $client: rewinds_an_offset $(, $scenario)*);
+            plays!(@each $client: creates_and_deletes_one_topic_in_a_loop,
+                takes_turns_with_another_at_one_topic, rewinds_an_offset,
+                takes_turns_with_another_at_one_offset, transacts_in_a_re_created_topic
+                $(, $scenario)*);
         }
     )*};
     (@each $client:ident: $($scenario:ident),+) => {$(
@@ -29,25 +32,13 @@ macro_rules! plays {
 }
 
 plays! {
-    java(Java): creates_and_deletes_one_topic_in_a_loop,
-        takes_turns_with_another_at_one_topic,
-        takes_turns_with_another_at_one_offset;
-    confluent_kafka(ConfluentKafka): transacts_in_a_re_created_topic;
-    franz_go(FranzGo): creates_and_deletes_one_topic_in_a_loop,
-        takes_turns_with_another_at_one_topic,
-        takes_turns_with_another_at_one_offset;
-    sarama(Sarama): creates_and_deletes_one_topic_in_a_loop,
-        takes_turns_with_another_at_one_topic,
-        takes_turns_with_another_at_one_offset,
-        transacts_in_a_re_created_topic;
-    kafka_python(KafkaPython): creates_and_deletes_one_topic_in_a_loop,
-        transacts_in_a_re_created_topic;
-    kafkajs(KafkaJs): creates_and_deletes_one_topic_in_a_loop,
-        takes_turns_with_another_at_one_topic,
-        takes_turns_with_another_at_one_offset,
-        transacts_in_a_re_created_topic;
-    aiokafka(Aiokafka): creates_and_deletes_one_topic_in_a_loop,
-        takes_turns_with_another_at_one_offset;
+    java(Java): ;
+    confluent_kafka(ConfluentKafka): aborts_without_a_flush_in_a_re_created_topic;
+    franz_go(FranzGo): ;
+    sarama(Sarama): ;
+    kafka_python(KafkaPython): ;
+    kafkajs(KafkaJs): ;
+    aiokafka(Aiokafka): ;
 }
 
 fn administrators(cluster: &Subject, client: Client, count: usize) -> Result<Vec<Program>> {
@@ -170,5 +161,30 @@ fn transacts_in_a_re_created_topic(client: Client) -> Result<()> {
     }
     let committed = (10..16).chain([17]).chain(20..26).chain([27]);
     Ledger::read(&cluster, TOPIC)?.check_holds_exactly(committed.flat_map(scans))?;
+    cluster.finish()
+}
+
+/// librdkafka hangs if it aborts while a refused batch waits for its retry.
+fn aborts_without_a_flush_in_a_re_created_topic(client: Client) -> Result<()> {
+    let cluster = Subject::start(3)?;
+    let mut producer = outlive_topic(&cluster, client)?;
+    commit(&cluster, &mut producer, 1)?;
+    let before = cluster.refused_batches()?;
+    for round in 1..=12 {
+        let end = cluster.admin().end_offsets(TOPIC)?;
+        producer.write("begin\n")?;
+        trickle(&mut producer, 2 * round, "unreported ")?;
+        // Kafka fails an abort that comes before the partition has joined the transaction.
+        hawser_harness::wait_until("a record", || {
+            cluster.admin().end_offsets(TOPIC).is_ok_and(|it| it > end)
+        })?;
+        trickle(&mut producer, 2 * round, "unreported ")?;
+        producer.write("abort-at-once\n")?;
+        commit(&cluster, &mut producer, 2 * round + 1)?;
+    }
+    producer.finish()?;
+    let refused = cluster.refused_batches()? - before;
+    ensure!(refused == 0.0, "{refused} batches were refused");
+    Ledger::read(&cluster, TOPIC)?.check_holds_exactly((1..26).step_by(2).flat_map(scans))?;
     cluster.finish()
 }
