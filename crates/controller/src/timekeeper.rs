@@ -24,6 +24,9 @@ use hawser_protocol::peer::control::Uptime;
 /// How often the cluster time is written to the log. A change of controller loses up to this much.
 const NOTE_INTERVAL: Duration = Duration::from_secs(1);
 const REACH: Duration = Duration::from_secs(2);
+/// Stamps stand still after a start, at a value that is spread over this many milliseconds. Otherwise each start from
+/// one backup would give the same, and a reversal could take one history's batch for another's.
+const SPREAD_MS: i64 = 1000;
 /// A longer time between two steps is not counted: it may be a leap of the monotonic clock.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// A shorter outage is not worth an operator's attention.
@@ -80,7 +83,8 @@ impl SteadyTime {
 
 impl Timekeeper {
     pub fn new(mut inherited: SteadyTime, now: Now) -> Self {
-        let least_stamp = inherited.time + REACH;
+        let spread = Duration::from_millis(now.wall.get().rem_euclid(SPREAD_MS).cast_unsigned());
+        let least_stamp = inherited.time + REACH + spread;
         if inherited.agreeing_clocks == 0 {
             (inherited.time, inherited.adjustments.began_at) = (now.wall, now.wall);
         }

@@ -126,3 +126,15 @@ fn no_stamp_of_the_next_controller_is_older_than_the_ages_that_the_last_one_allo
     let after = Timekeeper::new(committed, cluster.now).uptime(committed).unwrap();
     assert!(after.current < before.earliest && before.earliest <= after.least_stamp);
 }
+
+#[test]
+fn starts_from_one_backup_give_different_stamps() {
+    let Cluster { committed, now, .. } = Cluster::new();
+
+    let stamps = [0, 1, 7, 86_400_500].map(|later| {
+        let keeper = Timekeeper::new(committed, Now { wall: now.wall.plus_millis(later), ..now });
+        keeper.uptime(committed).unwrap().least_stamp
+    });
+
+    assert_eq!(std::collections::BTreeSet::from(stamps).len(), stamps.len());
+}
