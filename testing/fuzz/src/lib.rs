@@ -40,6 +40,7 @@ pub const TARGETS: &[Target] = &[
     batches::RECORD_BATCH,
     mirrors::COPIED_BATCHES,
     mirrors::SOURCE_ANSWER,
+    mirrors::TORN_LIST,
     logins::SASL,
     credentials::TOKEN,
     credentials::KEY_FILE,

@@ -6,8 +6,11 @@ use hawser_mirror::comparison::{Comparison, Excerpt, Side};
 use hawser_mirror::excerpts;
 use hawser_mirror::fetcher::{Fetcher, Task};
 use hawser_mirror::survey::catalog_of;
-use hawser_model::metadata::SourceTopicId;
-use hawser_model::{LeaderEpoch, Map, Offset, PartitionId, Timestamp, TransactionSerial};
+use hawser_mirror::torn;
+use hawser_model::metadata::{Cluster, Intent, Record, SourceTopicId};
+use hawser_model::{
+    LeaderEpoch, Map, Offset, PartitionId, ProducerId, Timestamp, TransactionSerial,
+};
 use hawser_protocol::batch::{Batch, Compression, Contents, Copied, Kind, Outcome, Submitted};
 use hawser_protocol::kafka::client::{Call, decode_response};
 use hawser_protocol::kafka::messages::fetch_response::{FetchableTopicResponse, PartitionData};
@@ -31,6 +34,10 @@ pub const COPIED_BATCHES: Target =
 pub const SOURCE_ANSWER: Target =
     Target { name: "source-answer", run: answer, seeds: answer_seeds, max_heap_bytes: 256 * MIB };
 
+/// A Hawser source's list of torn transactions.
+pub const TORN_LIST: Target =
+    Target { name: "torn-list", run: torn_list, seeds: torn_seeds, max_heap_bytes: 16 * MIB };
+
 const TOPIC: SourceTopicId = SourceTopicId((7, 7));
 const FETCH_VERSION: i16 = 13;
 const METADATA_VERSION: i16 = 12;
@@ -38,6 +45,21 @@ const METADATA_VERSION: i16 = 12;
 fn records(input: &[u8]) -> Bytes {
     let batches = split(input).into_iter().filter_map(<[u8]>::split_first_chunk::<8>);
     batches.flat_map(|(base, rest)| [base, &with_length_and_crc(rest)[8..]].concat()).collect()
+}
+
+/// No source can have a transaction of this cluster's own hidden.
+fn torn_list(input: &[u8]) {
+    let found = torn::unhidden(&Cluster::default(), "old", &String::from_utf8_lossy(input));
+    assert!(found.into_iter().flatten().all(|(producer, _)| !producer.may_be_issued_here()));
+}
+
+fn torn_seeds() -> Vec<Vec<u8>> {
+    let mut cluster = Cluster::default();
+    for producer in [ProducerId::new(7), ProducerId::issued_by(Default::default(), 0, 7)] {
+        let hide = Intent::Hide(producer, TransactionSerial::new(3), PartitionId::default());
+        cluster.apply(&Record::Intent(hide, Some(0)));
+    }
+    vec![torn::config(&cluster).into_bytes()]
 }
 
 fn copy(input: &[u8]) {

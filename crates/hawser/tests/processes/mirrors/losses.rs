@@ -1,9 +1,12 @@
 //! A source deletes or gives up records before they are copied.
 
 use anyhow::Result;
-use hawser_harness::wait_until;
+use hawser_harness::{Cluster, wait_until};
 use hawser_protocol::kafka::StrBytes;
-use hawser_protocol::kafka::messages::{EndTxnRequest, InitProducerIdRequest};
+use hawser_protocol::kafka::messages::fetch_request::{FetchPartition, FetchTopic};
+use hawser_protocol::kafka::messages::{
+    EndTxnRequest, FetchRequest, InitProducerIdRequest, TopicName,
+};
 
 use super::{catch_up, delete_before, expect_status, mirror_of, pair, purge, values, write};
 use crate::client::{self, Connection, open_a_transaction_in};
@@ -89,8 +92,8 @@ fn a_copy_does_not_show_the_rest_of_a_transaction_that_its_source_hides() -> Res
     copy.finish().and(source.finish())
 }
 
-#[test]
-fn nor_the_part_that_it_had_copied_before_the_loss() -> Result<()> {
+/// A transaction's debit in `scans` is copied, and that copy is copied. Then the source gives up its credit.
+fn tear_what_was_copied(policy: &str) -> Result<[Cluster; 3]> {
     let mut source = one_broker().start()?;
     say(&source, "topic create scans --partitions 1").and_then(|_| write(&source, 0..2))?;
     say(&source, "topic create bills --partitions 1")?;
@@ -100,6 +103,7 @@ fn nor_the_part_that_it_had_copied_before_the_loss() -> Result<()> {
     let commit = EndTxnRequest::default().with_transactional_id(id.into()).with_committed(true);
     assert_eq!(broker.call(&commit.with_producer_id(producer.to_wire().into()), 5)?.error_code, 0);
     write(&source, 2..4).and_then(|()| feed(&mut command(&source, "produce bills"), "later\n"))?;
+    say(&source, &format!("topic settings scans --set cleanup.policy={policy}"))?;
     let copy = one_broker().start()?;
     say(&copy, &format!("mirror create old --from {} --topics scans", source.bootstrap()))?;
     wait_until("the debit", || values(&copy).is_ok_and(|it| it.contains("debit")))?;
@@ -110,12 +114,39 @@ fn nor_the_part_that_it_had_copied_before_the_loss() -> Result<()> {
     source.up()?;
     crate::shell::elect_unclean(|it| say(&source, it), "bills 0")?;
 
+    Ok([source, copy, third])
+}
+
+#[test]
+fn nor_the_part_that_it_had_copied_before_the_loss() -> Result<()> {
+    let [source, copy, third] = tear_what_was_copied("delete")?;
+
     for site in [&source, &copy, &third] {
         wait_until("it to be hidden", || values(site).is_ok_and(|it| it == numbers(0..4)))?;
     }
     say(&copy, "mirror promote old --force")?;
     assert_eq!(values(&copy)?, numbers(0..4));
     assert!(say(&copy, "consume scans --until end --uncommitted")?.contains("debit"));
+    third.finish().and(copy.finish()).and(source.finish())
+}
+
+#[test]
+fn in_a_compacted_copy_that_part_is_in_doubt_until_an_operator_ends_it() -> Result<()> {
+    let [source, copy, third] = tear_what_was_copied("compact")?;
+
+    let rows = vec![FetchPartition::default().with_partition_max_bytes(1 << 20)];
+    let topic = FetchTopic::default().with_topic(TopicName("scans".into())).with_partitions(rows);
+    let fetch = FetchRequest::default().with_isolation_level(1).with_topics(vec![topic]);
+    let mut broker = Connection::to(copy.bootstrap())?;
+    wait_until("a reader to meet it", || {
+        broker.call(&fetch, 11).is_ok()
+            && say(&copy, "transaction list").is_ok_and(|it| it.contains("scans"))
+    })?;
+
+    let listed = say(&copy, "transaction list")?;
+    let row = listed.lines().find(|it| it.contains("scans")).and_then(|it| it.split(' ').next());
+    say(&copy, &format!("transaction abort {}", row.unwrap_or_default()))?;
+    wait_until("the rest", || values(&copy).is_ok_and(|it| it == numbers(0..4)))?;
     third.finish().and(copy.finish()).and(source.finish())
 }
 
