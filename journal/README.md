@@ -117,6 +117,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [What a sequence number proves](producer-sequences.md)
 - [Which batch is a retry, and whose producer it is](retries.md)
 - [One admission queue, and one rule for slow or dead](admission.md)
+- [Comparing replicas with each other](slow-replicas.md)
 - [Pushing back on clients](pushing-back.md)
 - [A retry storm, and taking turns on the link](retry-storm.md)
 - [How a broker's work is dealt to threads](threads.md)

@@ -2,7 +2,7 @@
 
 Status: open
 
-Open for commits that take over about 400 ms although fsyncs are quick. Fixed otherwise, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
+Open for commits that take over about 400 ms although fsyncs and TCP's round trips are quick, as behind a proxy or on machines that are short of cores. Fixed otherwise, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
 
 [Tidewater on 50 four-core machines](../fleet-on-machines.md) left its brokers short of cores, and commits took 100 to 200 ms on average. On several brokers the busiest producers
 fell behind for as long as the load lasted, by up to 457 s, while the median wait stayed near 230 ms.
@@ -26,4 +26,7 @@ In the model their longest queue grew from 0.6 s to between 1.4 and 2.1 s, and f
 **Slow disks.** These need no trial, since a broker can time its own fsyncs. While its last eight all took over 50 ms, the window's target is eight times the quickest one's excess, if that is longer.
 The same brokers then took 2.8 of 3 MB/s, and were 4 s behind where they had been 31, in three runs of three. A saturated link slows no fsync, and so opens no window. A device that overload slows so much gets a longer queue.
 
-**Tests.** `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. [A script with distant replicas](../../testing/known-bugs/scripts/distant_replicas_starve_busy_producers.py) shows it on real brokers, which take 3.4 of 6 MB/s. It is run by hand, since it times them. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
+**Distant replicas.** The target also allows for twice TCP's own round trip to the other brokers, less 100 ms, with no upper limit. That time leaves out the sockets' queues, so leaders on one saturated link do not widen each other's windows, unless the network itself queues.
+With a round trip of 600 ms, [real brokers then took all of 24 MB/s](../slow-replicas.md). The model carries over 0.9 of its rate at 600 and 1,600 ms, and 0.89 at 3 s.
+
+**Tests.** `distant_replicas_cost_no_throughput_until_they_are_near_again`, `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. [A script with distant replicas](../../testing/known-bugs/scripts/distant_replicas_starve_busy_producers.py) shows it on real brokers, which take 3.4 of 6 MB/s. It is run by hand, since it times them. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
