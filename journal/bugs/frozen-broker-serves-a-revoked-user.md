@@ -27,3 +27,6 @@ every cluster with logins would pay on each request, to keep a user from records
 Restart a broker, instead of resuming its machine, or have the hypervisor set its clock when it thaws.
 
 **Tests.** `nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_write` is expected to fail.
+
+**A narrower cure was weighed, and not built:** a round trip only before a lone holder appends a user's write. It must come before the append, since the record is visible once it commits. A barrier at the controller would stop such
+partitions whenever the controllers are down. The brokers' reports that stand in for it begin after 3 s of silence and come once a second, so they would first need a round on demand.
