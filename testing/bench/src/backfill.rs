@@ -2,7 +2,7 @@
 //! writers feel that. Several generators can share the load, and the brokers keep all their data.
 
 mod cause;
-mod census;
+pub mod census;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,7 +14,8 @@ use clap::Args;
 use kafka_protocol::messages::{BrokerId, TopicName};
 use serde::{Deserialize, Serialize};
 
-use self::cause::{Cause, FAILOVER_TIME, SUBJECT};
+pub use self::cause::Cause;
+use self::cause::{FAILOVER_TIME, SUBJECT};
 use crate::admin::{Admin, REPLICAS, persist};
 use crate::generator::{Generator, Pace, Second, Shared, replay};
 use crate::load::Load;
@@ -81,15 +82,15 @@ struct Course {
 }
 
 #[derive(Debug, Serialize)]
-struct Outcome {
+pub struct Outcome {
     system: System,
     #[serde(flatten)]
     course: Course,
-    p99_ms_before: f64,
-    p99_ms_during: f64,
+    pub p99_ms_before: f64,
+    pub p99_ms_during: f64,
     worst_ms_during: f64,
     read_p99_ms_during: f64,
-    generator_lag_p99_ms: f64,
+    pub generator_lag_p99_ms: f64,
     p99_ms_by_second: Vec<f64>,
 }
 
@@ -103,6 +104,24 @@ impl Backfill {
             table.push([it.system.to_string()].into_iter().chain(it.figures(self.seconds)));
         }
         publish(out, "backfill", &table, &outcomes)
+    }
+
+    /// One trial by one generator, which takes this share of the usual time and history.
+    pub fn once(cause: Cause, rate: f64, share: f64, rig: RigOptions) -> Result<Outcome> {
+        let (system, part) = (rig.systems[0], |seconds: f64| (seconds * share).ceil() as u64);
+        let backfill = Self {
+            cause,
+            rate,
+            event_bytes: 1024,
+            partitions: 800,
+            gigabytes: 4.0 * share,
+            megabytes_per_second: 20.0,
+            calm: part(60.0),
+            seconds: part(120.0) + 10,
+            rig,
+            team: TeamOptions::default(),
+        };
+        backfill.trial(system, &Team::alone())
     }
 
     fn trial(&self, system: System, team: &Team) -> Result<Outcome> {
@@ -324,13 +343,22 @@ impl Outcome {
         "gen lag",
     ];
 
+    /// Zero if the run ended first.
+    pub fn bytes_per_second(&self) -> f64 {
+        self.course.gigabytes * 1e9 / self.course.seconds.unwrap_or(f64::INFINITY)
+    }
+
+    pub fn share_of_spare_bandwidth(&self) -> Option<f64> {
+        Some(self.bytes_per_second() / self.course.spare_bytes_per_second?)
+    }
+
     fn figures(&self, run_seconds: u64) -> [String; 11] {
         let Course { gigabytes, seconds, replayed_bytes, unrest, .. } = self.course;
         let seconds = seconds.unwrap_or(f64::INFINITY);
         [
             gigabytes,
             seconds,
-            gigabytes * 1e3 / seconds,
+            self.bytes_per_second() / 1e6,
             self.course.spare_bytes_per_second.map_or(f64::NAN, |it| it / 1e6),
             self.p99_ms_before,
             self.p99_ms_during,

@@ -26,14 +26,14 @@ mod worker;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hawser_harness::wait_until;
 use kafka_protocol::messages::{GroupId, TopicName};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use self::consumer_group::ConsumerGroup;
 pub use self::fetch::end_offset;
@@ -42,7 +42,9 @@ use self::ledger::{Acknowledged, Digest, Reading};
 use self::producer::Identity;
 pub use self::reader::Overtaken;
 use self::reader::Reader;
-pub use self::replay::{ensure_expired, read_back, read_back_as_group, read_back_from, replay};
+pub use self::replay::{
+    ensure_expired, expired_events, read_back, read_back_as_group, read_back_from, replay,
+};
 use self::routes::Routes;
 pub use self::socket::Socket;
 pub use self::straggler::{LongWaits, Straggler};
@@ -79,13 +81,20 @@ pub struct Shared {
     request_timeout: Micros,
     clock: Clock,
     routes: Routes,
-    group: ConsumerGroup,
+    audiences: Vec<Audience>,
     acknowledged: Vec<Mutex<Acknowledged>>,
-    readings: Vec<Mutex<Reading>>,
     /// By partition. Empty unless the two kinds are to be told apart.
     touched: Vec<bool>,
     /// When the current run offers its last event.
     end: Arc<AtomicU64>,
+    /// Events fall due this many times as fast as the plan says.
+    surge: AtomicU32,
+}
+
+/// A consumer group, and what it has read of each partition.
+struct Audience {
+    group: ConsumerGroup,
+    readings: Vec<Mutex<Reading>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -133,30 +142,33 @@ impl Generator {
     ) -> Result<Self> {
         let layout = persist(|| admin.layout(&topic))?;
         let members = load.consumers.div_ceil(team.size).min(load.partitions) as usize;
-        let (id, ours) = (format!("{}-{}", topic.0, team.place), team.share(load.partitions));
-        let group =
-            ConsumerGroup::form(admin.clone(), GroupId(id.into()), topic.clone(), ours, members)?;
-        let readers = layout
-            .brokers
-            .keys()
-            .flat_map(|&broker| (0..members).map(move |member| Reader::new(broker, member)));
-        let readers = readers.collect();
+        let (mut audiences, mut readers) = (Vec::new(), Vec::new());
+        for audience in 0..load.groups as usize {
+            let id = GroupId(format!("{}-{}-{audience}", topic.0, team.place).into());
+            let ours = team.share(load.partitions);
+            let group = ConsumerGroup::form(admin.clone(), id, topic.clone(), ours, members)?;
+            let readings = (0..load.partitions).map(|_| Mutex::default()).collect();
+            audiences.push(Audience { group, readings });
+            for &broker in layout.brokers.keys() {
+                readers.extend((0..members).map(|member| Reader::new(broker, audience, member)));
+            }
+        }
         // So that all the clocks start together.
         team.exchange(())?;
         let shared = Shared {
             total_weight: (0..load.producers).map(|seat| load.weight(seat)).sum(),
             batching: Batching {
                 linger: micros(load.linger),
-                max_events: MAX_REQUEST_BYTES / (load.event_bytes + records::RECORD_OVERHEAD_BYTES),
+                max_events: MAX_REQUEST_BYTES / records::most_bytes(&load),
             },
             request_timeout: micros(request_timeout),
             clock: Clock::start()?,
             routes: Routes::new(&layout),
             acknowledged: (0..load.partitions).map(|_| Mutex::default()).collect(),
-            readings: (0..load.partitions).map(|_| Mutex::default()).collect(),
             touched: Vec::new(),
             end: Arc::default(),
-            group,
+            surge: 1.into(),
+            audiences,
             admin,
             topic,
             load,
@@ -221,7 +233,8 @@ impl Generator {
         let (tally, result) = (tally?, result?);
         let retries = &tally.retries;
         ensure!(workers.iter().all(Worker::is_idle), "some batches never got through: {retries:?}");
-        shared.audit(&promised?)?;
+        let promised = promised?;
+        shared.audiences.iter().try_for_each(|audience| shared.audit(audience, &promised))?;
         Ok((shared.team.exchange(tally)?.into_iter().fold(blank(), Tally::merge), result))
     }
 
@@ -243,6 +256,11 @@ impl Shared {
         self.end.fetch_min(self.clock.now(), Relaxed);
     }
 
+    /// Multiplies the rate of the current run, until it is called with 1.
+    pub fn surge(&self, factor: u32) {
+        self.surge.store(factor, Relaxed);
+    }
+
     /// Over all runs so far.
     pub fn gigabytes_acknowledged(&self) -> f64 {
         let events: u64 = self.acknowledged.iter().map(|it| it.lock().digest.events).sum();
@@ -251,7 +269,12 @@ impl Shared {
 
     /// Of a partition that this generator reads, over all runs so far.
     pub fn bytes_read(&self, partition: u32) -> u64 {
-        self.readings[partition as usize].lock().digest.events * self.load.event_bytes as u64
+        self.reading(partition).digest.events * self.load.event_bytes as u64
+    }
+
+    /// The first group's.
+    fn reading(&self, partition: u32) -> MutexGuard<'_, Reading> {
+        self.audiences[0].readings[partition as usize].lock()
     }
 
     fn keep_routes_fresh(&self, stop: &AtomicBool) {
@@ -280,12 +303,16 @@ impl Shared {
 
     fn is_all_read(&self, acknowledged: &[Digest]) -> bool {
         let mut ours = self.team.share(self.load.partitions).map(|it| it as usize);
-        ours.all(|it| acknowledged[it].events <= self.readings[it].lock().digest.events)
+        ours.all(|it| {
+            let mut readings = self.audiences.iter().map(|audience| audience.readings[it].lock());
+            readings.all(|reading| acknowledged[it].events <= reading.digest.events)
+        })
     }
 
-    fn audit(&self, acknowledged: &[Digest]) -> Result<()> {
+    fn audit(&self, audience: &Audience, acknowledged: &[Digest]) -> Result<()> {
         for partition in self.team.share(self.load.partitions).map(|it| it as usize) {
-            let (written, read) = (acknowledged[partition], self.readings[partition].lock().digest);
+            let (written, read) =
+                (acknowledged[partition], audience.readings[partition].lock().digest);
             ensure!(
                 written == read,
                 "partition {partition}: the {} events read are not the {} acknowledged, at their offsets",
@@ -293,7 +320,7 @@ impl Shared {
                 written.events
             );
         }
-        self.group.audit()
+        audience.group.audit()
     }
 }
 

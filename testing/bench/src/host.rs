@@ -64,6 +64,55 @@ pub struct Sample {
     pub stored_bytes: u64,
 }
 
+/// Counters, with the meanings that they have in a [`Sample`].
+#[derive(Clone, Copy, Debug)]
+pub struct DeviceCounts {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub reads: u64,
+    pub operations: u64,
+}
+
+/// Of all cores together, since the machine started.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineTime {
+    pub busy_seconds: f64,
+    /// A core of this virtual machine had work, but the host ran something else.
+    pub stolen_seconds: f64,
+}
+
+impl DeviceCounts {
+    pub fn under(folder: &Path) -> Result<Self> {
+        // The same fields as in /proc/diskstats, which the kernel's iostats.rst describes.
+        let device = numbers(&format!("/sys/dev/block/{}/stat", number_under(folder)?))
+            .with_context(|| format!("{} is not on a block device", folder.display()))?;
+        let [reads, read_sectors, writes, written_sectors, discards] =
+            [0, 2, 4, 6, 11].map(|field| device[field] as u64);
+        Ok(Self {
+            read_bytes: read_sectors * SECTOR_BYTES,
+            written_bytes: written_sectors * SECTOR_BYTES,
+            reads,
+            operations: reads + writes + discards,
+        })
+    }
+}
+
+impl MachineTime {
+    pub fn now() -> Result<Self> {
+        let ticks = numbers("/proc/stat")?;
+        let seconds = |field: usize| ticks[field] / rustix::param::clock_ticks_per_second() as f64;
+        // User, nice, system, hard interrupts and soft interrupts.
+        let busy_seconds = [0, 1, 2, 5, 6].map(seconds).iter().sum();
+        Ok(Self { busy_seconds, stolen_seconds: seconds(7) })
+    }
+
+    /// The share that the host took of the time that the cores have wanted since then.
+    pub fn stolen_since(&self, then: &Self) -> f64 {
+        let stolen = self.stolen_seconds - then.stolen_seconds;
+        stolen / (stolen + self.busy_seconds - then.busy_seconds)
+    }
+}
+
 impl Export {
     pub fn run(&self) -> Result<()> {
         for client in TcpListener::bind(self.listen)?.incoming() {
@@ -97,26 +146,19 @@ impl Host {
 
 impl Sample {
     fn take(folder: &Path, pid: u32, metrics: Option<&str>) -> Result<Self> {
-        // The same fields as in /proc/diskstats, which the kernel's iostats.rst describes.
-        let device = numbers(&format!("/sys/dev/block/{}/stat", number_under(folder)?))
-            .with_context(|| format!("{} is not on a block device", folder.display()))?;
-        let [reads, read_sectors, writes, written_sectors, discards] =
-            [0, 2, 4, 6, 11].map(|field| device[field] as u64);
-        // User, nice, system, hard interrupts and soft interrupts.
-        let machine = numbers("/proc/stat")?;
-        let busy_ticks: f64 = [0, 1, 2, 5, 6].map(|field| machine[field]).iter().sum();
+        let (device, machine) = (DeviceCounts::under(folder)?, MachineTime::now()?);
         let dirty = ["Dirty:", "Writeback:"].map(|it| kibibyte_field("/proc/meminfo", it));
         let metrics = metrics.and_then(|http| Metrics::read(http).ok());
         let unsorted = metrics.and_then(|it| it.sum("hawser_disk_journal_bytes"));
         Ok(Self {
             uptime_seconds: numbers("/proc/uptime")?[0],
             broker_cpu_seconds: cpu_seconds(pid).unwrap_or_default(),
-            machine_cpu_seconds: busy_ticks / rustix::param::clock_ticks_per_second() as f64,
+            machine_cpu_seconds: machine.busy_seconds,
             resident_mb: resident_mb(pid).unwrap_or_default(),
-            read_bytes: read_sectors * SECTOR_BYTES,
-            written_bytes: written_sectors * SECTOR_BYTES,
-            reads,
-            operations: reads + writes + discards,
+            read_bytes: device.read_bytes,
+            written_bytes: device.written_bytes,
+            reads: device.reads,
+            operations: device.operations,
             backlog_bytes: dirty.into_iter().flatten().sum(),
             unsorted_bytes: unsorted.unwrap_or_default() as u64,
             stored_bytes: allocated_bytes(folder),
@@ -131,11 +173,15 @@ fn numbers(path: &str) -> Result<Vec<f64>> {
     Ok(words.filter_map(|word| word.parse().ok()).collect())
 }
 
-/// Files that vanish meanwhile count for nothing.
 fn allocated_bytes(folder: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(it) if it.is_dir() => allocated_bytes(&entry.path()),
-        other => other.map_or(0, |it| it.blocks() * SECTOR_BYTES),
+    files_under(folder).iter().map(|(_, it)| it.blocks() * SECTOR_BYTES).sum()
+}
+
+/// Files that vanish meanwhile are left out.
+pub fn files_under(folder: &Path) -> Vec<(PathBuf, fs::Metadata)> {
+    let files = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(it) if it.is_dir() => files_under(&entry.path()),
+        other => Vec::from_iter(other.ok().map(|it| (entry.path(), it))),
     };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+    fs::read_dir(folder).into_iter().flatten().flatten().flat_map(files).collect()
 }

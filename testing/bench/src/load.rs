@@ -40,6 +40,8 @@ pub struct Load {
     pub producers: u32,
     /// The members of the group that reads it. Each fetches from every broker at once.
     pub consumers: u32,
+    /// How many such groups each read all of it.
+    pub groups: u32,
     /// Stands for an application that does something between polls.
     pub poll_interval: Duration,
     /// Without one, each fetch names all of a reader's partitions.
@@ -51,10 +53,16 @@ pub struct Load {
     /// The share of producers that are replaced by new ones each second.
     pub churn_per_second: f64,
     pub event_bytes: usize,
+    /// Every record has a key of eight bytes.
+    pub has_keys: bool,
+    /// Batches are LZ4 frames, which a broker must open, although events do not shrink.
+    pub is_compressed: bool,
     pub linger: Duration,
     /// Small enough for retention to keep a run within a laptop's disk. `None` leaves it to the
     /// broker.
     pub segment_bytes: Option<u64>,
+    /// Lets retention work in partitions that are too quiet to fill a segment within a run.
+    pub segment_age: Option<Duration>,
 }
 
 impl LoadName {
@@ -110,14 +118,18 @@ impl Load {
             partitions: producers / 3,
             producers,
             consumers: 4,
+            groups: 1,
             poll_interval: Duration::from_millis(10),
             fetch_sessions: true,
             partitions_per_producer: 1,
             zipf_exponent: 0.8,
             churn_per_second: 0.0,
             event_bytes: KIB,
+            has_keys: false,
+            is_compressed: false,
             linger: Duration::from_millis(5),
             segment_bytes: Some(8 * MIB),
+            segment_age: None,
         }
     }
 
@@ -153,6 +165,15 @@ impl Load {
     /// How busy the producer in this seat is, relative to the one in seat 0.
     pub fn weight(&self, seat: u32) -> f64 {
         f64::from(seat + 1).powf(-self.zipf_exponent)
+    }
+
+    /// Whether the busiest partition fills one within this time, at so many events a second in all.
+    pub fn fills_a_segment(&self, rate: f64, time: Duration) -> bool {
+        let busiest = self.weight(0) / (0..self.producers).map(|it| self.weight(it)).sum::<f64>();
+        let share = busiest / f64::from(self.partitions_per_producer);
+        let share = share.max(f64::from(self.partitions).recip());
+        let bytes = rate * share * self.event_bytes as f64 * time.as_secs_f64();
+        self.segment_bytes.is_some_and(|it| bytes > it as f64)
     }
 
     /// The `nth` partition that the producer in this seat writes to.

@@ -4,7 +4,7 @@ mod admin;
 mod backfill;
 mod bad_day;
 mod breadth;
-mod cold_reads;
+mod card;
 mod cores;
 mod costs;
 mod crowd;
@@ -63,6 +63,10 @@ struct Arguments {
 
 #[derive(Debug, Subcommand)]
 enum Benchmark {
+    /// The scorecard: each target of speed, for Hawser beside another build and Kafka, in turns.
+    Card(card::Card),
+    /// Prints one scorecard from the runs that several calls of `card` saved.
+    CardSum(card::Sum),
     /// How many events a second are acknowledged, how soon, and at what cost.
     Speed(speed::Speed),
     /// The rate and the CPU of many small loads of stock clients.
@@ -79,8 +83,6 @@ enum Benchmark {
     Overload(overload::Overload),
     /// How soon impatient producers get through a narrow link after an outage. It needs root.
     Storm(storm::Storm),
-    /// How much writers feel readers that replay cold history.
-    Replay(cold_reads::Replay),
     /// How much of a device's bandwidth a group, or one partition's reader, reads cold history with.
     History(history::History),
     /// How fast a mirror copies history, how far it trails the fleet, and how soon it is promoted.
@@ -119,6 +121,8 @@ fn main() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     match benchmark {
+        Benchmark::Card(card) => card.run(&out),
+        Benchmark::CardSum(sum) => sum.run(&out),
         Benchmark::Speed(speed) => speed.run(&out),
         Benchmark::Breadth(breadth) => breadth.run(&out),
         Benchmark::Stalls(stalls) => stalls.run(&out),
@@ -134,7 +138,6 @@ fn main() -> Result<()> {
         Benchmark::Backfill(backfill) => backfill.run(&out),
         Benchmark::Overload(overload) => overload.run(&out),
         Benchmark::Storm(storm) => storm.run(&out),
-        Benchmark::Replay(replay) => replay.run(&out),
         Benchmark::History(history) => history.run(&out),
         Benchmark::Mirror(mirror) => mirror.run(&out),
         Benchmark::Tiering(tiering) => tiering.run(&out),

@@ -23,6 +23,8 @@ pub struct Measurement {
     pub ack_p50_ms: f64,
     pub ack_p99_ms: f64,
     pub ack_p999_ms: f64,
+    /// The p99 of the worst broker's worst minute.
+    pub worst_minute_ms: f64,
     pub read_p99_ms: f64,
     /// The medians of the last tenth of the run, which a growing queue or reader lag would raise.
     pub final_ack_p50_ms: f64,
@@ -79,6 +81,7 @@ impl Measurement {
             ack_p50_ms: whole.ack_ms(0.5),
             ack_p99_ms: whole.ack_ms(0.99),
             ack_p999_ms: whole.ack_ms(0.999),
+            worst_minute_ms: tally.worst_minute_ms(),
             read_p99_ms: whole.read_ms(0.99),
             final_ack_p50_ms: end.ack_ms(0.5),
             final_read_p50_ms: end.read_ms(0.5),

@@ -26,8 +26,16 @@ const CONTROLLERS: u16 = 3;
 /// We cannot drop another machine's page cache, so its owner must, at least this often.
 const REMOTE_EVICTION_INTERVAL: Duration = Duration::from_secs(6);
 
-/// Room for thousands of producers to connect at once, and retention that acts within a short run.
+/// Kafka did best with this heap, pre-touched.
+pub const BEST_KAFKA_HEAP_GIB: u32 = 6;
+/// Its best tuning, room for thousands of producers to connect at once, and retention that acts
+/// within a short run.
 const KAFKA_SETTINGS: &[&str] = &[
+    "num.io.threads=4",
+    "num.replica.fetchers=1",
+    "socket.send.buffer.bytes=-1",
+    "socket.receive.buffer.bytes=-1",
+    "replica.socket.receive.buffer.bytes=-1",
     "socket.listen.backlog.size=4096",
     "log.retention.check.interval.ms=5000",
     "log.segment.delete.delay.ms=1000",
@@ -49,7 +57,7 @@ pub enum System {
     Outside,
 }
 
-#[derive(Clone, Debug, Args)]
+#[derive(Clone, Debug, Default, Args)]
 pub struct RigOptions {
     /// The systems to measure, in turn.
     #[arg(long, value_delimiter = ',', default_value = "hawser,kafka,kafka-synced")]
@@ -67,13 +75,16 @@ pub struct RigOptions {
     pub device: Option<Device>,
     /// Gives each broker this many cores of its own, and the generator the rest.
     #[arg(long, conflicts_with = "bootstrap", value_parser = clap::value_parser!(u16).range(1..))]
-    broker_cores: Option<u16>,
+    pub broker_cores: Option<u16>,
     /// A folder on the disk to measure. It is cleared of our data afterwards.
     #[arg(long, default_value = "target")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// Seconds of load before anything is measured [default: 10 for Hawser, else 40]
     #[arg(long)]
-    warm_up: Option<u64>,
+    pub warm_up: Option<u64>,
+    /// The memory that each of Kafka's brokers takes at its start.
+    #[arg(long, default_value_t = BEST_KAFKA_HEAP_GIB)]
+    pub kafka_heap_gib: u32,
     /// A setting for every node that is started, so best used with one system.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
@@ -108,6 +119,7 @@ impl RigOptions {
     pub fn prepare_for_sandbox(&self) -> Result<()> {
         Sandbox::install_tools()?;
         self.systems.iter().try_for_each(|system| match system {
+            System::Hawser | System::HawserSecure if self.binary.is_some() => Ok(()),
             System::Hawser | System::HawserSecure => hawser_harness::binary().map(drop),
             System::Kafka | System::KafkaSynced => hawser_stock::kafka_class_path().map(drop),
             System::Outside => Ok(()),
@@ -154,7 +166,9 @@ impl Rig {
             let settings = KAFKA_SETTINGS.iter().chain(extra).map(|&it| it.to_owned());
             let settings = settings.chain(options.settings.clone()).collect();
             let Load { brokers, disks, .. } = *load;
-            Kafka::start(KafkaShape { brokers, disks, controllers: CONTROLLERS, settings }, dir)
+            let shape = KafkaShape { brokers, disks, controllers: CONTROLLERS, settings };
+            let heap = format!("-Xms{0}g -Xmx{0}g -XX:+AlwaysPreTouch", options.kafka_heap_gib);
+            Kafka::start_with_heap(shape, &heap, dir)
         };
         let hawser = || hawser_shape(load, options, dir);
         secure::forget();
@@ -276,7 +290,7 @@ pub fn in_own_thread<T: Send>(trial: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| scope.spawn(trial).join()).expect("the trial panicked")
 }
 
-fn only_disk(broker: u32, dir: &Path) -> PathBuf {
+pub fn only_disk(broker: u32, dir: &Path) -> PathBuf {
     dir.join(format!("node-{broker}/disk-0"))
 }
 

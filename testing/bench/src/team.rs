@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::admin::{persist, resolve};
 
-#[derive(Clone, Debug, Args)]
+#[derive(Clone, Debug, Default, Args)]
 pub struct TeamOptions {
     /// How many machines run this same command, and share its load.
     #[arg(long, requires_all = ["place", "meet", "bootstrap"])]

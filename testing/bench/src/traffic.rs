@@ -45,7 +45,9 @@ pub fn topic_name() -> String {
 
 pub fn topic_settings(load: &Load, retention: Duration) -> Vec<(&'static str, u64)> {
     let always = [("min.insync.replicas", 2), ("retention.ms", retention.as_millis() as u64)];
-    always.into_iter().chain(load.segment_bytes.map(|it| ("segment.bytes", it))).collect()
+    let bytes = load.segment_bytes.map(|it| ("segment.bytes", it));
+    let age = load.segment_age.map(|it| ("segment.ms", it.as_millis() as u64));
+    always.into_iter().chain(bytes).chain(age).collect()
 }
 
 pub fn plan(pace: Pace, seconds: u64) -> Plan {

@@ -84,3 +84,25 @@ fn the_breadth_comparison_checks_and_times_its_loads() -> Result<()> {
     assert_eq!(rows.iter().filter(|row| row["rate"].as_f64() > Some(0.0)).count(), 3, "{rows:?}");
     cluster.finish()
 }
+
+#[test]
+fn a_scorecard_shows_a_failed_run_and_is_drawn_again_from_its_lines() -> Result<()> {
+    let (binary, out) = (hawser_harness::binary()?, tempfile::tempdir()?);
+    let bench = |words: &str| {
+        let mut bench = Command::new(env!("CARGO_BIN_EXE_hawser-bench"));
+        bench.current_dir(out.path()).args(words.split(' ')).args(["--out", "."]);
+        bench
+    };
+    let mut card = bench("card keys-lz4 --turns=1 --seconds=3 --scale=0.02 --data=.");
+    let card = card.arg(format!("--systems=new={},old=/bin/false", binary.display())).output()?;
+
+    let lines = fs::read_to_string(out.path().join("card.txt"))?;
+    let (new, old) = lines.split_once('\n').expect("there are two runs");
+    assert!(new.starts_with("run: keys-lz4 new rate=") && new.ends_with(" reduced"), "{new}");
+    assert!(old.starts_with("run: keys-lz4 old failed: ") && !card.status.success(), "{old}");
+    let printed = String::from_utf8(card.stdout)?;
+    assert!(printed.contains("\nkeys-lz4 p99 ") && !printed.contains(" met"), "{printed}");
+    let again = bench("card-sum card.txt --systems=new,old").output()?;
+    assert_eq!(String::from_utf8(again.stdout)?, printed);
+    Ok(())
+}

@@ -13,8 +13,8 @@ const CLUSTER_ID: &str = "aGF3c2VyLXMtcml2YWwtMQ";
 const FIRST_CONTROLLER: u32 = 1001;
 const READY_LINE: &str = "Kafka Server started";
 
-/// What Kafka's own start script passes, with twice its heap.
-const BROKER_JVM: &str = "-Xms2g -Xmx2g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 \
+/// What Kafka's own start script passes, but for the heap.
+const BROKER_JVM: &str = "-XX:+UseG1GC -XX:MaxGCPauseMillis=20 \
     -XX:InitiatingHeapOccupancyPercent=35 -XX:+ExplicitGCInvokesConcurrent -XX:MaxInlineLevel=15";
 const CONTROLLER_JVM: &str = "-Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20";
 
@@ -32,6 +32,7 @@ pub struct KafkaShape {
 #[derive(Debug)]
 pub struct Kafka {
     shape: KafkaShape,
+    broker_jvm: String,
     dir: PathBuf,
     class_path: PathBuf,
     children: BTreeMap<u32, Child>,
@@ -41,10 +42,17 @@ pub struct Kafka {
 impl Kafka {
     /// Formats and starts every node, and returns once all serve.
     pub fn start(shape: KafkaShape, dir: &Path) -> Result<Self> {
+        Self::start_with_heap(shape, "-Xms2g -Xmx2g", dir)
+    }
+
+    /// The same, with the JVM's options for each broker's heap.
+    pub fn start_with_heap(shape: KafkaShape, heap: &str, dir: &Path) -> Result<Self> {
+        let broker_jvm = format!("{heap} {BROKER_JVM}");
         let class_path = hawser_stock::kafka_class_path()?;
         let ports = Ports::reserve(shape.brokers + shape.controllers)?;
         let dir = std::path::absolute(dir)?;
-        let mut kafka = Self { shape, dir, class_path, children: BTreeMap::new(), ports };
+        let mut kafka =
+            Self { shape, broker_jvm, dir, class_path, children: BTreeMap::new(), ports };
         let ids: Vec<u32> = kafka.controllers().chain(kafka.brokers()).collect();
         let formatting: Vec<Child> =
             ids.iter().map(|&id| kafka.format(id)).collect::<Result<_>>()?;
@@ -74,7 +82,7 @@ impl Kafka {
     /// Starts a node, killing it first if it still runs, with a last say over the command.
     pub fn spawn_with(&mut self, id: u32, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
-        let options = if id < FIRST_CONTROLLER { BROKER_JVM } else { CONTROLLER_JVM };
+        let options = if id < FIRST_CONTROLLER { &self.broker_jvm } else { CONTROLLER_JVM };
         let mut java = self.java(id)?;
         java.args(options.split_whitespace())
             .arg("-Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info")

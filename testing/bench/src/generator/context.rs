@@ -60,10 +60,16 @@ impl<'a> Context<'a> {
         Socket::connect(self.shared.routes.brokers[&link.broker], &self.registry, link.into())
     }
 
-    pub fn acknowledge(&mut self, partition: u32, base: i64, events: impl Iterator<Item = Event>) {
+    pub fn acknowledge(
+        &mut self,
+        broker: BrokerId,
+        partition: u32,
+        base: i64,
+        events: impl Iterator<Item = Event>,
+    ) {
         let is_untouched = self.shared.touched.get(partition as usize) == Some(&false);
         let events = events.inspect(|event| {
-            self.tally.note_ack(event.due, self.now);
+            self.tally.note_ack(broker, event.due, self.now);
             if is_untouched {
                 self.tally.note_untouched_ack(event.due, self.now);
             }

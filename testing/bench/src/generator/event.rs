@@ -49,6 +49,11 @@ impl Event {
         is_intact.then_some(event)
     }
 
+    /// What its value begins with.
+    pub fn key(&self) -> [u8; WORD_BYTES] {
+        (u64::from(self.producer) << 32 | u64::from(self.sequence)).to_be_bytes()
+    }
+
     /// Stands for this event being at this offset.
     pub fn fingerprint(&self, offset: i64) -> u64 {
         scramble(self.seed() ^ offset.cast_unsigned())

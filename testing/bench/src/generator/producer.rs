@@ -188,8 +188,7 @@ impl Producer {
                 let time = lane.first_batch_time().unwrap_or(context.now);
                 let sender = Sender { id, epoch, unix_millis: shared.clock.unix_millis(time) };
                 let events = lane.send(number, broker, shared.batching);
-                let bytes =
-                    records::encode(&sender, events, shared.load.event_bytes, &mut context.batches);
+                let bytes = records::encode(&sender, events, &shared.load, &mut context.batches);
                 let batch = PartitionProduceData::default().with_index(partition as i32);
                 batches.push(batch.with_records(Some(bytes)));
             }
@@ -260,7 +259,7 @@ impl Producer {
         let (number, routes) = (self.identity.number, &context.shared.routes);
         if let Some(answer) = answer.filter(|answer| answer.error_code == 0) {
             self.lane(partition).succeed(number, |events| {
-                context.acknowledge(partition, answer.base_offset, events);
+                context.acknowledge(broker, partition, answer.base_offset, events);
             });
         } else {
             if let Some(hint) = answer.map(|answer| &answer.current_leader) {

@@ -14,9 +14,9 @@ use kafka_protocol::messages::fetch_request::FetchTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{BrokerId, FetchRequest};
 
-use super::Shared;
 use super::fetch::{earliest, fetch_from};
 use super::tally::Tally;
+use super::{Audience, Shared};
 use crate::admin::persist;
 use crate::wire::{Connection, ensure_success};
 
@@ -29,6 +29,7 @@ const MAX_BYTES: i32 = 50 << 20;
 
 pub struct Reader {
     broker: BrokerId,
+    audience: usize,
     member: usize,
     connection: Option<Connection>,
     session: Session,
@@ -49,8 +50,8 @@ struct Session {
 }
 
 impl Reader {
-    pub fn new(broker: BrokerId, member: usize) -> Self {
-        Self { broker, member, connection: None, session: Session::default() }
+    pub fn new(broker: BrokerId, audience: usize, member: usize) -> Self {
+        Self { broker, audience, member, connection: None, session: Session::default() }
     }
 
     /// Fails only if what was read is wrong.
@@ -63,7 +64,7 @@ impl Reader {
                 interval = RETRY_BACKOFF;
             }
             for answer in answers.unwrap_or_default() {
-                check(shared, &answer, &mut tally)
+                check(shared, self.audience, &answer, &mut tally)
                     .with_context(|| format!("partition {}", answer.partition_index))?;
             }
             sleep(interval.saturating_sub(start.elapsed()));
@@ -72,9 +73,10 @@ impl Reader {
     }
 
     fn fetch(&mut self, shared: &Shared) -> Result<Vec<PartitionData>> {
-        let assigned = shared.group.assignment(self.member);
+        let Audience { group, readings } = &shared.audiences[self.audience];
+        let assigned = group.assignment(self.member);
         let led = assigned.iter().filter(|&&it| shared.routes.leader(it) == self.broker);
-        let offsets = led.map(|&it| (it, shared.readings[it as usize].lock().offset));
+        let offsets = led.map(|&it| (it, readings[it as usize].lock().offset));
         let offsets = BTreeMap::from_iter(offsets);
         if offsets.is_empty() {
             sleep(IDLE_INTERVAL);
@@ -120,9 +122,15 @@ impl Session {
     }
 }
 
-fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<()> {
+fn check(
+    shared: &Shared,
+    audience: usize,
+    answer: &PartitionData,
+    tally: &mut Tally,
+) -> Result<()> {
     let partition = answer.partition_index as u32;
-    let mut reading = shared.readings[partition as usize].lock();
+    let Audience { group, readings } = &shared.audiences[audience];
+    let mut reading = readings[partition as usize].lock();
     if answer.error_code.err() == Some(ResponseError::OffsetOutOfRange) {
         let leader = || shared.routes.brokers[&shared.routes.leader(partition)];
         let start = persist(|| {
@@ -134,7 +142,7 @@ fn check(shared: &Shared, answer: &PartitionData, tally: &mut Tally) -> Result<(
     let hint = &answer.current_leader;
     shared.routes.learn(partition, hint.leader_id, hint.leader_epoch);
     let (batches, now) = (answer.records.as_deref().unwrap_or_default(), shared.clock.now());
-    reading.advance(batches, |event| tally.note_read(event.due, now))?;
-    shared.group.note_position(partition, reading.offset);
+    reading.advance(batches, |event| tally.note_read(audience, event.due, now))?;
+    group.note_position(partition, reading.offset);
     Ok(())
 }

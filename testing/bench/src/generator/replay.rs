@@ -35,7 +35,7 @@ fn replay_partition(
 ) -> Result<()> {
     let mut leader = connect(shared, partition)?;
     let mut next = fetch::earliest(&mut leader, &shared.topic, partition)?;
-    let end = shared.readings[partition as usize].lock().offset;
+    let end = shared.reading(partition).offset;
     while next < end && Instant::now() < deadline {
         let batches = fetch::batches(&mut leader, &shared.topic, partition, next)?;
         records::decode(&batches, |offset, value| {
@@ -49,7 +49,7 @@ fn replay_partition(
 /// Reads a partition from offset 0, and fails unless it still holds every event that it held
 /// before, at the same offset. Returns their bytes. The generator must not be running.
 pub fn read_back(shared: &Shared, partition: u32) -> Result<u64> {
-    let (first, mut again) = (shared.readings[partition as usize].lock(), Reading::default());
+    let (first, mut again) = (shared.reading(partition), Reading::default());
     let mut connection = None;
     while again.offset < first.offset {
         let batches = persist(|| {
@@ -72,7 +72,7 @@ pub fn read_back(shared: &Shared, partition: u32) -> Result<u64> {
 pub fn read_back_as_group(shared: &Shared, broker: BrokerId) -> Result<u64> {
     std::thread::scope(|scope| {
         let members = (0..shared.load.consumers as usize).map(|member| {
-            let mut partitions = shared.group.assignment(member);
+            let mut partitions = shared.audiences[0].group.assignment(member);
             partitions.retain(|&it| shared.routes.leader(it) == broker);
             scope.spawn(move || {
                 read_back_as_member(shared, shared.routes.brokers[&broker], partitions)
@@ -96,7 +96,7 @@ pub fn read_back_from(shared: &Shared, layout: &Layout) -> Result<u64> {
 
 fn read_back_as_member(shared: &Shared, broker: SocketAddr, mut unread: Vec<u32>) -> Result<u64> {
     const STOCK_PARTITION_BYTES: i32 = 1 << 20;
-    let first = |partition: u32| shared.readings[partition as usize].lock();
+    let first = |partition: u32| shared.reading(partition);
     let mut readings = BTreeMap::from_iter(unread.iter().map(|&it| (it, Reading::default())));
     let mut leader = Connection::open(broker, TIMEOUT)?;
     loop {
@@ -120,12 +120,26 @@ fn compare(shared: &Shared, partition: u32, first: &Reading, again: &Reading) ->
     Ok(again.digest.events * shared.load.event_bytes as u64)
 }
 
+/// How many events retention has deleted so far.
+pub fn expired_events(shared: &Shared) -> Result<u64> {
+    let mut leaders = BTreeMap::new();
+    let mut earliest = |partition| {
+        let id = shared.routes.leader(partition);
+        let mut leader = leaders.remove(&id).map_or_else(|| connect(shared, partition), Ok)?;
+        let offset = fetch::earliest(&mut leader, &shared.topic, partition)?;
+        leaders.insert(id, leader);
+        Ok(offset.cast_unsigned())
+    };
+    let partitions = 0..shared.load.partitions;
+    partitions.map(|it| persist(|| earliest(it).inspect_err(|_| shared.refresh_routes()))).sum()
+}
+
 /// Fails while any partition still serves an event.
 pub fn ensure_expired(shared: &Shared) -> Result<()> {
     shared.refresh_routes();
     (0..shared.load.partitions).try_for_each(|partition| {
         let start = fetch::earliest(&mut connect(shared, partition)?, &shared.topic, partition)?;
-        let end = shared.readings[partition as usize].lock().offset;
+        let end = shared.reading(partition).offset;
         ensure!(start == end, "partition {partition} still holds offsets {start} to {end}");
         Ok(())
     })

@@ -9,18 +9,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
+use kafka_protocol::messages::BrokerId;
 use serde::{Deserialize, Serialize};
 
 use super::straggler::{LONG_WAIT, LongWaits, Setback, Straggler};
 use super::{Micros, SECOND};
 
 const SIGNIFICANT_DIGITS: u8 = 2;
+const MINUTE_SECONDS: usize = 60;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tally {
     window: Range<Micros>,
     /// Each second of the window.
     pub seconds: Vec<Second>,
+    /// Each minute's acknowledgements, by the id of the broker that gave them.
+    minutes: Vec<BTreeMap<i32, Waits>>,
     /// From when an event was due until the generator noticed.
     pub lag: Waits,
     /// Sent within the window.
@@ -37,10 +41,14 @@ pub struct Tally {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub offered: u64,
+    /// Acknowledged within this second, whenever they were due.
+    pub answered: u64,
     pub ack: Waits,
     /// The same, in the partitions that no fault is to touch.
     pub untouched_ack: Waits,
     pub read: Waits,
+    /// The same for the groups after the first, together.
+    further_read: Waits,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +60,10 @@ type Counts = Vec<(Micros, u64)>;
 
 impl Tally {
     pub fn new(window: Range<Micros>) -> Self {
+        let seconds = (window.end - window.start).div_ceil(SECOND) as usize;
         Self {
-            seconds: vec![Second::default(); (window.end - window.start).div_ceil(SECOND) as usize],
+            seconds: vec![Second::default(); seconds],
+            minutes: vec![BTreeMap::new(); seconds.div_ceil(MINUTE_SECONDS)],
             window,
             lag: Waits::default(),
             requests: 0,
@@ -76,10 +86,15 @@ impl Tally {
         self.requests += u64::from(self.window.contains(&now));
     }
 
-    pub fn note_ack(&mut self, due: Micros, now: Micros) {
+    pub fn note_ack(&mut self, broker: BrokerId, due: Micros, now: Micros) {
         self.acknowledged += u64::from(self.window.contains(&now));
+        if let Some(second) = self.second(now) {
+            second.answered += 1;
+        }
         if let Some(second) = self.second(due) {
             second.ack.record(now - due);
+            let minute = ((due - self.window.start) / SECOND) as usize / MINUTE_SECONDS;
+            self.minutes[minute].entry(broker.0).or_default().record(now - due);
         }
     }
 
@@ -89,10 +104,11 @@ impl Tally {
         }
     }
 
-    pub fn note_read(&mut self, due: Micros, now: Micros) {
+    pub fn note_read(&mut self, audience: usize, due: Micros, now: Micros) {
         if let Some(second) = self.second(due) {
             // The event may be another generator's, whose clock is a little ahead.
-            second.read.record(now.saturating_sub(due));
+            let waits = if audience == 0 { &mut second.read } else { &mut second.further_read };
+            waits.record(now.saturating_sub(due));
         }
     }
 
@@ -117,6 +133,9 @@ impl Tally {
 
     pub fn merge(mut self, other: Self) -> Self {
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(ours, theirs)| ours.add(theirs));
+        for (ours, theirs) in self.minutes.iter_mut().zip(&other.minutes) {
+            theirs.iter().for_each(|(&broker, waits)| ours.entry(broker).or_default().add(waits));
+        }
         self.lag.add(&other.lag);
         self.requests += other.requests;
         self.acknowledged += other.acknowledged;
@@ -127,6 +146,22 @@ impl Tally {
             *self.retries.entry(reason).or_default() += count;
         }
         self
+    }
+
+    pub fn by_minute(&self) -> impl Iterator<Item = Second> {
+        self.seconds.chunks(MINUTE_SECONDS).map(Second::sum)
+    }
+
+    /// The highest p99 that any broker had in any minute. Events that no broker acknowledged count
+    /// against each of them.
+    pub fn worst_minute_ms(&self) -> f64 {
+        let worst = self.by_minute().zip(&self.minutes).flat_map(|(minute, brokers)| {
+            let unanswered = minute.offered - minute.ack.0.len();
+            let each =
+                brokers.values().map(move |it| it.milliseconds(0.99, it.0.len() + unanswered));
+            each.chain([minute.ack_ms(0.99)])
+        });
+        worst.fold(0.0, f64::max)
     }
 
     fn second(&mut self, due: Micros) -> Option<&mut Second> {
@@ -146,14 +181,23 @@ impl Second {
     }
 
     pub fn read_ms(&self, quantile: f64) -> f64 {
-        self.read.milliseconds(quantile, self.offered)
+        let further = self.further_read.recorded_milliseconds(quantile);
+        self.read.milliseconds(quantile, self.offered).max(further)
+    }
+
+    /// The share of the events that were not acknowledged within this time.
+    pub fn share_later_than(&self, milliseconds: f64) -> f64 {
+        let in_time = self.ack.0.count_between(0, (milliseconds * 1e3) as Micros);
+        1.0 - in_time as f64 / self.offered as f64
     }
 
     pub fn add(&mut self, other: &Self) {
         self.offered += other.offered;
+        self.answered += other.answered;
         self.ack.add(&other.ack);
         self.untouched_ack.add(&other.untouched_ack);
         self.read.add(&other.read);
+        self.further_read.add(&other.further_read);
     }
 }
 
@@ -230,12 +274,27 @@ mod tests {
         for due in SECOND - 50..SECOND + 100 {
             tally.note_offer(due, due);
             if due < SECOND + 98 {
-                tally.note_ack(due, due + 200);
+                tally.note_ack(BrokerId(1), due, due + 200);
             }
         }
         let whole = Second::sum(&tally.seconds);
         assert_eq!(whole.offered, 100);
         assert_eq!(whole.ack_ms(0.98), 0.2);
         assert_eq!(whole.ack_ms(0.99), f64::INFINITY);
+        assert_eq!(tally.worst_minute_ms(), f64::INFINITY);
+        assert_eq!((whole.share_later_than(100.0) * 100.0).round(), 2.0);
+    }
+
+    #[test]
+    fn a_bad_minute_of_one_broker_shows_although_the_pooled_p99_hides_it() {
+        let mut tally = Tally::new(0..120 * SECOND);
+        for nth in 0..12_000 {
+            let (broker, due) = (BrokerId(nth as i32 % 6), nth * SECOND / 100);
+            let is_late = broker.0 == 2 && (70 * SECOND..73 * SECOND).contains(&due);
+            tally.note_offer(due, due);
+            tally.note_ack(broker, due, due + if is_late { 250 } else { 100 });
+        }
+        assert_eq!(Second::sum(&tally.seconds).ack_ms(0.99), 0.1);
+        assert_eq!(tally.worst_minute_ms(), 0.25);
     }
 }

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -125,6 +126,7 @@ impl Worker {
     fn offer_due(&mut self, rate: f64, next_due: &mut f64, run: &Run, context: &mut Context) {
         let load = &context.shared.load;
         let share = self.busyness.total_weight() / context.shared.total_weight;
+        let rate = rate * f64::from(context.shared.surge.load(Relaxed));
         let mean_gap = SECOND as f64 / (rate * share);
         while (*next_due as Micros) < context.now.min(run.end()) {
             let seat = &self.seats[self.busyness.sample(&mut self.random)];
