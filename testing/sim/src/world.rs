@@ -7,7 +7,7 @@
 //!
 //! # Layers
 //!
-//! Each module calls only those before it: `watcher`, `device`, `process`, the wires (`network`,
+//! Each module calls only those before it: `meter`, `watcher`, `device`, `process`, the wires (`network`,
 //! `connection`), `node`, `drive`, `object_store`, and the two roles (`broker`, `controller`). The three
 //! calls that go the other way are in this file: to start a process, to step it, and to give a client its reply.
 
@@ -20,6 +20,7 @@ mod device;
 mod drive;
 mod in_doubt;
 mod lookups;
+mod meter;
 mod network;
 mod node;
 mod object_store;
@@ -42,6 +43,7 @@ use tracing::info;
 
 pub use self::connection::{CallId, ClientId, Reply};
 pub use self::device::{Bay, Drive, Pace};
+pub use self::meter::{Count, Meter};
 pub use self::network::{LinkPace, ObstacleId, Packet, Weather};
 pub use self::object_store::{Mishap, ObjectStore};
 pub(crate) use self::port::Keys;
@@ -69,6 +71,7 @@ type Action = Box<dyn FnOnce(&mut Sim)>;
 pub struct Sim {
     pub dice: Dice,
     pub checks: Checks,
+    pub meter: Meter,
     pub weather: Weather,
     pub object_store: ObjectStore,
     pub(crate) setup: Setup,
@@ -90,6 +93,7 @@ impl Sim {
         let mut sim = Self {
             dice,
             checks: Checks::new(setup.clone()),
+            meter: Meter::default(),
             weather: Weather::CALM,
             object_store: ObjectStore::default(),
             setup,

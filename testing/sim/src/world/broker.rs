@@ -8,7 +8,7 @@ use hawser_model::{Instant, NodeId, Nonce, Now};
 use tracing::info;
 
 use super::process::BrokerRole;
-use super::{Bay, Sim};
+use super::{Bay, Count, Sim};
 
 impl Sim {
     pub(super) fn start_broker(&mut self, id: NodeId) {
@@ -25,15 +25,19 @@ impl Sim {
             claimed: Vec::new(),
             openings: 0,
         });
+        let meter = self.meter.clone();
+        self.broker(id).machine.employ(meter);
         for bay in self.bays(id).filter(|bay| matches!(bay, Bay::Data(..))) {
             self.open_disk(bay);
         }
     }
 
     pub(super) fn step_broker(&mut self, node: NodeId, now: Now) -> Option<Instant> {
+        let meter = self.meter.clone();
         let role = self.process(node).broker.as_mut().filter(|role| !role.exited)?;
         let mut effects = Vec::new();
-        let deadline = role.machine.step(now, role.inbox.drain(..), &mut effects);
+        let step = || role.machine.step(now, role.inbox.drain(..), &mut effects);
+        let deadline = meter.allocations(Count::BrokerAllocations, step);
         let process = self.nodes[&node].process.as_ref();
         self.checks.leaders_reached(process?.broker.as_ref()?.machine.led_ends());
         for effect in effects {

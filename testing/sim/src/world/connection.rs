@@ -21,7 +21,7 @@ use hawser_protocol::kafka::{self, Header, Request, RequestBody, Response};
 use tracing::debug;
 
 use self::unread::{Progress, Unread};
-use super::Sim;
+use super::{Count, Sim};
 use crate::agenda::{Time, millis, seconds};
 use crate::checks::Question;
 
@@ -289,7 +289,8 @@ impl Sim {
         let now = self.now();
         let Some(unread) = self.connections.unread(connection) else { return };
         let frame = kafka::split_request(&mut bytes).ok().flatten().expect("a whole frame");
-        let request = match Request::decode(frame.clone()) {
+        let decode = || Request::decode(frame.clone());
+        let request = match self.meter.allocations(Count::WireAllocations, decode) {
             // No simulated client exceeds a limit with a frame that Kafka's longest string would fit.
             Err(kafka::Malformed::TooLarge { .. }) if frame.len() > i16::MAX as usize => None,
             decoded => Some(decoded.expect("a broker decodes a valid request")),
@@ -339,7 +340,10 @@ impl Sim {
         let Exchange::Open(open) = std::mem::replace(exchange, Exchange::Silence) else { return };
         let (header, question, ticket) = *open;
         let mut bytes = BytesMut::new();
-        response.encode(&header, &mut bytes).expect("an answer fits its request's version");
+        let encode = || response.encode(&header, &mut bytes);
+        self.meter
+            .allocations(Count::WireAllocations, encode)
+            .expect("an answer fits its request's version");
         if let Some(frame) = client::split_response(&mut bytes) {
             self.checks.request_answered(&header, question, frame.clone());
             *exchange = Exchange::Answered(frame);

@@ -13,9 +13,9 @@ use hawser_storage::fs::Fault;
 use hawser_storage::{Command, Completion, Disk, WorkQueue};
 use tracing::{debug, info};
 
-use super::Sim;
 use super::device::{Bay, OpenDisk, Pace, replace_fault};
 use super::watcher::Watcher;
+use super::{Count, Sim};
 use crate::agenda::{micros, millis};
 use crate::setup::{Stalls, owner};
 
@@ -151,7 +151,8 @@ impl Sim {
             | Command::FindTime { .. } => WorkQueue::Reads,
             _ => WorkQueue::Maintenance,
         };
-        self.broker(node).disks[&slot].disk.submit(command);
+        let (meter, disk) = (self.meter.clone(), &self.broker(node).disks[&slot].disk);
+        meter.allocations(Count::DiskAllocations, || disk.submit(command));
         self.rouse(node, slot, work_queue);
         self.rouse(node, slot, WorkQueue::Maintenance);
     }
@@ -190,7 +191,10 @@ impl Sim {
         watcher.begin_piece(stall + self.drive(bay).busy_until.saturating_sub(true_time));
         let (mut completions, operations) = (Vec::new(), self.drive(bay).files.operations());
         let (has_worked, wait) = self.amid_shortage(bay, |sim| {
-            sim.broker(node).disks[&slot].disk.work(work_queue, now, &mut completions)
+            let (meter, disk) = (sim.meter.clone(), &sim.broker(node).disks[&slot].disk);
+            meter.allocations(Count::DiskAllocations, || {
+                disk.work(work_queue, now, &mut completions)
+            })
         });
         let operations = self.drive(bay).files.operations() - operations;
         self.count_steps(operations);
@@ -200,6 +204,7 @@ impl Sim {
         let written = watcher.take_written(&self.drive(bay).files);
         if work_queue == WorkQueue::Journal {
             self.checks.journal_written(id, &written);
+            self.meter.add(Count::GroupCommits, (!written.is_empty()).into());
         }
         if !has_worked && completions.is_empty() {
             return self.rest(node, slot, work_queue);

@@ -12,7 +12,7 @@ use hawser_model::{Map, NodeId};
 use hawser_protocol::peer::{Channel, Message};
 use tracing::debug;
 
-use super::Sim;
+use super::{Count, Sim};
 use crate::agenda::{Time, micros, millis, seconds};
 
 /// A sender tries a dead peer no more often than this.
@@ -128,6 +128,7 @@ impl Sim {
     pub(super) fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
         debug!("to {to}: {message:?}");
         self.checks.message_sent(&message);
+        self.meter.add(Count::Messages, 1);
         if from == to {
             return self.in_process(to, micros(10), move |sim| sim.receive(from, to, message));
         }
@@ -135,11 +136,13 @@ impl Sim {
             return self.coverage().count("network: no address for a message");
         }
         let mut bytes = BytesMut::new();
-        let encoded = message.encode(hawser_model::FeatureLevel::NEWEST, &mut bytes);
+        let encode = || message.encode(hawser_model::FeatureLevel::NEWEST, &mut bytes);
+        let encoded = self.meter.allocations(Count::WireAllocations, encode);
         encoded.expect("no client can make a message too large to send");
         self.add_to_trace(&bytes);
         let size = bytes.len();
-        let message = Message::split(&mut bytes).ok().flatten().expect("a message decodes again");
+        let message = self.meter.allocations(Count::WireAllocations, || Message::split(&mut bytes));
+        let message = message.ok().flatten().expect("a message decodes again");
         if let Some(delay) = self.travel_time(from, to, message.channel(), size) {
             self.after(delay, move |sim| sim.deliver(Packet { from, to, message: Some(message) }));
         }
