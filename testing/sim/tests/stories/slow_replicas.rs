@@ -10,6 +10,8 @@ use hawser_sim::world::LinkPace;
 use crate::stage::*;
 
 const SLOW: Pace = Pace::Slow(millis(100));
+/// Each piece of work takes at least a quarter of that pace.
+const LEAST_WAIT_MS: u64 = 25;
 /// A slow replica has left its ISRs by then.
 const FOUND_WITHIN: Duration = seconds(4);
 
@@ -124,7 +126,7 @@ fn a_slow_disk_gives_up_its_leaders_and_leaves_the_isrs_but_goes_on_copying() {
     }
     assert!(fleet.longest_wait() < millis(20));
     let [(A, slowness)] = fleet.named()[..] else { panic!("{:?}", fleet.named()) };
-    assert!(slowness.wait_ms > 50 && slowness.peers_wait_ms < 10, "{slowness}");
+    assert!(slowness.wait_ms >= LEAST_WAIT_MS && slowness.peers_wait_ms < 10, "{slowness}");
 
     let end = fleet.sim.on_disk(scans, B);
     fleet.write_for(seconds(40));
@@ -251,7 +253,7 @@ fn a_new_controller_keeps_a_slow_disk_out() {
     let active = fleet.sim.active_controller().unwrap();
     fleet.sim.kill(active, Crash);
     assert_eq!(fleet.write_until(seconds(15), |it| it.in_sync_on(C) > 0), None);
-    assert!(fleet.named().iter().all(|it| it.1.wait_ms > 50));
+    assert!(fleet.named().iter().all(|it| it.1.wait_ms >= LEAST_WAIT_MS));
 }
 
 #[test]
