@@ -52,7 +52,7 @@ One table (`late/table.rs`) then takes, probes or refuses it. A probe holds back
 |---|---|---|
 | DeleteTopics | deleted that name, or tried to | the topic was created or changed |
 | a change of configs | set the same config otherwise, or deleted the topic | the topic was created or changed |
-| a change of a user, ACL, quota or assignment | changed the same one | any ACL was deleted, or the partition or its topic changed |
+| a change of a user, ACL, quota or assignment | changed the same one. A revocation, only if that was one too | any ACL was deleted, or the partition or its topic changed |
 | DeleteRecords | deleted there, and it asks for all or the topic was re-created | always |
 | DeleteGroups, OffsetDelete | deleted in that group | always |
 | OffsetCommit | made a commit that it steps back from, or a rewind that it steps over. An operator's, only if the other may be its successor | the offset was changed, the topic re-created, or the coordinator is new |
@@ -68,7 +68,7 @@ The first request of a connection that sent no ApiVersions is probed too. An ove
 **One controller.** All brokers name the lowest broker that is up, so a client's changes of topics come on one connection. That alone cured librdkafka's deletions.
 
 **A client's own changes at other brokers.** Five clients send configs to any broker, and three of them would show a refusal. A change is therefore only probed if the other came from the same user and client id at another broker,
-and its own connection was in use within 20 s. No stock client times out sooner by default. For Java and franz-go, which repeat unseen, that span is 2 s.
+unless it deletes a topic, lowers its retention or changes its cleanup policy. Java and franz-go repeat unseen, so they are trusted only on a connection that was in use within 2 s.
 
 **Forgotten names.** The cluster remembers 4,096 deleted names, and then took every new one for reused. From level 6 on, the older names go into a Bloom filter of 2²⁰ bits. A cluster that forgot a name before that stays in doubt.
 
@@ -93,6 +93,7 @@ The earlier figures are the testers', from release builds. The later ones are fr
 - **Refusing a first batch in a re-created topic by a closure.** librdkafka waits longer before each reconnection, up to 10 s, and KafkaJS loses records when it retries.
 - **Telling an operator from a reader by the client id alone.** Both have librdkafka's default. Only a reader knows the leader epoch of its last record, so that counts too.
 - **Refusing a deletion of all records on a connection that is older than the leader.** We built that. A tester's lone librdkafka admin client then failed 2 of 6 deletions after planned moves.
+- **Trusting a client's changes at other brokers for 20 s after a connection's last request,** since no stock client times out sooner by default. A tester lost 100 of 100 records with a timeout of 3 s, and failed 6 of 10 changes of an idle aiokafka client.
 - **Believing the ninth copy of an EndTxn.** It spared kafka-python 2 a hang when two transactions had spanned moves of their coordinator, but could commit half of a transaction.
 
 ## What is left, and why no rule cures it
@@ -104,11 +105,11 @@ Each case takes a proxy that holds a request back and keeps its connection open,
 2. **A request that is only overtaken.** Its twin is plain use by one client. A test suite commits an offset in the topic that it has re-created, deletes the records that it has written, or sets a config at two brokers in turn.
    A refusal would fail that each time. The same holds for an operator's rewind after a reader has gone, and for a change whose rival only an earlier controller or leader knew.
 
-The price of the rest is that [a long-lived admin client can have to repeat a change](bugs/admin-client-must-repeat-a-change.md). A tester measured it, without any fault:
+The price of the rest is that [a long-lived admin client can have to repeat a change](bugs/admin-client-must-repeat-a-change.md). A tester measured it, without any fault, on the first version of this rule:
 
 | timely, and refused | its late twin |
 |---|---|
-| A lone aiokafka admin client sets a config again after 21 s of idleness, at a random broker: 6 of 10 raise | It timed out there, and set the next value at another broker |
+| A lone aiokafka, sarama or kafka-python client lowers a retention that it has set at another broker (not measured) | It timed out on a purge, and restored the retention at another broker |
 | A librdkafka admin client rewinds after an `assign` consumer with its client id has committed bare offsets: 6 of 6 raise | That consumer's own first commit, behind its successor's |
 | A librdkafka `assign` consumer commits after each deletion of its group: no error, but by the eighth round it waits 10 s to reconnect | A commit that brings a deleted offset back |
 

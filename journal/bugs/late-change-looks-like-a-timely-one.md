@@ -13,7 +13,7 @@ Fixed where the request undoes another connection's change. A late `retention.ms
 
 - the deletion of a topic, a group or records that nobody has repeated;
 - a connection's first request, if the proxy connects late and no ApiVersions came before it, and any request over HTTP;
-- a change that the same client id has reversed at another broker, if its connection was in use within 20 s;
+- a change that the same client id has reversed at another broker, unless it lowers a retention or comes from Java or franz-go;
 - an operator's rewind, or a first commit or idempotent first batch for a re-created topic;
 - a change whose rival only an earlier controller or leader knew.
 

@@ -152,6 +152,9 @@ impl Requests {
                     RequestBody::OffsetCommit(it) if sender.profile.repeats_after_error => {
                         offset_commit::refusal_if_late(it)
                     }
+                    RequestBody::DeleteRecords(it) if sender.profile.repeats_after_error => {
+                        delete_records::refusal_if_late(&it)
+                    }
                     _ => Response::HangUp,
                 };
                 cx.out().push(Effect::Respond { id, response });

@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::metadata::{AccessChange, Cluster};
-use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId};
-use hawser_protocol::peer::admin::{Edit, Operation, Reply, Request};
+use hawser_model::{FeatureLevel, Nonce, PartitionId, TopicId, TopicSetting};
+use hawser_protocol::peer::admin::{ConfigChange, Edit, Operation, Reply, Request};
 use hawser_protocol::peer::control::{AsOf, AskId};
 
 use self::Use::*;
@@ -52,6 +52,8 @@ struct Subjects(Vec<(Subject, Use)>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Use {
+    /// Like the next, but it costs records. So it may not even follow its own client's change.
+    Destroys,
     /// It replaces or deletes that, and so would undo another's change.
     Replaces,
     /// It would undo another's change of that, but changes only a part, or something that has come in its place.
@@ -91,28 +93,24 @@ impl Overtaking {
         let is_rival = |it: &Change| {
             it.index > since && (author.is_none() || it.author != author || it.serial >= id.serial)
         };
-        // Stock clients send a topic's deletion to one broker, but many other changes to any. So those may
-        // follow the client's own at another broker. Before level 6 that cannot be told.
+        // Stock clients send many changes to any broker, so those may follow the client's own at another.
+        // Before level 6 that cannot be told.
         let is_by_same_client = |it: &Change| {
-            !matches!(request, Request::DeleteTopics(_))
-                && (client.is_none() || is_busy && it.client == client && it.broker != id.boot)
+            client.is_none() || is_busy && it.client == client && it.broker != id.boot
         };
         let conflicts = subjects.iter().map(|(subject, usage)| match self.changes.get(subject) {
             None => self.forgotten,
             Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
-            Some(last)
-                if matches!(usage, Replaces | Follows)
-                    && author.is_some()
-                    && !is_by_same_client(last) =>
-            {
-                Reply::UNDOES
-            }
-            Some(last) => last.index,
+            Some(last) => match usage {
+                Destroys if author.is_some() => Reply::UNDOES,
+                Replaces | Follows if !is_by_same_client(last) => Reply::UNDOES,
+                _ => last.index,
+            },
         });
         if let Some(latest) = conflicts.max().filter(|&it| it > since) {
             return Some(Reply::Overtaken(latest));
         }
-        for (subject, _) in subjects.into_iter().filter(|it| matches!(it.1, Replaces | Changes)) {
+        for (subject, _) in subjects.into_iter().filter(|it| !matches!(it.1, Follows | Names)) {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
             let twin =
                 self.changes.get(&subject).filter(|it| it.contents == contents && is_rival(it));
@@ -135,7 +133,7 @@ impl Subjects {
             Request::DeleteTopics(ids) => {
                 for name in ids.iter().copied().filter_map(name) {
                     all.add(Changes, ("topic", name));
-                    all.add(Replaces, ("deletion", name));
+                    all.add(Destroys, ("deletion", name));
                 }
             }
             Request::CreatePartitions { topics, .. } => {
@@ -147,6 +145,9 @@ impl Subjects {
                     all.add(Changes, ("topic", name));
                     all.add(Follows, ("deletion", name));
                     all.add_configs(hash(it.topic), it.replace_all, &it.edits);
+                    let keys = ["retention.ms", "retention.bytes", "cleanup.policy"].into_iter();
+                    let shortened = keys.filter(|key| shortens(cluster, it, key) == Some(true));
+                    shortened.for_each(|key| all.add(Destroys, (hash(it.topic), key)));
                 }
             }
             Request::AlterSettings { changes, .. } => {
@@ -156,7 +157,15 @@ impl Subjects {
             }
             Request::ChangeAccess(lists) => {
                 for list in lists {
-                    list.iter().for_each(|it| all.add(Replaces, of_access(it)));
+                    for change in list {
+                        // Like a topic's deletion, a revocation is refused only if it has been repeated.
+                        if let AccessChange::RemoveAcl(_) = change {
+                            all.add(Changes, of_access(change));
+                            all.add(Replaces, ("revocation", of_access(change)));
+                        } else {
+                            all.add(Replaces, of_access(change));
+                        }
+                    }
                     // A filter stands for more ACLs than it has matched, and may have matched none.
                     match list.first() {
                         None | Some(AccessChange::RemoveAcl(_)) => all.add(Changes, "ACLs"),
@@ -194,6 +203,20 @@ impl Subjects {
         self.add(if replaces_all { Replaces } else { Follows }, (of, "all configs"));
         edits.iter().for_each(|it| self.add(Replaces, (of, &it.0)));
     }
+}
+
+/// Whether it lowers this limit of the topic's retention, or changes its cleanup policy. A negative value sets no limit.
+fn shortens(cluster: &Cluster, change: &ConfigChange, key: &str) -> Option<bool> {
+    let setting = TopicSetting::named(key)?;
+    let old = setting.value_in(&cluster.topic(change.topic)?.settings);
+    let new = match change.edits.iter().find(|it| it.0 == key) {
+        Some((_, Edit::Set(value))) => value.clone(),
+        Some((_, Edit::Append(_) | Edit::Subtract(_))) => return Some(true),
+        None if !change.replace_all => return None,
+        _ => setting.value_in(&Default::default()),
+    };
+    let limit = |value: &str| value.trim().parse().unwrap_or(u64::MAX);
+    Some(if key == "cleanup.policy" { new != old } else { limit(&new) < limit(&old) })
 }
 
 fn of_access(change: &AccessChange) -> Subject {

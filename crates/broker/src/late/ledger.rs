@@ -151,10 +151,10 @@ impl Late {
                 Subject::OffsetsOfMember(..) => is_newer && (reverses || is_alike),
                 Subject::OffsetsOfAnyMember(_) => return Conflict::Overtaken(rival.at),
                 _ if is_member => false,
-                _ if is_reader => reverses && (is_newer || rival.is_rewind),
+                _ if is_reader => reverses && (is_newer || is_alike || rival.is_rewind),
                 _ => {
                     let is_open = self.of(ConnectionId(rival.connection)).is_some();
-                    reverses && is_newer && (is_alike || is_open)
+                    reverses && (is_alike || is_newer && is_open)
                 }
             };
             match (undoes, reverses || is_newer) {

@@ -163,11 +163,15 @@ impl Deletion {
             };
             let result = (self.rights.check(Delete, Resource::Group(group)))
                 .and_then(|()| cx.call_coordinator(place, group, Intent::Write, delete));
-            // Its client also knows the group to be gone if there was none.
-            if matches!(result, Ok(_) | Err(ErrorCode::GroupIdNotFound)) {
-                let now = cx.view.now();
-                cx.late_mut().note_deletion(self.sender, Subject::GroupDeletion(group), now);
-            }
+            // One that finds no group erases no offset, but may be the repeat of a late one.
+            let subject = match result {
+                Ok(_) => Some(Subject::GroupDeletion(group)),
+                Err(code) => {
+                    (code == ErrorCode::GroupIdNotFound).then_some(Subject::OffsetDeletion(group))
+                }
+            };
+            let now = cx.view.now();
+            subject.into_iter().for_each(|it| cx.late_mut().note_deletion(self.sender, it, now));
             self.results[place].error_code = code_of(&result);
         }
         if self.done < self.results.len() {

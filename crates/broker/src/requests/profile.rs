@@ -76,10 +76,10 @@ pub struct Profile {
 }
 
 impl Profile {
-    /// For how long its client is taken to wait for a change. Stock clients wait for 30 s or more by default.
-    /// That is relied on only for those that would show their application a needless refusal.
+    /// For how long its client is taken to wait for a change. One that would show its application a needless
+    /// refusal gets the benefit of the doubt.
     pub fn least_timeout(self) -> Duration {
-        Duration::from_secs(if self.repeats_after_closure { 2 } else { 20 })
+        if self.repeats_after_closure { Duration::from_secs(2) } else { Duration::MAX }
     }
 }
 

@@ -18,7 +18,7 @@ pub struct AsOf {
     pub connection: Option<u64>,
     /// A hash of its user and client id.
     pub client: Option<u64>,
-    /// The connection's previous request came so shortly before that this one cannot have timed out.
+    /// Its client is taken not to have timed out on it, since the connection was in use shortly before.
     pub is_busy: bool,
 }
 

@@ -97,6 +97,18 @@ pub fn handle(
     request.confirm_leaders(cx)
 }
 
+/// Makes a client send its deletion again.
+pub fn refusal_if_late(request: &DeleteRecordsRequest) -> Response {
+    let refused = Err(ErrorCode::NotLeaderOrFollower);
+    let deletions = request.topics.iter().flat_map(|topic| {
+        topic.partitions.iter().map(move |it| (topic.name.0.clone(), it.partition_index, refused))
+    });
+    let (deadline, unchecked, is_storing) = Default::default();
+    DeleteRecords { deadline, unchecked, is_storing, deletions: deletions.collect() }
+        .into_response()
+        .into()
+}
+
 /// While no controller answers, the request soon fails and is retried. Otherwise it would hold up the
 /// client's later requests, and Kafka Streams sends one every 30 s.
 fn patience(cx: &Context, deadline: Instant) -> Duration {

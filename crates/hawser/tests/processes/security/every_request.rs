@@ -329,7 +329,14 @@ fn users(walk: &mut Walk) -> Result<()> {
     let (operator, onlooker) = ([on_cluster(Alter)], [on_cluster(Describe)]);
     let harmless = acl(Permission::Allow, on_topic(Read, "none"));
     walk.check(&onlooker, |_| DescribeAclsRequest::default())?;
-    walk.check(&operator, |_| with!(CreateAclsRequest { creations: vec![harmless.clone()] }))?;
+    // Each is another, since a grant of what the admin has just revoked may be a late one.
+    let grants = std::cell::Cell::new(0);
+    walk.check(&operator, |_| {
+        let topic = format!("none-{}", grants.replace(grants.get() + 1));
+        with!(CreateAclsRequest {
+            creations: vec![harmless.clone().with_resource_name(name(&topic))]
+        })
+    })?;
     walk.check(&operator, |_| with!(DeleteAclsRequest { filters: vec![Default::default()] }))?;
     walk.check(&onlooker, |_| DescribeUserScramCredentialsRequest::default())?;
     walk.check(&operator, |_| {

@@ -47,6 +47,9 @@ fn a_user_can_neither_fence_anothers_producer_nor_use_up_its_sequence() -> Resul
     assert_eq!(send(&mut thief, &scan(0, 1, "in its place"))?, (0, 1));
     send(&mut thief, &scan(32_000, 0, "in a later epoch"))?;
 
+    // On its old connection this might be a late batch, and the thief the producer's new login.
+    assert!(send(&mut victim, &scan(0, 1, "second")).is_err(), "its connection is not closed");
+    let mut victim = locked.log_in("admin")?;
     let second = send(&mut victim, &scan(0, 1, "second"))?;
     assert_eq!(second, (0, 3));
     assert_eq!(send(&mut victim, &scan(0, 1, "second"))?, second);

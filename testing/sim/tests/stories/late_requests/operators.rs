@@ -103,7 +103,7 @@ fn a_topic_that_another_has_created_again_is_deleted_at_the_first_try() {
 
 // The same bug.
 #[test]
-#[should_panic = "left: Err(NetworkException)"]
+#[should_panic = "left: Ok(6)"]
 fn records_are_deleted_at_the_first_try_just_after_a_pause() {
     let mut sim = Sim::with_brokers(1);
     let (scans, admin) = (sim.create_partition([A]), sim.open(A));

@@ -45,22 +45,29 @@ fn set(
 type Config = (&'static str, &'static str);
 const BRIEF: Config = ("retention.ms", "1");
 const WEEK: Config = ("retention.ms", "604800000");
+const SMALL: Config = ("max.message.bytes", "99999");
+const LARGE: Config = ("max.message.bytes", "999999");
 
 #[test]
 fn a_late_config_undoes_no_later_value() {
-    // The second is its own client's, at another broker, after as long as that would wait.
-    for (elsewhere, waited) in [(A, 0), (B, 30)] {
+    // At another broker it is its own client's, which is trusted only where no record is at stake.
+    for (software, elsewhere, [late, later]) in [
+        ("sarama", A, [SMALL, LARGE]),
+        ("sarama", B, [BRIEF, WEEK]),
+        ("sarama", B, [("cleanup.policy", "delete"), ("cleanup.policy", "compact")]),
+        ("kgo", B, [SMALL, LARGE]),
+    ] {
         let (mut sim, scans, _) = three_replicas();
-        let [proxied, other] = [A, elsewhere].map(|it| sim.open_as(it, "sarama"));
-        sim.run_for(seconds(waited));
-        set(&mut sim, &other, scans, WEEK).unwrap();
+        let [proxied, other] = [A, elsewhere].map(|it| sim.open_as(it, software));
+        sim.run_for(seconds(3));
+        set(&mut sim, &other, scans, later).unwrap();
         let settings = |sim: &Sim| sim.cluster().topic(scans.topic).unwrap().settings.clone();
         let before = settings(&sim);
 
-        deliver_copies(&mut sim, &proxied, |sim| _ = set(sim, &proxied, scans, BRIEF));
+        deliver_copies(&mut sim, &proxied, |sim| _ = set(sim, &proxied, scans, late));
 
         assert_eq!(settings(&sim), before);
-        assert_eq!(set(&mut sim, &proxied, scans, BRIEF), Ok(()));
+        assert_eq!(set(&mut sim, &proxied, scans, late), Ok(()));
     }
 }
 
@@ -68,7 +75,10 @@ fn a_late_config_undoes_no_later_value() {
 fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
     let (mut sim, scans, _) = three_replicas();
     let pool = [A, B, C].map(|it| sim.open_as(it, "sarama"));
-    for (broker, config) in [(2, WEEK), (0, WEEK), (0, BRIEF), (1, WEEK), (2, BRIEF), (2, WEEK)] {
+    for (broker, config) in
+        [(2, LARGE), (0, LARGE), (0, SMALL), (1, LARGE), (2, SMALL), (2, BRIEF), (0, WEEK)]
+    {
+        sim.run_for(seconds(30));
         assert_eq!(set(&mut sim, &pool[broker], scans, config), Ok(()));
     }
 }
@@ -77,7 +87,7 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
 fn a_change_is_taken_after_anothers_change_of_another_config_or_its_own_repeat_of_an_old_one() {
     let (mut sim, scans, _) = three_replicas();
     let [old, other] = [(); 2].map(|()| sim.open(A));
-    set(&mut sim, &other, scans, ("max.message.bytes", "99999")).unwrap();
+    set(&mut sim, &other, scans, SMALL).unwrap();
     assert_eq!(set(&mut sim, &old, scans, WEEK), Ok(()));
 
     let new = sim.open(A);
@@ -161,6 +171,17 @@ fn no_copy_of_a_first_commit_or_of_a_groups_deletion_undoes_a_successor_that_has
 
     deliver_copies(&mut sim, &reader, |sim| _ = commit_on(sim, &reader, scans, 10));
     deliver_copies(&mut sim, &admin, |sim| _ = sim.request_on(&admin, &deletion, 2));
+
+    assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(90));
+}
+
+#[test]
+fn no_copy_of_a_first_commit_undoes_its_own_clients_on_an_older_connection() {
+    let (mut sim, scans, _, coordinator) = billing();
+    let [older, proxied] = [(); 2].map(|()| sim.open(coordinator));
+    commit_on(&mut sim, &older, scans, 90).unwrap();
+
+    deliver_copies(&mut sim, &proxied, |sim| _ = commit_on(sim, &proxied, scans, 10));
 
     assert_eq!(fetch_offset(&mut sim, coordinator, scans), Ok(90));
 }
