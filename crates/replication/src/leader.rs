@@ -66,6 +66,8 @@ pub struct Peer {
     /// If the follower was removed from the ISR for lagging, the earliest time at which it may
     /// rejoin.
     barred_until: Option<Instant>,
+    /// Whether it was removed for lagging, and has neither rejoined nor stopped following since.
+    was_late: bool,
     /// `None` unless a move is adding this replica, which is healthy and not yet in the ISR.
     newcomer: Option<Newcomer>,
 }
@@ -163,7 +165,10 @@ impl Leader {
         }
         for &replica in partition.replicas.iter().filter(|replica| replica.id != self.replica_id) {
             match self.peers.iter_mut().find(|peer| peer.replica.id == replica.id) {
-                Some(peer) => peer.replica = replica,
+                Some(peer) => {
+                    peer.was_late &= peer.is_in_sync() || replica.state != ReplicaState::InSync;
+                    peer.replica = replica;
+                }
                 None => self.peers.push(Peer {
                     replica,
                     subscription: None,
@@ -171,6 +176,7 @@ impl Leader {
                     lap: None,
                     joining: false,
                     barred_until: None,
+                    was_late: false,
                     newcomer: None,
                 }),
             }
@@ -356,7 +362,7 @@ impl Leader {
 
     pub fn unsubscribe(&mut self, replica_id: ReplicaId) {
         if let Some(peer) = self.peer_mut(replica_id) {
-            peer.subscription = None;
+            (peer.subscription, peer.was_late) = (None, false);
         }
     }
 

@@ -193,6 +193,7 @@ impl Leader {
         for peer in &mut self.peers {
             if peer.is_in_sync() && !peer.stays(timeout, now) {
                 peer.barred_until = Some(now + timeout * BARRED_TIMEOUTS);
+                peer.was_late = true;
             }
         }
     }

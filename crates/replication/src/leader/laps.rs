@@ -58,7 +58,7 @@ impl Leader {
             let is_marked = peer.is_some_and(|it| {
                 !it.is_in_sync() && cluster.is_slow(it.replica.node, it.replica.disk)
             });
-            let is_member = peer.is_none_or(|it| it.is_in_sync() || it.barred_until.is_some());
+            let is_member = peer.is_none_or(|it| it.is_in_sync() || it.was_late);
             // A move loads the replica that it copies from, which must not lose its place for that.
             let is_timed = is_marked || is_member && self.confirmed.moving.is_none();
             let others = self.durable_without(id, own).filter(|_| is_timed);

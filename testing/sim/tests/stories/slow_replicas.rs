@@ -143,7 +143,8 @@ fn a_broker_behind_a_slow_link_leaves_the_isrs() {
     for delay in [millis(30), millis(300), millis(700)] {
         let mut fleet = Fleet::new(3);
         fleet.pace_links(B, LinkPace { delay, ..LinkPace::default() });
-        fleet.write_for(4 * delay);
+        // The verdict takes at least four writes in turn, and each of those a round trip.
+        fleet.write_for(10 * delay);
         fleet.does_without(B);
     }
 }
