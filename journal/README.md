@@ -43,6 +43,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 
 - [Failure detection](failure-detection.md)
 - [One lease](one-lease.md)
+- [A cluster is founded by one command](founding.md)
 - [Links that stay broken between running brokers](broken-links.md)
 - [Tunnels for blocked links](tunnels.md)
 - [Who may lead](who-may-lead.md)

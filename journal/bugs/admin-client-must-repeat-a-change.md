@@ -1,6 +1,6 @@
 # A long-lived admin client can have to repeat a change
 
-Status: not fixed
+Status: open
 
 Open in part. Found by two testers of the clients. Nothing is lost, and the repeat is taken. Kafka takes the first try.
 

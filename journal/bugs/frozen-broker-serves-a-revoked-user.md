@@ -1,6 +1,6 @@
 # A broker whose clocks have all stood still serves a revoked user until it hears another node
 
-Status: not fixed
+Status: open
 
 A [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. The only kind of fix, a round trip before every request, was tried and not kept. Found by a developer or a reviewer; which of them was not recorded.
 

@@ -138,3 +138,18 @@ Every forced election now leaps its leader epoch, as one with a skip did. That s
 | 1000010000000240, 1000010000002657, 1000010000007170 | KafkaJS's offsets were refused, with no abort or move before them | The product: [their first try set a barrier against their retry](kafkajs-is-refused-what-looks-late.md) |
 | 1000010000001391 | A search by time passed over a record | The check. Retention had just moved the log start past it, on a branch on which the check followed no start in the object store |
 | 1000010000003821 | A restored holder truncated committed records | The check. They were before the leader's local start, and so in the object store |
+
+**On `ea781db6`,** 11 of 50,000 reckless seeds from 1000011000000000 failed. None showed a wrong answer. Each seed below ends in these digits, and the verdicts are model-labelled.
+
+| seed | how it showed | cause and cure |
+|---|---|---|
+| 13309, 32143, 47923 | A tiered partition expired nothing | The product: [a provisional time dated its objects in the future](provisional-time-dates-objects-in-the-future.md). The first was traced, and all three pass with the cure |
+| 24533 | A partition stayed offline after a salvage | The product: [a cancelled move dropped a voucher](cancelled-move-drops-a-voucher.md). It passes with the cure |
+| 09773, 28825 | A broker was refused for good, or the operator emptied every disk of a partition | The product: empty controllers founded a second cluster, which now [takes a command](../founding.md). The seeds do not replay on that code |
+| 04113 | A partition stayed offline after a salvage | A right wait: an emptied holder and one whose damaged disk had lost its tail might have gone on alone. The operator now counts the second. A first guess, that it had gaps, was wrong |
+| 22703 | The controllers waited for good | A right wait: two of three brokers were emptied, after a blackout 10 ms into the cluster's life. By reading, the operator did not count them, since no published metadata listed their disks. **Not cured** |
+| 43553 | A partition stayed offline | The simulator. Restored controllers refused a broker, and the operator emptied it, although the status warned that it might have the only copies. It had, since the partition's other replica was wiped earlier. **Not cured** |
+| 27267 | A tombstone was late | The check. With 16 keys for a pass and a slow disk, one pass took 117 s, and the check waits about 45. With a longer wait, in a scratch copy, the seed passes. **The check is unchanged** |
+| 36157 | An offset was late | By reading, the check. After a setback and a change of coordinator, one sweep dates the offset and the next is just too early, so it takes three where the check allows two. **The check is unchanged** |
+
+Seed 1000000880006506 replays on no commit that is known. `two_controllers_that_lose_an_empty_change_just_after_it_is_published_fork_nothing` stages its description in 36 ways, and none forks. That does not explain the original.
