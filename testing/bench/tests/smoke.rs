@@ -46,8 +46,7 @@ fn two_generators_share_a_topic_and_their_groups_commit_all_of_it() -> Result<()
     assert!((400.0..600.0).contains(&offered), "together they offered {offered} a second");
     let groups = cluster.hawser(&["group", "list", "--json", "--bootstrap", bootstrap])?;
     let groups: Vec<Value> = serde_json::from_str(&groups)?;
-    // Each group commits only its own half of the partitions, so its whole lag is unknown.
-    let is_done = |group: &&Value| group["members"] == 2 && group["least_lag"] == 0;
+    let is_done = |group: &&Value| group["members"] == 2 && group["lag"] == 0;
     assert_eq!(groups.iter().filter(is_done).count(), 2, "{groups:?}");
     cluster.finish()
 }
