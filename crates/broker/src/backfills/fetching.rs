@@ -148,7 +148,7 @@ impl Job {
 
     /// Returns true if a lane has become idle, so that the job must be queued.
     pub fn tick(&mut self, view: &View, window: &Window, transit: &mut Transit) -> bool {
-        if let Some(limit) = self.limit(window, transit) {
+        if let Some(limit) = self.limit(window, transit, view.now()) {
             *self.limits.entry(limit).or_default() += 1;
         }
         let mut has_woken = false;
@@ -170,13 +170,19 @@ impl Job {
         has_woken
     }
 
-    fn limit(&self, window: &Window, transit: &Transit) -> Option<BackfillLimit> {
+    fn limit(&self, window: &Window, transit: &Transit, now: Instant) -> Option<BackfillLimit> {
         let is_throttled = |it: &Lane| matches!(it.stage, Stage::Paused { is_throttled: true, .. });
-        match self.requests().next() {
+        let asked = self.lanes.iter().find_map(|lane| match lane.stage {
+            Stage::Asked { source, at, .. } => Some((source.node, now - at)),
+            _ => None,
+        });
+        match asked {
             _ if self.lanes.iter().any(is_throttled) => Some(BackfillLimit::Throttle),
             _ if window.waits_for_disk(self.slot) => Some(BackfillLimit::Disk),
-            Some((source, _)) if transit.is_the_limit(source.node) => Some(BackfillLimit::Network),
-            Some((source, _)) => Some(BackfillLimit::Source(source.node)),
+            Some((source, waited)) if transit.is_the_limit(source, waited) => {
+                Some(BackfillLimit::Network)
+            }
+            Some((source, _)) => Some(BackfillLimit::Source(source)),
             None => self.is_queued.then_some(BackfillLimit::OtherReplicas),
         }
     }

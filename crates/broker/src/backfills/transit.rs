@@ -60,8 +60,10 @@ impl Transit {
         (bytes >> self.link(from).halvings).max(1)
     }
 
-    pub fn is_the_limit(&self, from: NodeId) -> bool {
-        self.link(from).is_slower_than_source
+    /// The last reply explains no wait that is much longer than its own.
+    pub fn is_the_limit(&self, from: NodeId, waited: Duration) -> bool {
+        let link = self.link(from);
+        link.is_slower_than_source && waited <= (4 * link.took).max(SLOW / 4)
     }
 
     fn link(&self, from: NodeId) -> Link {
@@ -91,8 +93,15 @@ mod tests {
             assert!(waited < transit.timeout(SOURCE));
             transit.note_reply(SOURCE, start, Duration::ZERO, start + waited);
         }
-        assert!(transit.is_the_limit(SOURCE));
+        assert!(transit.is_the_limit(SOURCE, SLOW));
         assert_eq!([SOURCE, NodeId::new(3)].map(|it| transit.scale(it, 1000)), [500, 1000]);
+    }
+
+    #[test]
+    fn a_quick_reply_does_not_blame_the_link_for_a_long_wait() {
+        let (mut transit, start) = (Transit::default(), Instant::default());
+        transit.note_reply(SOURCE, start, Duration::ZERO, start + SLOW / 1000);
+        assert!(transit.is_the_limit(SOURCE, SLOW / 1000) && !transit.is_the_limit(SOURCE, SLOW));
     }
 
     #[test]
@@ -100,7 +109,7 @@ mod tests {
         let (mut transit, start) = (Transit::default(), Instant::default());
         transit.note_timeout(SOURCE, start, start);
         transit.note_reply(SOURCE, start, 9 * SLOW, start + 9 * SLOW);
-        assert!(!transit.is_the_limit(SOURCE));
+        assert!(!transit.is_the_limit(SOURCE, SLOW));
         assert_eq!((transit.scale(SOURCE, 1000), transit.timeout(SOURCE)), (1000, REPLY_TIMEOUT));
     }
 }

@@ -94,7 +94,8 @@ fn the_status_says_whether_a_move_waits_for_its_source_or_for_its_disk() {
         sim.run_for(millis(2500));
         status(sim, A).moves.remove(0).limited_by.unwrap_or_default()
     };
-    assert!(limit_after_a_while(&mut sim).starts_with("reading from broker "));
+    let limit = limit_after_a_while(&mut sim);
+    assert!(limit.starts_with("reading from broker "), "{limit:?}");
 
     let disk = sim.disk_holding(scans, D);
     sim.drive(disk).pace = Pace::WorkQueueHung(WorkQueue::Maintenance);
