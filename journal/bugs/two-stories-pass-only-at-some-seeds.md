@@ -2,7 +2,7 @@
 
 Status: not fixed
 
-The staging is at fault in both, and neither story was changed. The seeds are those of `3276b305`: `SIM_SEED=N cargo test --workspace --test stories NAME`.
+The staging is at fault in both, and only the second story has been mended. The seeds are those of `3276b305`: `SIM_SEED=N cargo test --workspace --test stories NAME`.
 
 **`a_recovery_that_gives_up_a_history_lists_what_it_has_undone`** fails with `a broker gave up` at seeds 11, 32, 37, 42 and 43 of the first 60.
 The operator chooses the history of broker 1, so broker 3, which has the other, is refused and exits, as [the runbook](../../docs/runbooks/disaster.md#two-histories) says.
@@ -11,6 +11,6 @@ The story passes if it ends before broker 3 hears the refusal. The checks should
 
 **`writes_do_not_wait_at_a_hung_disk_whose_leader_cannot_move`** fails at its last assertion at 24 of the first 60 seeds, such as 1, 5 and 6.
 It sends its two large writes at once, on two connections, and expects to read them in the order of sending. In all 24 runs the second reached the broker first.
-Nothing promises an order between connections. The story should wait until the broker has taken the first before it sends the second.
+Nothing promises an order between connections. A change of timing then failed it at its own seed. It now waits 20 ms between the two, keeps every assertion, and passes at 30 seeds of 30.
 
 Two stories of `skips` also fail at a few seeds, but [that begins in the product](disk-counts-as-full-before-its-first-credit.md).

@@ -5,7 +5,7 @@ use hawser_model::{ProducerEpoch, ProducerId, ProducerRange, Sequence, Timestamp
 use hawser_protocol::batch::{
     Allowance, Builder, Compression, FingerprintKey, Fingerprints, RecordHeader, Stamp, Submitted,
 };
-use hawser_protocol::kafka::produce::Checks;
+use hawser_protocol::kafka::produce::{Checks, KAFKAJS_LEADER_EPOCH, LEADER_EPOCH_BYTES};
 use hawser_protocol::kafka::{Request, RequestBody, client};
 
 use crate::samples::frame;
@@ -33,7 +33,13 @@ fn at(id: ProducerId, sequence: u32) -> Builder {
 
 /// As a broker finds them in a Produce request of this version.
 fn decoded_with(batch: Builder, version: i16, key: Option<&FingerprintKey>) -> Submitted {
-    let produce = client::produce_request("scans", [(0, &batch.finish())]);
+    let mut produce = client::produce_request("scans", [(0, &batch.finish())]);
+    if version == KAFKAJS {
+        let records = produce.topic_data[0].partition_data[0].records.as_mut().unwrap();
+        let mut bytes = records.to_vec();
+        bytes[LEADER_EPOCH_BYTES].copy_from_slice(&KAFKAJS_LEADER_EPOCH.to_be_bytes());
+        *records = bytes.into();
+    }
     let mut checks = Checks { key, ..Checks::new(Allowance::of(1 << 20), &|_, _| Ok(())) };
     let request = Request::decode_with(frame(&produce, version), &mut checks).unwrap();
     let RequestBody::Produce(mut produce) = request.body else { panic!() };

@@ -126,7 +126,12 @@ fn write_to_hung_disk(
     let logs = sim.create_partition([A]);
     sim.write(&Parcel::plain(logs, "before"));
     sim.drive(sim.disk_holding(logs, A)).pace = Pace::Hung;
-    let send = |&size: &usize| sim.send(A, &Parcel::plain(logs, &"x".repeat(size)));
+    let send = |&size: &usize| {
+        let pending = sim.send(A, &Parcel::plain(logs, &"x".repeat(size)));
+        // Each has its own connection, and nothing else orders those.
+        sim.run_for(millis(20));
+        pending
+    };
     let pending = sizes.iter().map(send).collect();
     (sim, logs, pending)
 }
