@@ -94,6 +94,8 @@ The earlier figures are the testers', from release builds. The later ones are fr
 - **Telling an operator from a reader by the client id alone.** Both have librdkafka's default. Only a reader knows the leader epoch of its last record, so that counts too.
 - **Refusing a deletion of all records on a connection that is older than the leader.** We built that. A tester's lone librdkafka admin client then failed 2 of 6 deletions after planned moves.
 - **Trusting a client's changes at other brokers for 20 s after a connection's last request,** since no stock client times out sooner by default. A tester lost 100 of 100 records with a timeout of 3 s, and failed 6 of 10 changes of an idle aiokafka client.
+- **Taking a lowered retention that comes within 2 s of its connection's previous request.** A proxy can hold both back and deliver them together. Within 2 s of the connection's opening, the evidence is sound for longer timeouts,
+  but it spares no client that lives longer. No error helps either, since aiokafka and kafka-python repeat no change of configs. Neither was built.
 - **Believing the ninth copy of an EndTxn.** It spared kafka-python 2 a hang when two transactions had spanned moves of their coordinator, but could commit half of a transaction.
 
 ## What is left, and why no rule cures it
@@ -109,7 +111,7 @@ The price of the rest is that [a long-lived admin client can have to repeat a ch
 
 | timely, and refused | its late twin |
 |---|---|
-| A lone aiokafka, sarama or kafka-python client lowers a retention that it has set at another broker (not measured) | It timed out on a purge, and restored the retention at another broker |
+| A lone aiokafka, sarama or kafka-python client lowers a retention that it has set at another broker: 14 of 40 raise for aiokafka, on the present version | It timed out on a purge, and restored the retention at another broker |
 | A librdkafka admin client rewinds after an `assign` consumer with its client id has committed bare offsets: 6 of 6 raise | That consumer's own first commit, behind its successor's |
 | A librdkafka `assign` consumer commits after each deletion of its group: no error, but by the eighth round it waits 10 s to reconnect | A commit that brings a deleted offset back |
 

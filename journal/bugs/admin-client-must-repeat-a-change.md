@@ -11,6 +11,10 @@ Open in part. Found by two testers of the clients. Nothing is lost, and the repe
 
 **Fixed: a client that works alone.** Each broker named itself as the controller, so a lone librdkafka admin client failed 52 of 150 deletions. Now all name the same.
 
+**Fixed: a change after a lowered retention.** A lone kafka-python client was disconnected in 5 of 40 changes, each time on the connection that had just lowered the retention.
+Such a request names its config twice, so the controller took it for its own twin and forgot its author. Each subject is now noted once.
+`a_change_that_names_a_subject_twice_is_no_rival_of_the_next_of_its_connection` fails without that.
+
 **Fixed: refusals that were hidden.** aiokafka raised nothing at `NOT_CONTROLLER`, and librdkafka nothing at an offset's error. They now get no answer, and raise.
 
 **Fixed.** A new coordinator used to refuse every such change on an older connection, even in a new group. It now [knows when and by whom each offset was committed](../abandoned-requests.md#what-outlasts-a-move).

@@ -9,7 +9,7 @@
 //!
 //! Nothing here is stored. All subjects count as changed when a controller takes over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::metadata::{AccessChange, Cluster};
@@ -110,7 +110,9 @@ impl Overtaking {
         if let Some(latest) = conflicts.max().filter(|&it| it > since) {
             return Some(Reply::Overtaken(latest));
         }
-        for (subject, _) in subjects.into_iter().filter(|it| !matches!(it.1, Follows | Names)) {
+        // Each is noted once, or the request would be taken for its own twin.
+        let changed = subjects.into_iter().filter(|it| !matches!(it.1, Follows | Names));
+        for subject in changed.map(|it| it.0).collect::<BTreeSet<_>>() {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
             let twin =
                 self.changes.get(&subject).filter(|it| it.contents == contents && is_rival(it));
@@ -266,6 +268,20 @@ mod tests {
         assert!(matches!(ask(2, 2), Some(Reply::Overtaken(1))));
         assert!(ask(1, 2).is_none(), "it asks for the same as the latest");
         assert!(matches!(ask(2, 3), Some(Reply::Overtaken(2))));
+    }
+
+    #[test]
+    fn a_change_that_names_a_subject_twice_is_no_rival_of_the_next_of_its_connection() {
+        let mut overtaking = Overtaking::after(0);
+        let mut ask = |serial, lists| {
+            let id = AskId { boot: Nonce::default(), serial };
+            let request = Request::ChangeAccess(vec![Vec::new(); lists]);
+            let as_of = AsOf { index: 0, connection: Some(1), ..AsOf::default() };
+            overtaking.refuse_or_note(&Cluster::default(), (id, &request, Some(as_of)), serial)
+        };
+
+        assert!(ask(1, 2).is_none());
+        assert!(ask(2, 1).is_none());
     }
 
     #[test]

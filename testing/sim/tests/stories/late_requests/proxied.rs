@@ -84,6 +84,15 @@ fn a_client_that_sends_its_changes_to_any_broker_is_not_refused() {
 }
 
 #[test]
+fn a_retention_is_lowered_and_restored_again_and_again_on_one_connection() {
+    let (mut sim, scans, _) = three_replicas();
+    let admin = sim.open_as(A, "sarama");
+    for config in [BRIEF, WEEK, BRIEF, WEEK] {
+        assert_eq!(set(&mut sim, &admin, scans, config), Ok(()));
+    }
+}
+
+#[test]
 fn a_change_is_taken_after_anothers_change_of_another_config_or_its_own_repeat_of_an_old_one() {
     let (mut sim, scans, _) = three_replicas();
     let [old, other] = [(); 2].map(|()| sim.open(A));
