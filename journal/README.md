@@ -160,6 +160,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [The runbooks, run as they are printed](runbooks-as-printed.md)
 - [A second reading of the checks that were eased or changed](eased-checks.md)
 - [Feature level 5, checked from outside](check-of-level-5.md)
+- [The tests that level 6 changed, read a second time](second-reading-of-level-6.md)
 - [What the fixes of feature level 5 cost](cost-of-level-5.md)
 - [Past runs of the checks](past-verification.md)
 - [Bugs found by the controller's own checks](bugs-controller-stories.md)

@@ -1,9 +1,11 @@
 //! An operator moves replicas about with `hawser`, and no record changes.
 
 use std::fs;
+use std::process::Stdio;
 
 use anyhow::Result;
 use hawser_harness::{Cluster, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::complaint_of;
@@ -168,16 +170,20 @@ fn nor_is_a_drain_whose_broker_is_removed() -> Result<()> {
 /// Pauses a broker, and removes it once the command has begun its moves.
 fn complaint_once_removed(cluster: &Cluster, words: &str, broker: u32) -> Result<String> {
     cluster.pause(broker)?;
-    let mut mover = command(cluster, words);
-    std::thread::scope(|scope| {
-        let mover = scope.spawn(|| complaint_of(&mut mover));
-        let status = || command(cluster, "status").output().map(|it| it.stdout);
-        wait_until("the moves to begin", || {
-            status().is_ok_and(|it| String::from_utf8_lossy(&it).contains("moving"))
-        })?;
-        cluster.kill(broker)?;
-        let remove = format!("remove-broker {broker} --no-wait");
-        wait_until("the broker to be removed", || say(cluster, &remove).is_ok())?;
-        Ok(mover.join().expect("the command must fail"))
-    })
+    let mover = command(cluster, words).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    let status = || command(cluster, "status").output().map(|it| it.stdout);
+    wait_until("the moves to begin", || {
+        status().is_ok_and(|it| String::from_utf8_lossy(&it).contains("moving"))
+    })?;
+    // The broker's death lets a drain's moves end, which is a success until the broker is removed.
+    kill_process(Pid::from_child(&mover), Signal::STOP)?;
+    let remove = format!("remove-broker {broker} --no-wait");
+    let removal = cluster
+        .kill(broker)
+        .and_then(|_| wait_until("the broker to be removed", || say(cluster, &remove).is_ok()));
+    kill_process(Pid::from_child(&mover), Signal::CONT)?;
+    removal?;
+    let output = mover.wait_with_output()?;
+    assert_eq!(output.status.code(), Some(1));
+    Ok(String::from_utf8(output.stderr)?)
 }
