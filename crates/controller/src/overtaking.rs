@@ -23,6 +23,8 @@ use self::Use::*;
 const MOST_SUBJECTS: usize = 100_000;
 
 pub struct Overtaking {
+    /// The subjects of the request that was last noted, each with its former [`Change::recorded`].
+    last_noted: Vec<(Subject, u64)>,
     /// The last change of each subject.
     changes: BTreeMap<Subject, Change>,
     /// Any other subject may have been changed up to this index.
@@ -31,6 +33,9 @@ pub struct Overtaking {
 
 #[derive(Clone, Copy)]
 struct Change {
+    /// The index of the subject's last change that made a record. Brokers hear of no other index, so
+    /// only a connection from before this one is sure to be older than a change.
+    recorded: u64,
     /// In the metadata log.
     index: u64,
     /// A hash of the request.
@@ -65,7 +70,14 @@ enum Use {
 
 impl Overtaking {
     pub fn after(index: u64) -> Self {
-        Self { changes: BTreeMap::new(), forgotten: index }
+        Self { last_noted: Vec::new(), changes: BTreeMap::new(), forgotten: index }
+    }
+
+    /// The request that was just served was rejected, or changed nothing.
+    pub fn note_no_record(&mut self) {
+        for (subject, recorded) in self.last_noted.drain(..) {
+            self.changes.entry(subject).and_modify(|it| it.recorded = recorded);
+        }
     }
 
     /// Notes a request that is about to be served at `index`, or returns its refusal.
@@ -75,6 +87,7 @@ impl Overtaking {
         (id, request, as_of): (AskId, &Request, Option<AsOf>),
         index: u64,
     ) -> Option<Reply> {
+        self.last_noted.clear();
         if request.is_harmless_to_repeat() {
             return None;
         }
@@ -86,7 +99,15 @@ impl Overtaking {
         let AsOf { index: since, connection, client, is_busy } =
             as_of.unwrap_or(AsOf { index: u64::MAX, ..AsOf::default() });
         let author = connection.map(|it| hash((id.boot, it)));
-        let change = Change { index, contents, author, serial: id.serial, broker: id.boot, client };
+        let change = Change {
+            recorded: index,
+            index,
+            contents,
+            author,
+            serial: id.serial,
+            broker: id.boot,
+            client,
+        };
         // The instances of a service often all ask for the same at once. That undoes nothing, except
         // where the effect depends on the moment.
         let may_repeat = !matches!(request, Request::Operate { .. } | Request::Mirror(..));
@@ -101,6 +122,7 @@ impl Overtaking {
         let conflicts = subjects.iter().map(|(subject, usage)| match self.changes.get(subject) {
             None => self.forgotten,
             Some(last) if !is_rival(last) || may_repeat && last.contents == contents => 0,
+            Some(last) if last.recorded <= since => last.index,
             Some(last) => match usage {
                 Destroys if author.is_some() => Reply::UNDOES,
                 Replaces | Follows if !is_by_same_client(last) => Reply::UNDOES,
@@ -116,8 +138,10 @@ impl Overtaking {
             // One that has passed only as the twin of another's, or of a later one, does not vouch for those behind it.
             let twin =
                 self.changes.get(&subject).filter(|it| it.contents == contents && is_rival(it));
-            let change = twin.map_or(change, |&it| Change { index, author: None, ..it });
-            self.changes.insert(subject, change);
+            let change =
+                twin.map_or(change, |&it| Change { recorded: index, index, author: None, ..it });
+            let former = self.changes.insert(subject, change);
+            self.last_noted.push((subject, former.map_or(0, |it| it.recorded)));
         }
         None
     }
@@ -282,6 +306,30 @@ mod tests {
 
         assert!(ask(1, 2).is_none());
         assert!(ask(2, 1).is_none());
+    }
+
+    #[test]
+    fn a_change_that_made_no_record_has_a_new_connection_probed_and_not_refused() {
+        let mut overtaking = Overtaking::after(0);
+        let mut ask = |connection, (since, index), makes_a_record: bool| {
+            let id = AskId { boot: Nonce::default(), serial: connection };
+            let partition = PartitionId { topic: TopicId::new(1), index: 0 };
+            let operations = vec![Operation::Cancel(partition)];
+            let request = Request::Operate { operations, dry_run: false };
+            let (connection, client) = (Some(connection), Some(connection));
+            let as_of = Some(AsOf { index: since, connection, client, is_busy: false });
+            let reply =
+                overtaking.refuse_or_note(&Cluster::default(), (id, &request, as_of), index);
+            if !makes_a_record {
+                overtaking.note_no_record();
+            }
+            reply
+        };
+
+        assert!(ask(1, (4, 5), true).is_none());
+        assert!(ask(2, (5, 6), false).is_none());
+        assert!(matches!(ask(3, (5, 7), false), Some(Reply::Overtaken(6))));
+        assert!(matches!(ask(4, (4, 8), false), Some(Reply::Overtaken(Reply::UNDOES))));
     }
 
     #[test]
