@@ -1,0 +1,85 @@
+# The scorecard, and exact counts
+
+Speed had been judged on runs of 3 to 5 s on a busy machine, which ended before sorting began. [The manual](../docs/scorecard.md) has the method that replaces them. This entry has the reasons, and the first card.
+
+## The first card
+
+It is a part of one: three of 25 rows, at full length. A run takes three minutes, so a whole card takes about ten hours, and there were 90 minutes.
+The machine was a VM of 32 AMD EPYC cores that ran nothing else, with one virtual device and `vm.dirty_expire_centisecs=3000`. Kafka was 4.4.0. `standard` ran on a second such VM.
+Each run was a call of its own. No run failed. The first turn of `standard` was spoilt, since the host stole 22% from Hawser, so that row has no verdict. To draw the card again from [the runs](results/first-scorecard.txt):
+
+    hawser-bench card-sum journal/results/first-scorecard.txt --systems ea781db6,34e6130e,kafka
+
+    ea781db6; K=kafka, O=34e6130e
+    fleet p50 32,39,45/K 12,10,12=3.3 <.75 MISS
+     p99 239,262,545/K 74,40,56=4.7 <.5 MISS
+     p999 436,688,1343/K 132,69,84=8.2 <.5 MISS
+     cpu 88,102,97/O 137,131,124=.74 <.5 MISS
+     bytes 2.4,2.4,2.2 <1.5 MISS
+     drift .36,.42,6.6 <1.25 met
+     skew 1.28,1.28,1.28 <1.15 MISS
+     shrunk 0,0,0 <0 met
+    depot p50 17,17,18/K 15,16,15=1.13 <.75 MISS
+     p99 48,54,53/K 59,63,61=.87 <.5 MISS
+     p999 65,71,66/K 84,94,90=.73 <.5 MISS
+     cpu 151,159,159/O - <.5 ?
+    standard p50 10*,6.4,6.1/K 2.7*,2.7,2.7=2.3 <.75 ?
+     p99 52*,53,42/K 12*,9.8,10=4.8 <.5 ?
+     p999 103*,106,133/K 55*,28,25=4.5 <.5 ?
+     cpu 360*,331,331/O - <1 ?
+    slow-disk late 2.3!,0!,13! <1 ?
+     rise 83!,1.16!,85! <2 ?
+    not run: keys-lz4 cloud move rebuild dead-disk surge slow-broker replay kill 2-cores 4-cores 3-to-6 join small dense dense-tls groups large cached cold firehose
+    stolen <=22%; * spoilt: stolen >5% or lag >20 ms; ! marked; x failed
+
+The first version, `34e6130e`, ran only the fleet. The targets for CPU are meant against `ea781db6`, so on this card that line only compares the two.
+
+## What it shows
+
+- **The fleet is much worse over two minutes than short runs had said.** The p50 of `ea781db6` is 33 to 45 ms, where runs of 40 s gave 15 to 24. Its p99 is 239 to 545, where they gave 80 to 90. So it does not hold 60,000 a second within 100 ms on this machine.
+- **The device is the likely limit there.** 184 MB/s of replicas times 2.2 to 2.5 is 410 to 460 MB/s for both versions, and this kind of device has lasted at about 450. That was not traced. Writing less may thus gain more on this row than it would with a device for each broker.
+- **The first version has about a fifth of that p50 while it sends the device as much,** with three times the operations and a third more CPU. So the bytes alone do not explain the median.
+- **`drift` is too noisy to trust in two minutes.** It was 0.36, 0.42 and 6.6 for one build, and its median "meets" the target, because the first minute was bad too. Read it with `worst`.
+- **The depot sends the device 7 bytes for each byte stored,** against Kafka's 1.4, and takes 1,000 operations for each MB, against 9.
+- **On `standard`, the p50 is 2.3 times Kafka's and the p99 4.8 times,** in the two sound turns. Runs of 8 s on three brokers had given about 1.3 and 1.2.
+- Kafka takes 21 to 23 of the 32 cores on the fleet and the depot, and the host stole more from it (up to 2.3%). It is near this machine's limit, which may raise its waits.
+
+## A slow disk, before and after level 6
+
+`card slow-disk --seconds 36 --scale 0.25`, so these runs are reduced and earn no verdict. `level-6` is `bea69921`, which takes slow replicas out of the ISR.
+
+| three runs each | `ea781db6` | `level-6` |
+|---|---|---|
+| p99 from 4 s after the fault, ms | 1163, 19, 1376 | 17, 17, 18 |
+| writes over 100 ms from then on, % | 2.3, 0, 12.6 | 0, 0, 0 |
+| p99 of the whole run | 1417, 1229, 1294 | 19, 20, 19 |
+| its p99.9 | 1917, 1786, 1540 | 1032, 983, 1044 |
+
+In two runs `ea781db6` also dropped the disk's replicas from their ISRs, in one of them within 4 s. Since the fault delays every operation, it may look like a hung disk, and so be easier to notice than slow fsyncs alone.
+
+## Decisions
+
+| question | chosen | other options, and why not |
+|---|---|---|
+| What a card is drawn from | One line of text for each run | JSON alone cannot be carried out of a machine that returns only the end of its output |
+| A spoilt turn | Over 5% of the wanted CPU time stolen, or a p99 of generator lag over 20 ms, fixed before the first run | A share of all 32 cores would hide theft from a light load. Dropping only the robbed run would unpair the turns |
+| A failed or marked run | No verdict of "met", whatever the other runs say | A median would outvote a run that lost events |
+| Retention in a run of minutes | 45 s. Hawser's segments end after 30 s where none would fill | With 15 s, data expires before it is sorted. Segments of 30 s for Kafka would make it roll 80 a second, which no real cluster does, so on the depot it deletes nothing. That favours Kafka |
+| Showing maintenance | Files' names and times, and log start offsets | Metrics differ between versions. Sorting is shown but not demanded, since a design that sorts only on demand is wanted |
+| A slow disk | `hawser fault slow`, which every version has | It also delays writes and reads, and does not work on Kafka. A preloaded library would need a C compiler and would miss direct system calls |
+| The highest rate | Steps of 10 s, then two minutes at the best | Two minutes for each step would take half an hour a run |
+
+The `replay` subcommand became a row. `overload` and `stalls` stay, for their bystander and their stock clients.
+
+## Not yet run at full size
+
+Apart from the four above, rows have run only for 3 s, at 2 to 15% of their size. `2-cores`, `4-cores`, `small` and `dense` have not run at all, though `3-to-6` and `dense-tls` use their code. `surge` formed no backlog at that size.
+The memory and space that the manual gives for them are computed. Expect to mend some at their first full run.
+
+## Exact counts
+
+The simulator counts around the real code's calls, so the product has no new counter: visits come through the `Workers` trait that a broker already has.
+The file is written in the dev profile. At `bea69921`, a release build on another machine gave the same 30 counts, allocations included. The test still lets a release build allocate less, since a later optimiser may remove an allocation.
+
+- The counts follow the simulator's delays. The change to how clusters are founded moved them by up to 6% (the readers' group commits), mostly by under 2%, although the dice are reset before each load. So a difference of that size says nothing by itself.
+- A wrong guess: values made from the simulated time were thought unique enough. The checks know a record by its value across partitions, and took four batches of one request for duplicates.
