@@ -183,7 +183,12 @@ fn do_as_the_status_says(cluster: &Cluster) -> Result<()> {
     // This operator commits no transaction that is in doubt, so no committed one may be.
     let mut commands = text.split('`').filter_map(|it| it.strip_prefix("hawser "));
     if let Some(command) = commands.find(|it| !it.starts_with("transaction commit")) {
-        println!("{text}{}", hawser(cluster, command)?);
+        let said = hawser(cluster, command).or_else(|refusal| {
+            // An unclean election first shows its loss.
+            ensure!(refusal.to_string().contains("add --accept-loss to go ahead"), refusal);
+            hawser(cluster, &format!("{command} --accept-loss"))
+        });
+        println!("{text}{}", said?);
     }
     if !status.status.success() {
         bail!("{text}");
