@@ -100,6 +100,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 
 ## Speed and scale
 
+- [The scorecard, and its first figures](scorecard.md)
 - [Memory under floods](memory-floods.md)
 - [The baseline](baseline.md)
 - [How the benchmark measures](benchmark.md)

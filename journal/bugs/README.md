@@ -8,8 +8,10 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 ## Open
 
 - [A long-lived admin client can have to repeat a change](admin-client-must-repeat-a-change.md)
+- [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [On a slow disk, a new coordinator can take over 30 s to load a small log](coordinator-loads-slowly-from-a-slow-disk.md)
 - [Copies are slow on a fast device that several brokers share](copies-are-slow-on-a-shared-fast-device.md)
+- [A disk that has just been opened can count as full for two seconds](disk-counts-as-full-before-its-first-credit.md)
 - [An abort is fatal to librdkafka if its AddPartitionsToTxn never reaches the coordinator, and its last transaction was committed](empty-abort-kills-librdkafka.md)
 - [A producer's very first batch is stored again if every replica has lost its page and the index](first-batch-without-a-trace-is-stored-again.md)
 - [A forced promotion can show a part of a transaction](forced-promotion-tears-a-transaction.md)
@@ -53,6 +55,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [The second site's memory grew during an hour of torture](second-sites-memory-grows.md)
 - [Six torture tests stalled for 30 s on a starved machine](six-torture-tests-stall-on-a-starved-machine.md)
 - [A transactional producer of aiokafka is refused for good if the leader changes right after a batch that was too large](transactional-aiokafka-refused-after-change-of-leader.md)
+- [Two stories pass only at some seeds](two-stories-pass-only-at-some-seeds.md)
 - [One quiet replica's unsorted history is slow to read](unsorted-history-is-slow-to-backfill.md)
 - [The upgrade from `f8a60b92` calls some PLAIN users' passwords wrong](upgrade-shuts-out-plain-users.md)
 - [Writes that belong to no one producer can change places](writes-of-no-one-producer-change-places.md)
@@ -69,7 +72,6 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [One bad sector in the journal lost all that followed it](bad-sector-loses-the-rest-of-the-journal.md)
 - [Calling off a move discarded the only replica that knew of a commit](called-off-move-discards-a-witness.md)
 - [Clocks that were wrong together deleted fresh records](clocks-wrong-together.md)
-- [Clones of whole machines can delete the objects of their stopped original](clone-owns-the-store-of-a-stopped-cluster.md)
 - [The guards against late requests made KafkaJS lose and double committed records](closures-make-kafkajs-lose-records.md)
 - [`hawser topic delete` deleted another topic, in another cluster](command-acts-on-another-cluster.md)
 - [KafkaJS's concurrent sends lost and doubled records after an abort or an election](concurrent-sends-of-kafkajs-fail-the-probe.md)
@@ -364,6 +366,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [Restored controllers used offsets again, depending on the order in which an emptied holder and the others came back](lost-rival-is-forgotten-early.md)
 - [A producer whose transactional id was lost altogether was not fenced](lost-transactional-id-is-not-fenced.md)
 - [A twin that a full disk had given up was logged as corruption](missing-twin-called-corruption.md)
+- [The status blamed the network for a move whose source had not answered for seconds](move-blames-the-network-by-an-old-reply.md)
 - [A mirror that was created anew could keep a denial that its source lifted](new-mirror-keeps-a-lifted-denial.md)
 - [After 1,023 re-creations of topics, a new producer's first batch was taken on trust at any sequence](newcomer-counts-as-older-than-its-topic.md)
 - [A replica that had lost its last records gave their offsets to others](offsets-refilled-after-a-crash.md)
@@ -531,6 +534,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A disk without a free byte was not compacted if each segment had a live record](disk-without-a-free-byte-is-not-compacted.md)
 - [Two histories of the metadata that both changed topics cannot be joined](diverged-metadata.md)
 - [One send of KafkaJS failed if its transactional id went dormant after an abort](dormant-id-fails-a-send-of-kafkajs.md)
+- [The test of a drain whose broker is removed could see the drain succeed](drain-test-races-the-removal.md)
 - [After a clean restart with one dead broker, a partition stayed offline for 10 s more than it had to](election-waits-after-the-last-other-broker.md)
 - [Deleting a topic does not free a full disk if uncommitted batches that exceed a journal file are spread over many](emergency-file-runs-out.md)
 - [A disk that was emptied and swapped was taken for one that had not opened](emptied-and-swapped-disk.md)
@@ -685,6 +689,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [A refused broker with a hung disk had the active controller replaced every two seconds](refused-broker-unseats-controllers.md)
 - [A join that was refused again and again kept other replicas out of the ISR](refused-join-holds-up-the-others.md)
 - [Refused writes kept their whole frames in memory](refused-writes-pin-their-frames.md)
+- [After a change that was rejected or changed nothing, new connections were refused the same subject](rejected-change-refuses-new-connections.md)
 - [`hawser remove-disk` could not name a disk that shared its path with its successor](remove-disk-cannot-name-a-shared-path.md)
 - [`hawser remove-disk` said that an emptied disk was working](remove-disk-names-the-successor.md)
 - [`hawser remove-disk` could name neither of two missing disks at one path](remove-disk-refuses-two-missing-disks.md)

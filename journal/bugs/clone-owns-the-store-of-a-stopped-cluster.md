@@ -1,8 +1,8 @@
 # Clones of whole machines can delete the objects of their stopped original
 
-Status: fixed, lost data
+Status: open
 
-It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
+Fixed for clones that boot. It is what is left of [images of devices](image-of-a-device-owns-the-store.md).
 
 **How it shows.** A cluster is stopped, and its machines are cloned with their paths, addresses and the store's credentials. The clones start first, and a topic is deleted there. An original that still runs `f8a60b92` counts as stopped, since it renews no sign.
 
