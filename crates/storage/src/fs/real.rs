@@ -236,11 +236,16 @@ impl FileSystem for RealFileSystem {
                 "a disk's file system has no inodes left, so it is full whatever its free bytes"
             );
         }
-        Ok(Space {
-            total_bytes: stats.f_blocks.saturating_mul(stats.f_frsize),
-            free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize),
-        })
+        Ok(space_in_blocks(stats.f_blocks, stats.f_bavail, stats.f_frsize))
     }
+}
+
+/// A full XFS can count fewer than no free blocks, which Linux reports without the sign.
+fn space_in_blocks(total: u64, free: u64, block_bytes: u64) -> Space {
+    let free = free.cast_signed().max(0).cast_unsigned();
+    // So that a file's size can be added, whatever a file system claims.
+    let bytes = |blocks: u64| blocks.saturating_mul(block_bytes).min(u64::MAX / 4);
+    Space { total_bytes: bytes(total), free_bytes: bytes(free) }
 }
 
 /// A file system that has no direct I/O refuses the flag, and the file stays buffered.
@@ -425,5 +430,11 @@ mod tests {
 
         drop(listing);
         assert!(RealFileSystem::new(folder.path()).lock().is_err());
+    }
+
+    #[test]
+    fn a_negative_count_of_free_blocks_is_a_full_disk() {
+        assert_eq!(space_in_blocks(100, 3, 4096).free_bytes, 3 * 4096);
+        assert_eq!(space_in_blocks(100, (-3i64).cast_unsigned(), 4096).free_bytes, 0);
     }
 }
