@@ -39,3 +39,5 @@ One of the fuzzer tests starts a real broker, although `quick` was said to start
 The count of kept torture failures was a static, and now counts the run's folders. Ports were already shared out by file locks.
 
 **Still compiled among the clusters.** The 32 lines of C that shift a node's clock, once for each torture run.
+
+**The first full run,** in a fresh clone on 32 cores, took 1,125 s: 212 to build, 286 for the seeds and the tests without a cluster, and 622 for those with clusters. Three failing tests each waited 180 s at its end. The load average passed 100 among the clusters.

@@ -563,6 +563,7 @@ that review's own. [The journal's index](../README.md#bugs-by-what-found-them) h
 - [While all disks hover at full, nearly all partitions change leader every few seconds](full-disks-trade-leaders.md)
 - [A follower that filled with replaced records after a gap stayed full](full-follower-compacts-nothing-after-its-gap.md)
 - [An empty disk that was full when it was first opened stayed offline](full-new-disk-stays-offline.md)
+- [A full XFS could take every disk on it offline](full-xfs-overflows-the-free-space.md)
 - [Deleting a topic does not free a full disk on which thousands of gaps are found](gaps-keep-a-disk-full.md)
 - [Answers that were still being gathered were charged to no budget](gathered-answers-escape-the-budgets.md)
 - [A test of the benchmark failed now and then in a figure's last digit](generators-disagree-in-the-last-digit.md)

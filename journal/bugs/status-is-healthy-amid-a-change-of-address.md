@@ -12,4 +12,7 @@ It broke P48. Found by reading the manual against the promises, where it stands 
 An idle link stops dialling after six failures, so the broker dials again every 2 s. To count every broken link to a standby would hold up rolling restarts that are safe, and to count every difference would forbid two names for one machine.
 A standby's own file is not checked. The runbook restarts the controllers before the brokers.
 
+**A window was left.** A controller that had just taken over answered before any broker's first heartbeat, and said Healthy in 16 runs of 24 on a busy machine. Its status is now provisional until it has heard every running broker, and 24 of 24 pass.
+The first guess, that a broker takes a link that never connected for sound, changed nothing and was dropped.
+
 **Test.** `status_is_healthy_amid_a_change_of_address`.

@@ -276,6 +276,7 @@ impl Active {
         status.blocked_links.dedup();
         let too_few = || (!can_count(&quorum.image().cluster)).then(waits::for_half_of_the_brokers);
         let too_full = || self.counting.lacks_space(&quorum.image().cluster).then(waits::for_space);
+        status.is_provisional |= !self.addresses.has_heard_all(&quorum.image().cluster);
         let moved = || self.addresses.wait(&quorum.image().cluster);
         status.metadata_wait =
             self.refusals.wait(now, quorum).or_else(too_few).or_else(too_full).or_else(moved);

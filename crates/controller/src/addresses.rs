@@ -23,6 +23,11 @@ impl Addresses {
         self.unreached.insert(broker, unreached.to_vec());
     }
 
+    /// A controller that has just taken over has yet to hear them.
+    pub fn has_heard_all(&self, cluster: &Cluster) -> bool {
+        cluster.brokers().filter(|it| it.is_up()).all(|it| self.unreached.contains_key(&it.id))
+    }
+
     /// Names the first such broker.
     pub fn wait(&self, cluster: &Cluster) -> Option<MetadataWait> {
         let running = self.unreached.iter().filter(|(id, _)| cluster.is_up(**id));
