@@ -168,6 +168,16 @@ impl Admin {
         })
     }
 
+    /// Returns once that many members of a classic group have their assignments from its present coordinator.
+    pub fn wait_until_group_is_stable(&self, group: &str, members: usize) -> Result<()> {
+        let request = DescribeGroupsRequest::default().with_groups(vec![name(group)]);
+        retry(|| {
+            let it = &self.connect(self.group_coordinator(group)?)?.call(4, &request)?.groups[0];
+            ensure!((it.group_state.as_str(), it.members.len()) == ("Stable", members), "{it:?}");
+            Ok(())
+        })
+    }
+
     /// The first batches of a topic's first partition, as they are stored.
     pub fn batches(&self, topic: &str) -> Result<Vec<Batch>> {
         let wanted = FetchPartition::default().with_partition_max_bytes(1 << 20);

@@ -69,6 +69,9 @@ pub fn live_long(client: Client) -> Result<()> {
     zombie.write("commit\n")?;
     ensure!(zombie.finish().is_err(), "the old instance was told that it has committed");
 
+    // The first reader must find its moved coordinator to join the second. Until then aiokafka cannot stop,
+    // with Kafka either: journal/bugs/aiokafka-cannot-stop-after-its-coordinator-has-moved.md
+    admin.wait_until_group_is_stable(READERS, 2)?;
     let read_first = first_reader.finish()?;
     life.go_on()?;
     life.producer.finish()?;
