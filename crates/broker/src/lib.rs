@@ -54,6 +54,7 @@ mod recovered_disk;
 mod replica_manager;
 mod replicas;
 mod requests;
+mod served;
 mod stream;
 mod tail_budget;
 mod tick_budget;

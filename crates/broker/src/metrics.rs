@@ -18,6 +18,8 @@ pub struct BrokerMetrics {
     pub counters: Counters,
     /// How long each batch waited for its commit, since the broker started.
     pub commit_waits: WaitHistogram,
+    /// The bytes of records sent to consumers in this broker's rack, in another, and in no known one.
+    pub served_bytes: [u64; 3],
     pub replicas: u64,
     /// Replicas that have gaps, and are backfilling them.
     pub backfilling: u64,

@@ -29,6 +29,7 @@ pub use self::shard::{Access, PREFETCHED, Post};
 use crate::commit_waits::CommitWaits;
 use crate::compaction::Compacting;
 use crate::event::DiskSlot;
+use crate::served::Served;
 use crate::workers::{Job, Workers};
 
 /// The same on every machine, so that each behaves as the simulator does. There are more than
@@ -68,7 +69,7 @@ pub struct Hosted {
     /// Whether time alone could change it, as of when it was last settled.
     pub needs_watching: bool,
     disk_session: Nonce,
-    reported_weight: u64,
+    reported_traffic: [u64; 2],
     /// What the memory of its producers was when it was last settled, in bytes.
     producer_bytes: usize,
     is_touched: bool,
@@ -102,6 +103,7 @@ pub struct Replicas {
     workers: Box<dyn Workers>,
     to_touch: Vec<ReplicaId>,
     followers_read_until: Cell<Instant>,
+    pub served: Served,
     /// The batches at which readers have stopped, since they may be of a transaction that is torn elsewhere.
     unjudged: RefCell<std::collections::BTreeMap<(ReplicaId, ProducerId), Offset>>,
     /// See [`hawser_protocol::peer::admin::DoubtReport::torn_elsewhere`].
@@ -129,7 +131,7 @@ impl Hosted {
             is_unnoted: false,
             needs_watching: false,
             disk_session,
-            reported_weight: weight,
+            reported_traffic: replica.log.committed_traffic(),
             producer_bytes: 0,
             is_touched: false,
             replica,
@@ -396,12 +398,14 @@ impl Replicas {
         self.get_mut(replica_id).map(|hosted| hosted.bytes = bytes).is_some()
     }
 
-    /// A replica, and how many bytes it has committed since the last call. If none, its queues shrink.
-    pub fn take_traffic(&mut self, replica_id: ReplicaId) -> Option<(&Hosted, u64)> {
+    /// A replica, and how many batches and bytes it has committed since the last call. If none, its
+    /// queues shrink.
+    pub fn take_traffic(&mut self, replica_id: ReplicaId) -> Option<(&Hosted, [u64; 2])> {
         let hosted = self.get_mut(replica_id)?;
-        let weight = hosted.replica.log.committed_weight();
-        let traffic = weight - std::mem::replace(&mut hosted.reported_weight, weight);
-        if traffic == 0 {
+        let counts = hosted.replica.log.committed_traffic();
+        let earlier = std::mem::replace(&mut hosted.reported_traffic, counts);
+        let traffic = [counts[0] - earlier[0], counts[1] - earlier[1]];
+        if counts == earlier {
             hosted.replica.log.shrink();
             hosted.waits.shrink();
         }

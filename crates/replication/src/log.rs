@@ -105,6 +105,7 @@ pub struct Log {
     uncommitted: Uncommitted,
     /// The memory size in bytes of all batches committed since this log was opened.
     committed_weight: u64,
+    committed_batches: u64,
     last_save: LastSave,
     /// Whether the disk has asked for a save.
     is_save_wanted: bool,
@@ -176,6 +177,7 @@ impl Log {
             scanned: start,
             // Any replay makes a save due, or repeated restarts would replay more and more.
             committed_weight: if replay.is_empty() { 0 } else { limits.replay_bytes },
+            committed_batches: 0,
             last_save: LastSave {
                 at: replay.first().map_or(committed, |first| first.base),
                 committed_weight: 0,
@@ -330,6 +332,12 @@ impl Log {
         self.committed_weight
     }
 
+    /// Running counts of the committed batches and of their bytes. Only differences mean anything.
+    pub fn committed_traffic(&self) -> [u64; 2] {
+        let batches = self.committed_batches;
+        [batches, self.committed_weight - batches * BATCH_OVERHEAD_BYTES]
+    }
+
     /// The end of the last whole batch before `offset`, or the high watermark if that is later.
     pub(crate) fn boundary_before(&self, offset: Offset) -> Offset {
         let ends = self.tail.within(self.committed..offset).map(|batch| batch.header.end());
@@ -390,6 +398,7 @@ impl Log {
             self.uncommitted.committed(&batch.header);
             self.committed = batch.header.end();
             self.committed_weight += batch.size() as u64 + BATCH_OVERHEAD_BYTES;
+            self.committed_batches += 1;
             if let Some(tier) = &mut self.tier {
                 tier.note_commit(batch);
             }

@@ -46,6 +46,7 @@ impl Broker {
     /// All the metrics. This walks every replica and waiting request, so call it only on demand.
     pub fn metrics(&self) -> BrokerMetrics {
         let mut metrics = BrokerMetrics { waiting: self.requests.waiting(), ..self.traffic() };
+        metrics.served_bytes = self.replicas.replicas().served.by_locality();
         metrics.upload_lag = self.replicas.upload_lag(&self.shared.view).unwrap_or_default();
         self.replicas.replicas().all().for_each(|it| metrics.count(&self.shared.view.cluster, it));
         metrics

@@ -1,5 +1,5 @@
 //! What the heartbeats tell the controller about the replicas: proposed changes to the ISR, the
-//! candidates for offline partitions, and each replica's size, throughput and backfill progress.
+//! candidates for offline partitions, and each replica's size, traffic and backfill progress.
 //!
 //! # Invariant
 //!
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::control::{
-    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport, Torn,
+    Candidate, Heartbeat, MOST_REPORTED_GAPS, Proposal, ReplicaReport, Torn, Traffic,
 };
 use hawser_replication::{Follower, LocalReplica, Log};
 
@@ -159,11 +159,14 @@ impl ReplicaManager {
         if elapsed >= STATS_PERIOD {
             self.reports.stats_taken_at = view.now();
             let mut due = std::mem::take(&mut self.reports.changed);
+            let served = self.replicas.served.take_by_replica();
+            due.extend(served.keys());
             due.iter().for_each(|it| _ = self.reports.resized.remove(it));
             let resized = std::iter::from_fn(|| self.reports.resized.pop_first());
             due.extend(resized.take(SIZE_SLICES * view.config.settings.slice_replicas));
-            heartbeat.replicas =
-                due.into_iter().filter_map(|it| self.stats_of(view, it, elapsed)).collect();
+            let bytes_out = |replica_id| served.get(&replica_id).copied().unwrap_or(0);
+            let stats = |it| self.stats_of(view, it, bytes_out(it), elapsed);
+            heartbeat.replicas = due.into_iter().filter_map(stats).collect();
         }
     }
 
@@ -193,23 +196,29 @@ impl ReplicaManager {
         &mut self,
         view: &View,
         replica_id: ReplicaId,
+        bytes_out: u64,
         elapsed: Duration,
     ) -> Option<ReplicaReport> {
-        let (hosted, traffic) = self.replicas.take_traffic(replica_id)?;
+        let (hosted, [batches, bytes_in]) = self.replicas.take_traffic(replica_id)?;
+        let traffic = match hosted.replica.leader() {
+            Some(_) => Traffic { batches, bytes_in, bytes_out, followers_bytes_out: 0 },
+            None => Traffic { followers_bytes_out: bytes_out, ..Traffic::default() },
+        };
         let backfill = self.backfills.report(view, &hosted.replica, elapsed);
         let in_conflict = hosted.replica.follower().is_some_and(Follower::is_in_conflict);
         let passed_over_from = || {
             hosted.replica.log.passed_over_from(view.cluster.partition(hosted.replica.partition)?)
         };
         // A rate must be reported once more after it has fallen to zero.
-        if traffic > 0 || backfill.is_some() || in_conflict {
+        if batches > 0 || backfill.is_some() || in_conflict {
             self.reports.changed(replica_id);
         }
         Some(ReplicaReport {
             partition: hosted.replica.partition,
             replica_id,
             bytes: hosted.bytes,
-            bytes_per_second: (traffic as f64 / elapsed.as_secs_f64()) as u64,
+            bytes_per_second: (bytes_in as f64 / elapsed.as_secs_f64()) as u64,
+            traffic,
             backfill,
             stale_sources: self.backfills.stale_sources(replica_id),
             gaps: most_pressing_gaps(view, &hosted.replica),

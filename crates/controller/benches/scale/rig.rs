@@ -116,6 +116,7 @@ impl Rig {
                     replica_id,
                     bytes,
                     bytes_per_second,
+                    traffic: Traffic::default(),
                     backfill: None,
                     gaps: Vec::new(),
                     in_conflict,

@@ -61,6 +61,7 @@ fn top_the_console_and_the_metrics_say_who_causes_the_load() -> Result<()> {
         r#"hawser_topic_sent_bytes_total{topic="bills"} "#,
         r#"hawser_request_seconds_count{request="Produce"} "#,
         "hawser_rack_sent_bytes_total{",
+        r#"hawser_consumer_sent_bytes_total{rack="unknown"} "#,
         "process_resident_memory_bytes ",
         "process_open_fds ",
     ] {

@@ -15,6 +15,7 @@ pub struct Reading(pub BrokerMetrics);
 impl Collector for Reading {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         self.encode_writes(&mut out)?;
+        self.encode_reads(&mut out)?;
         self.encode_waiting(&mut out)?;
         self.encode_replicas(&mut out)?;
         self.encode_uploads(&mut out)?;
@@ -67,6 +68,21 @@ impl Reading {
         histogram(
             out.encode_descriptor(name, help, None, MetricType::Histogram)?,
             &self.0.commit_waits,
+        )
+    }
+
+    fn encode_reads(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Bytes of records sent to consumers, by whether their client.rack is this \
+                    broker's rack. Where racks are zones, a cloud bills those to other racks. Give \
+                    the unknown ones a client.rack, and they read from a replica in their own.";
+        let mut family =
+            out.encode_descriptor("consumer_sent_bytes", help, None, MetricType::Counter)?;
+        ["own", "other", "unknown"].into_iter().zip(self.0.served_bytes).try_for_each(
+            |(rack, sum)| {
+                family
+                    .encode_family(&[("rack", rack)])?
+                    .encode_counter::<NoLabelSet, _, u64>(&sum, None)
+            },
         )
     }
 

@@ -25,6 +25,7 @@ use super::sources::{self, READING_BYTES, Share, Source};
 use crate::disks::Query;
 use crate::event::RequestId;
 use crate::requests::context::{Context, Progress};
+use crate::served::Locality;
 use crate::waiter::{Outcome, SessionKey};
 
 /// A response that waits for reads from disk, or for leaders to be confirmed.
@@ -33,6 +34,7 @@ pub struct Answer {
     id: RequestId,
     response: Response,
     max_bytes: usize,
+    locality: Locality,
     /// The size of the records that it has.
     bytes: usize,
     /// The partitions that are being read, by their place in the response.
@@ -65,6 +67,7 @@ impl Answer {
             id: open.id,
             response: Response { session_id, partitions, ..Response::default() },
             max_bytes: open.max_bytes,
+            locality: Locality::of(&open.reader.rack, cx.view.config.rack.as_deref()),
             bytes: chosen.memory_bytes,
             reads: BTreeMap::new(),
             grant: chosen.grant,
@@ -174,6 +177,7 @@ impl Answer {
         }
         if cx.waits() == 0 {
             fetches.reading.release(&mut self.grant);
+            cx.replicas().served.note_response(self.locality, self.bytes.min(self.max_bytes));
         }
         cx.complete(self, |Self { mut response, bytes, max_bytes, .. }| {
             if bytes > max_bytes {
@@ -226,6 +230,7 @@ fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched 
 
 /// Without the aborted transactions.
 fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
+    cx.replicas().served.note_batches(records.replica_id, &batches);
     let (ages, append_times) = match records.is_for_mirror {
         true => (
             Ages::of(&batches, cx.view.cluster_now_in(records.partition)),

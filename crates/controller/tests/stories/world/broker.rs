@@ -275,6 +275,7 @@ fn figures(
         replica_id,
         bytes,
         bytes_per_second: data.rates.get(&partition).copied().unwrap_or(0),
+        traffic: Traffic::default(),
         backfill: None,
         gaps: Vec::new(),
         in_conflict: false,

@@ -115,6 +115,8 @@ pub struct ReplicaReport {
     pub replica_id: ReplicaId,
     pub bytes: u64,
     pub bytes_per_second: u64,
+    /// Since the replica's last report.
+    pub traffic: Traffic,
     pub backfill: Option<BackfillReport>,
     pub stale_sources: Vec<StaleSource>,
     /// The oldest of the replica's gaps, ascending, up to [`MOST_REPORTED_GAPS`]. A follower passes over
@@ -125,6 +127,17 @@ pub struct ReplicaReport {
     /// It has followed no leader since an operator forced an election.
     pub is_passed_over: bool,
     pub torn: Torn,
+}
+
+/// What clients have asked of a partition. Only its leader counts the writes, so the reports of all
+/// its replicas add up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub batches: u64,
+    pub bytes_in: u64,
+    /// What consumers have read from the leader.
+    pub bytes_out: u64,
+    pub followers_bytes_out: u64,
 }
 
 /// A replica whose records before this offset cannot fill another's gaps. That one has purged
@@ -191,7 +204,9 @@ hawser_format::schema! {
         4 backfill: Option<BackfillReport>, 5 gaps: Vec<Range<Offset>>, 6 in_conflict: bool,
         38 torn: Torn [optional], 44 is_passed_over: bool [optional],
         70 stale_sources: Vec<StaleSource> [optional],
+        71 traffic: Traffic [since 6, ignorable],
     }
+    fixed Traffic { batches: u64, bytes_in: u64, bytes_out: u64, followers_bytes_out: u64 }
     struct StaleSource { 0 replica_id: ReplicaId, 1 before: Offset }
     struct BackfillReport {
         0 done_bytes: u64, 1 remaining_bytes: u64, 2 bytes_per_second: u64, 3 lacks_source: bool,
