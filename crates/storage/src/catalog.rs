@@ -10,6 +10,7 @@ mod history;
 mod log;
 mod lost;
 mod pages;
+mod placing;
 mod saved;
 mod sequel;
 mod survey;
@@ -27,8 +28,9 @@ use self::log::NewSegments;
 pub use self::log::{Log, Source, Uncommitted};
 pub use self::lost::Lost;
 pub use self::pages::Page;
+use self::placing::Demand;
 pub use self::sequel::Sequel;
-pub use self::survey::{Punched, Survey};
+pub use self::survey::{Generation, Punched, Survey};
 use crate::command::Completion;
 use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
@@ -37,7 +39,7 @@ use crate::name::{FileId, JournalId, JournalPosition, Name};
 use crate::options::Options;
 use crate::policy::Policy;
 use crate::record::{Entry, LogEntry, Record};
-use crate::segment::{MOST_JOURNAL_FILES, Segment};
+use crate::segment::Segment;
 
 /// The durable [`Contents`], and what is kept about them only in memory.
 #[derive(Default)]
@@ -45,6 +47,7 @@ pub struct Catalog {
     pub contents: Contents,
     pub options: Options,
     pub policies: Map<ReplicaId, Policy>,
+    pub demands: Map<ReplicaId, Demand>,
     /// The replicas that have changed since the last tick of maintenance.
     pub changed: Set<ReplicaId>,
     /// Those of them whose log has been deleted, or replaced by an empty one.
@@ -341,12 +344,10 @@ impl Catalog {
         replica_id: ReplicaId,
         change: impl FnOnce(&mut Log, &mut NewSegments) -> Result<(), String>,
     ) -> Result<(), Illegal> {
-        // The more files there are, the more a segment spans, so that the number of segments grows
-        // only slowly on a disk that never has the bandwidth to sort.
-        let most_files = (self.contents.sealed.len() as u64 / 16).clamp(8, MOST_JOURNAL_FILES);
+        let generation_files = self.generation_files();
         let limits = self.policy(replica_id).limits(&self.options, self.crowd_around(replica_id));
         let (is_replaying, next_file) = (self.is_replaying, self.contents.next_file);
-        let mut new = NewSegments { limits, most_files, is_replaying, next_file };
+        let mut new = NewSegments { limits, generation_files, is_replaying, next_file };
         let changed = self.update(replica_id, |log| change(log, &mut new));
         self.contents.next_file = new.next_file;
         let changed = changed.unwrap_or_else(|| Err("precedes its creation".into()));

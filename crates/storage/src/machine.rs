@@ -183,6 +183,7 @@ impl Machine {
         }
         if let Change::Delete { replica_id } = change {
             self.catalog.policies.remove(replica_id);
+            self.catalog.demands.remove(replica_id);
             self.commits.uncached.set(*replica_id, true);
             self.commits.order.forget(*replica_id);
             self.maintenance.retainer.forget(*replica_id);
@@ -256,6 +257,7 @@ impl Machine {
                 if let Some((replica_id, priority)) = job.reader() {
                     self.pacer.charge_read(replica_id, priority, read_bytes, began.instant);
                 }
+                self.reads.note_cost(&job, read_bytes, &mut self.catalog, began.instant);
                 self.reads.finish(*job, took, &mut self.catalog, out);
             }
         }

@@ -99,7 +99,7 @@ enum Work {
     },
     Checkpoint(checkpointer::Job),
     Remove(removal::Job),
-    Punch(holes::Job),
+    Punch(Box<holes::Job>),
     Fill(fill::Job),
     Compact(compaction::Job),
     Scrub(scrub::Job),
@@ -202,7 +202,9 @@ impl Maintenance {
     fn job_for(&self, work: Work, urgency: Urgency, uses_share: bool, cx: &Context) -> Job {
         let class = match &work {
             Work::Checkpoint(checkpointer::Job::Catalog { .. }) => Class::Freeing,
-            Work::Sort(_) if self.sorter.is_wasteful || cx.allocator.is_full() => Class::Freeing,
+            Work::Sort(_) if self.sorter.review.is_wasteful || cx.allocator.is_full() => {
+                Class::Freeing
+            }
             Work::Checkpoint(_) => Class::Live,
             Work::Compact(job) => job.class(),
             _ => Class::Background,
@@ -219,7 +221,7 @@ impl Maintenance {
             }
             Task::Fill if self.fills.is_small() && !pacer.lacks_operations() => Pacing::Unpaced,
             // Writes are being slowed to leave bandwidth for freeing space.
-            _ if self.sorter.is_pressed => Pacing::Unpaced,
+            _ if self.sorter.review.is_pressed => Pacing::Unpaced,
             _ => Pacing::Paced,
         }
     }
@@ -230,7 +232,7 @@ impl Maintenance {
             _ if self.resting.contains(&task) || cx.commits.is_recovering() => false,
             Task::Checkpoint => self.checkpointer.has_work(cx),
             Task::Remove => !cx.catalog.garbage.is_empty(),
-            Task::Punch => self.checkpointer.holes.has_work(),
+            Task::Punch => return self.checkpointer.holes.urgency(cx),
             Task::Fill => {
                 return self.fills.has_work(cx).then(|| Urgency::Copying(self.fills.priority()));
             }
@@ -258,7 +260,7 @@ impl Maintenance {
                 if job.is_none() {
                     self.survey(cx);
                 }
-                job.map(Work::Punch)
+                job.map(|job| Work::Punch(Box::new(job)))
             }
             Task::Fill => self.fills.next_job(cx).map(Work::Fill),
             Task::Compact => self.compactor.next_job(cx).map(Work::Compact),
@@ -306,7 +308,7 @@ impl Maintenance {
             }
             Work::Punch(job) => {
                 rest(Task::Punch);
-                self.checkpointer.holes.finish(job, cx);
+                self.checkpointer.holes.finish(*job, cx);
             }
             Work::Fill(job) => self.fills.finish(job, had_space, cx),
             Work::Compact(job) => self.compactor.finish(job, had_space, cx),
@@ -331,16 +333,18 @@ impl Maintenance {
         self.free_space.review(cx);
 
         let changed = BTreeSet::from_iter(take(&mut cx.catalog.changed));
+        cx.catalog.demands.retain(|_, it| it.until > cx.now.instant);
+        self.needs_survey |= self.sorter.next_review_at().is_some_and(|it| it <= cx.now.instant);
         if take(&mut self.needs_survey) || cx.allocator.is_full() || !changed.is_empty() {
             self.survey(cx);
         }
-        cx.commits.tick(cx.allocator.is_full() && self.sorter.is_wasteful);
+        cx.commits.tick(cx.allocator.is_full() && self.sorter.review.is_wasteful);
         self.sorter.ask_for_saves(cx);
         take(&mut cx.catalog.emptied).into_iter().for_each(|id| self.retainer.forget_dates(id));
         self.retainer.review(cx.catalog, changed.iter().copied(), cx.out);
         let size = |id: ReplicaId| Some((id, cx.catalog.logs().get(&id)?.history.bytes()));
         let sizes = changed.into_iter().filter_map(size).collect();
-        self.free_space.report_usage(sizes, space, self.sorter.backlog_bytes, cx.out);
+        self.free_space.report_usage(sizes, space, self.sorter.review.backlog_bytes, cx.out);
         self.rereader.tick(self.has_lost, cx);
         self.scrub.tick(!pacer.is_strained(cx.now.instant), cx);
     }
@@ -351,14 +355,15 @@ impl Maintenance {
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
         self.sorter.review(&survey, cx);
-        self.checkpointer.holes.review(&survey, self.sorter.is_wasteful);
-        let sorted_before = survey.oldest_unsorted.unwrap_or(cx.catalog.head().file);
-        cx.commits.stranded = match cx.allocator.is_full() && self.sorter.is_wasteful {
+        self.checkpointer.holes.review(&survey, &self.sorter.review);
+        let sorted_before = survey.oldest_unsorted().unwrap_or(cx.catalog.head().file);
+        cx.commits.stranded = match cx.allocator.is_full() && self.sorter.review.is_wasteful {
             true => rewrite::stranded(cx.catalog, sorted_before),
             false => Vec::new(),
         };
-        cx.commits.brake.remaining_bytes =
-            (self.sorter.is_pressed && !cx.allocator.is_full()).then(|| cx.allocator.spare_bytes());
+        cx.commits.brake.remaining_bytes = (self.sorter.review.is_pressed
+            && !cx.allocator.is_full())
+        .then(|| cx.allocator.spare_bytes());
     }
 
     /// Marks spare journal files as garbage. As many as one checkpoint usually frees are kept for reuse,

@@ -19,9 +19,11 @@ pub struct Options {
     /// For each so many bytes of a checkpoint, the next is put off by a journal file or a tick. So the
     /// two copies take about a fiftieth of what the journal writes, however much the disk holds.
     pub checkpoint_bytes_per_file: u64,
-    /// A sealed journal file is not sorted into segments until this much later, since its batches
-    /// may expire first.
-    pub sort_delay: Duration,
+    /// If set, each sealed journal file is sorted into segments this much later, whether that pays or not,
+    /// and none earlier unless space is short. A quiet partition's history is then read some hundred times
+    /// faster from a cold disk. It is off since it doubles what the device is sent. Set it where old history
+    /// is read one partition at a time. See `journal/sorting-on-demand.md`.
+    pub sort_delay: Option<Duration>,
     /// Batches that lie side by side in runs of this size, on average, are left in the journal.
     pub large_run_bytes: u64,
     /// The most that a segment holds, whatever its topic allows.
@@ -50,7 +52,7 @@ impl Default for Options {
             journal_file_bytes: 64 * MIB,
             journal_file_age: Duration::from_secs(30),
             checkpoint_bytes_per_file: 640 * KIB,
-            sort_delay: Duration::from_secs(10),
+            sort_delay: None,
             large_run_bytes: 256 * KIB,
             segment_bytes: 1024 * MIB,
             compaction_keys: 800_000,
@@ -71,7 +73,7 @@ impl Options {
             journal_file_bytes: 64 * KIB,
             journal_file_age: Duration::from_secs(2),
             checkpoint_bytes_per_file: 16 * KIB,
-            sort_delay: Duration::from_millis(400),
+            sort_delay: Some(Duration::from_millis(400)),
             large_run_bytes: 256 * KIB,
             segment_bytes: 4 * KIB,
             compaction_keys: 16,
@@ -93,6 +95,12 @@ impl Options {
             tick: self.tick.max(Duration::from_millis(1)),
             ..self.clone()
         }
+    }
+
+    /// No file is sorted earlier, unless space is short: its last batches may not be committed yet, and a
+    /// pass gets more for its fsyncs.
+    pub(crate) fn least_sort_delay(&self) -> Duration {
+        self.sort_delay.unwrap_or(10 * self.tick)
     }
 
     /// How much a background job reads or writes before it lets another have a turn: usually 1 MiB.

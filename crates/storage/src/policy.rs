@@ -88,12 +88,22 @@ impl SegmentLimits {
         // Stamps go back when a controller resumes the cluster time after an outage. A segment that
         // was begun meanwhile must end too, or it would hold up the expiry of what follows.
         let age = header.appended_at.distance(segment.first_appended_at);
-        let bytes = segment.batch_bytes + batch_bytes;
+        segment.batch_bytes == 0 || self.allow(age, segment.batch_bytes + batch_bytes)
+    }
+
+    /// Whether a segment could have come to be as it is.
+    pub fn hold(self, segment: &Segment) -> bool {
+        self.allow(
+            segment.last_appended_at.distance(segment.first_appended_at),
+            segment.batch_bytes,
+        )
+    }
+
+    fn allow(self, age: Duration, bytes: u64) -> bool {
         let is_within = |most_age, most_bytes| age < most_age && bytes <= most_bytes;
         // On a crowded disk neither limit may end a segment early, whatever the other is.
         let is_crowded = self.least_age > BURST;
-        segment.batch_bytes == 0
-            || is_within(self.age, self.bytes)
+        is_within(self.age, self.bytes)
             || is_within(self.least_age, self.least_bytes)
             || is_crowded
                 && is_within(self.age.max(self.least_age), self.bytes.max(self.least_bytes))

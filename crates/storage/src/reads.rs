@@ -5,6 +5,7 @@
 //! A client's read waits for at most one piece of a search, however many searches there are. While
 //! clients and backfill both have reads waiting, each gets half of the time, and clients take turns.
 
+mod demand;
 mod group;
 mod page;
 mod read;
@@ -18,8 +19,9 @@ use std::io;
 use std::mem::take;
 use std::time::Duration;
 
-use hawser_model::ReplicaId;
+use hawser_model::{Instant, ReplicaId};
 
+use self::demand::Demand;
 use self::group::{Group, Round};
 pub use self::page::PageRead;
 use self::read::Cursors;
@@ -52,6 +54,7 @@ pub struct Reads {
     reads_before_search: usize,
     cursors: Cursors,
     read_ahead: ReadAhead,
+    demand: Demand,
 }
 
 pub enum Job {
@@ -108,6 +111,13 @@ impl Reads {
             return None;
         };
         Some(Job::Read { round, client, read_ahead: take(&mut self.read_ahead) })
+    }
+
+    /// Comes before [`Self::finish`]. `device_bytes` are those that the page cache lacked.
+    pub fn note_cost(&mut self, job: &Job, device_bytes: u64, catalog: &mut Catalog, now: Instant) {
+        if let Job::Read { round, client: Some(_), .. } = job {
+            self.demand.note(round.found(), (round.is_sweep(), device_bytes), catalog, now);
+        }
     }
 
     pub fn finish(

@@ -1,7 +1,7 @@
 //! A segment: a stretch of one replica's committed batches, which expires as a whole.
 //!
 //! A segment begins in the journal, where its batches lie among those of other replicas. Sorting
-//! moves them, oldest first, to a file of the segment's own, unless they lie in large runs. Backfill and compaction write straight
+//! may move them, oldest first, to a file of the segment's own. Backfill and compaction write straight
 //! to such a file.
 //!
 //! # Invariant
@@ -21,7 +21,7 @@ use crate::options::Options;
 
 pub const BEFORE_ALL_TIME: Timestamp = Timestamp::new(i64::MIN);
 /// The most that a segment's unsorted batches span.
-pub const MOST_JOURNAL_FILES: u64 = 256;
+pub const MOST_JOURNAL_FILES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
@@ -144,6 +144,19 @@ impl Segment {
             runs: it.runs.saturating_sub(moved_bytes / it.run_bytes().max(1)),
             ..it
         });
+    }
+
+    /// With the batches of the segment that begins where this one ends. `None` unless both were appended.
+    pub fn followed_by(&self, later: &Self) -> Option<Self> {
+        let is_appended = |it: &Self| it.origin == Origin::Append && it.batch_bytes > 0;
+        (is_appended(self) && is_appended(later)).then(|| Self {
+            end: later.end,
+            unsorted: later.unsorted,
+            batch_bytes: self.batch_bytes + later.batch_bytes,
+            greatest_time: self.greatest_time.max(later.greatest_time),
+            last_appended_at: self.last_appended_at.max(later.last_appended_at),
+            ..*self
+        })
     }
 
     /// Ends a segment that is wholly in its file at this offset, which may be beyond its last batch.

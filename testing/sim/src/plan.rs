@@ -160,7 +160,8 @@ fn storage_options(dice: &mut Dice) -> Options {
     let options = Options {
         journal_file_bytes: dice.size(32 << 10..=512 << 10),
         journal_file_age: dice.time(millis(200)..seconds(30)),
-        sort_delay: dice.time(millis(10)..seconds(100)),
+        // A third of the runs have the default.
+        sort_delay: Some(dice.time(millis(10)..seconds(100))).filter(|it| it.as_micros() % 3 > 0),
         segment_bytes: dice.size(1 << 10..=1 << 17),
         scrub_bytes_per_second: 256 << 10,
         scrub_pause: dice.time(seconds(2)..seconds(10)),

@@ -75,6 +75,25 @@ impl History {
         self.segments.entry(id).and_modify(|segment| segment.note_sorted(sorted, rest));
     }
 
+    /// Makes a segment that is wholly in the journal the unsorted part of the one before it, if that is wholly
+    /// in its file and `may_be` so large. Returns that one.
+    pub fn join_to_sorted(
+        &mut self,
+        id: FileId,
+        may_be: impl Fn(&Segment) -> bool,
+    ) -> Option<FileId> {
+        let later = **self.segments.get(&id).filter(|it| it.sorted.end == it.start)?;
+        self.extents.get(&later.start).filter(|it| (it.segment, it.end) == (id, later.end))?;
+        let earlier = self.ending_at(later.start).filter(|it| it.unsorted.is_none())?;
+        let joined = Some(earlier.followed_by(&later)?).filter(may_be)?;
+        self.segments.remove(&id);
+        // A copy that ran out of space may have begun its file.
+        self.released.0.push(id);
+        self.extents.remove(&later.start);
+        self.store(later.start, joined);
+        Some(joined.id)
+    }
+
     /// The whole of each extent that overlaps the range, in order.
     pub fn extents(
         &self,

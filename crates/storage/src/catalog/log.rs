@@ -16,6 +16,7 @@ use hawser_protocol::batch::{Batch, BatchHeader, PREFIX_BYTES, up_to_bytes};
 use super::history::History;
 use super::lost::Lost;
 use super::pages::Pages;
+use super::placing::may_reach;
 use super::saved::Saved;
 use super::transient::Transient;
 use super::{Corruption, Site};
@@ -45,7 +46,7 @@ pub struct Log {
     /// The segments, which hold the committed batches.
     pub history: History,
     pub uncommitted: VecDeque<Uncommitted>,
-    /// Whether batches have been truncated since the last append.
+    /// Whether the next batch must begin a new segment, as when batches have been truncated since the last.
     pub(super) is_truncated: bool,
     /// The headers of committed batches that were found corrupt, by offset. The producer state can
     /// be rebuilt from headers alone, so it need not be lost with such a batch. All are kept, since
@@ -88,8 +89,7 @@ hawser_format::schema! {
 /// What decides whether a committed batch begins a new segment, and the id that it would get.
 pub struct NewSegments {
     pub limits: SegmentLimits,
-    /// The most journal files that a segment's unsorted batches may span.
-    pub most_files: u64,
+    pub generation_files: u64,
     /// Recovery does not know the limits that ended a segment. So it continues none that has a
     /// file: that file may have been removed since, along with the segment as it really ended.
     pub is_replaying: bool,
@@ -255,12 +255,11 @@ impl Log {
                 self.note_corrupt(header);
                 continue;
             };
-            let is_near = |it: Unsorted| position.file.0 - it.first.file.0 < new.most_files;
             let continued = self.history.ending_at(header.base).copied().filter(|it| {
                 it.origin == Origin::Append
                     && !batch.follows_truncation
                     && !(new.is_replaying && it.sorted.bytes > 0)
-                    && it.unsorted.is_none_or(is_near)
+                    && may_reach(it, position.file, new.generation_files)
                     && new.limits.admit(it, &header, batch_bytes)
             });
             let mut segment = continued.unwrap_or_else(|| {

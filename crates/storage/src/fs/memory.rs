@@ -47,6 +47,8 @@ struct Folder {
     operations: u64,
     transferred_bytes: u64,
     time_per_operation: Duration,
+    least_uncached_read: u64,
+    uncached_bytes: u64,
     dies_after: Option<u64>,
     capacity_bytes: Option<u64>,
     copies_on_write: bool,
@@ -103,6 +105,11 @@ impl MemoryFileSystem {
     /// Makes its stopwatch run. Nothing really waits.
     pub fn set_time_per_operation(&self, time: Duration) {
         self.folder.lock().time_per_operation = time;
+    }
+
+    /// Has each read count as one from the device, of at least so many bytes. With 0 all are cached.
+    pub fn set_least_uncached_read(&self, bytes: u64) {
+        self.folder.lock().least_uncached_read = bytes;
     }
 
     /// How many operations have been tried.
@@ -308,6 +315,10 @@ impl FileSystem for MemoryFileSystem {
         folder.time_per_operation.mul_f64(folder.operations as f64)
     }
 
+    fn uncached_bytes(&self) -> u64 {
+        self.folder.lock().uncached_bytes
+    }
+
     fn space(&self) -> io::Result<Space> {
         let folder = self.operate()?;
         let total_bytes = folder.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
@@ -384,6 +395,9 @@ impl File for MemoryFile {
         }
         buffer[..size].copy_from_slice(&rest[..size]);
         folder.transferred_bytes += size as u64;
+        if folder.least_uncached_read > 0 {
+            folder.uncached_bytes += folder.least_uncached_read.max(size as u64);
+        }
         Ok(size)
     }
 

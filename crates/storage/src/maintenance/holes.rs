@@ -1,5 +1,7 @@
 //! Punches holes in the journal files that are kept only for settled or corrupt batches. That erases
 //! the batches around those once they have been sorted or deleted, and frees their space without a copy.
+//! Files that are kept for scattered batches get holes too once they are calm, unless they are worth sorting.
+//! Those holes are mostly smaller than a block, and only erase.
 //! While a checkpoint does not fit, any file gets holes for what has been deleted, which takes no space.
 //!
 //! # Invariant
@@ -9,31 +11,38 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use hawser_model::{Instant, Offset, ReplicaId};
 
 use super::context::Context;
+use super::sorter::Review;
 use crate::catalog::{Punched, Survey};
 use crate::files::Files;
 use crate::frame::Stretch;
 use crate::fs::{Access, BLOCK, BLOCK_BYTES, File, is_full};
 use crate::journal::Index;
 use crate::name::{JournalId, Name};
-use crate::pacer::Cost;
+use crate::pacer::{Cost, Urgency};
 use crate::segment::Unsorted;
 
 /// No survey finds so many, so the file is still due for an ordinary round.
 const UNCOUNTED_SPANS: u64 = u64::MAX;
+/// A round takes this many files with scattered batches, so that the next is not long in coming.
+const ERASED_FILES_PER_ROUND: usize = 64;
+const OPERATIONS_PER_HOLE: u64 = 3;
 
 #[derive(Default)]
 pub struct Holes {
     /// Whether the last survey found files to punch, and whether that is urgent.
     has_files: bool,
     is_urgent: bool,
+    erasable: Vec<RangeInclusive<JournalId>>,
     /// Segments expire one after another, and a file may soon be free as a whole. So rounds are spaced.
     next_round_at: Instant,
     round: Option<Plan>,
+    /// The file that has been given some of its holes.
+    begun: Option<Job>,
     /// The first offset that each log still needed, when a round last began without a checkpoint.
     released_before: Option<Vec<(ReplicaId, Offset)>>,
 }
@@ -42,6 +51,8 @@ pub struct Holes {
 pub struct Plan {
     /// Each with the number of spans that it lies in.
     files: VecDeque<(JournalId, u64)>,
+    /// How many of the last of them are kept for scattered batches.
+    scattered_files: usize,
     needs: Vec<Need>,
 }
 
@@ -59,15 +70,27 @@ pub struct Job {
     end: u64,
     spans: u64,
     needs: BTreeMap<ReplicaId, Vec<Need>>,
+    /// The holes that are left, the next one last, once there are more than one turn makes.
+    holes: Vec<Range<u64>>,
+    holes_per_turn: usize,
     /// `None` while the file's index is being rebuilt, which takes several turns.
     outcome: Option<Punched>,
 }
 
 impl Holes {
-    pub fn review(&mut self, survey: &Survey, is_wasteful: bool) {
-        self.has_files = !survey.to_punch.is_empty();
+    pub fn review(&mut self, survey: &Survey, review: &Review) {
+        self.erasable.clone_from(&review.erasable);
+        self.has_files = !survey.to_punch.is_empty() || self.to_erase(survey).next().is_some();
         // A file that only corrupt batches keep has just been sorted, in order to free it.
-        self.is_urgent = is_wasteful || survey.to_punch.iter().any(|&(_, spans)| spans == 0);
+        self.is_urgent = review.is_pressed
+            || survey.to_punch.iter().any(|&(_, spans)| review.is_wasteful || spans == 0);
+    }
+
+    /// The newest come first, since that is where a disk that has just filled has its waste.
+    fn to_erase(&self, survey: &Survey) -> impl Iterator<Item = (JournalId, u64)> {
+        let is_erasable = |file| self.erasable.iter().any(|it| it.contains(&file));
+        let files = survey.to_erase.iter().rev().copied().filter(move |it| is_erasable(it.0));
+        files.take(ERASED_FILES_PER_ROUND)
     }
 
     /// Whether a checkpoint should be taken, to begin a round.
@@ -96,7 +119,9 @@ impl Holes {
                 Some(Need { replica_id, place: segment.unsorted?, offsets, is_corrupt })
             }));
         }
-        Some(Plan { files: survey.to_punch.iter().copied().collect(), needs })
+        let files: VecDeque<_> =
+            survey.to_punch.iter().copied().chain(self.to_erase(survey)).collect();
+        Some(Plan { scattered_files: files.len() - survey.to_punch.len(), files, needs })
     }
 
     /// The plan's checkpoint has been written.
@@ -122,7 +147,7 @@ impl Holes {
         let files = cx.catalog.contents.sealed.range(..cx.commits.checkpointed).map(|it| *it.0);
         let files = files.filter(|it| !cx.catalog.outlined.contains(it));
         let files = files.map(|it| (it, UNCOUNTED_SPANS)).collect();
-        self.round = Some(Plan { files, needs: needs.collect() });
+        self.round = Some(Plan { files, scattered_files: 0, needs: needs.collect() });
         self.released_before = Some(starts);
     }
 
@@ -130,8 +155,24 @@ impl Holes {
         self.round.is_some()
     }
 
+    /// `None` if no round is under way.
+    pub fn urgency(&self, cx: &Context) -> Option<Urgency> {
+        let round = self.round.as_ref()?;
+        let only_erases =
+            round.files.len() + usize::from(self.begun.is_some()) <= round.scattered_files;
+        Some(match only_erases && !self.is_urgent && !cx.allocator.is_full() {
+            true => Urgency::Optional { is_behind: true },
+            false => Urgency::Needed,
+        })
+    }
+
     /// `None` when the round has ended.
     pub fn next_job(&mut self, cx: &Context) -> Option<Job> {
+        let holes_per_turn = (2 * cx.piece_bytes / cx.catalog.options.seek_bytes()).max(1) as usize;
+        let is_kept = |job: &Job| cx.catalog.contents.sealed.contains_key(&job.file);
+        if let Some(job) = self.begun.take().filter(is_kept) {
+            return Some(Job { holes_per_turn, outcome: None, ..job });
+        }
         let (mut round, sealed) = (self.round.take()?, &cx.catalog.contents.sealed);
         let (file, spans, end) = std::iter::from_fn(|| round.files.pop_front())
             .find_map(|(file, spans)| Some((file, spans, *sealed.get(&file)?)))?;
@@ -140,12 +181,15 @@ impl Holes {
             needs.entry(need.replica_id).or_default().push(need.clone());
         }
         self.round = Some(round);
-        Some(Job { file, end, spans, needs, outcome: None })
+        Some(Job { file, end, spans, needs, holes: Vec::new(), holes_per_turn, outcome: None })
     }
 
     pub fn finish(&mut self, job: Job, cx: &mut Context) {
         match (job.outcome, &mut self.round) {
-            (Some(punched), _) => _ = cx.catalog.contents.punched.insert(job.file, punched),
+            (Some(punched), _) => {
+                cx.catalog.contents.punched.insert(job.file, punched);
+                self.begun = Some(job).filter(|it| !it.holes.is_empty());
+            }
             (None, round) => {
                 round.iter_mut().for_each(|it| it.files.push_front((job.file, job.spans)))
             }
@@ -155,10 +199,51 @@ impl Holes {
 
 impl Job {
     pub fn run(&mut self, Files { folder, indexes, .. }: &Files) -> io::Result<Cost> {
-        let Some(mut index) = indexes.whole(folder, self.file)? else { return Ok(Cost::default()) };
+        // The index loses the erased runs only in the last turn, or a crash would leave the others unerased.
+        let mut sifted = None;
+        if self.holes.len() <= self.holes_per_turn {
+            let Some(mut index) = indexes.whole(folder, self.file)? else {
+                return Ok(Cost::default());
+            };
+            let (holes, needed_bytes) = self.sift(&mut index, indexes.is_complete(self.file));
+            sifted = Some((index, needed_bytes));
+            if self.holes.is_empty() {
+                self.holes = holes;
+            }
+        }
+        let holes = self.holes.split_off(self.holes.len().saturating_sub(self.holes_per_turn));
+        let (mut bytes, mut operations) = (self.end, 0);
+        let needed_bytes = sifted.as_ref().map_or(0, |it| it.1);
+        if let Some(file) = folder.open(Name::Journal(self.file), Access::Buffered)? {
+            if !holes.is_empty() {
+                if sifted.is_some() {
+                    // Recovery would mend the holes from it.
+                    folder
+                        .remove(Name::Outline(self.file))
+                        .and_then(|()| folder.fs.sync_folder())?;
+                }
+                operations = OPERATIONS_PER_HOLE * holes.len() as u64 + 2;
+                match holes.into_iter().rev().try_for_each(|hole| erase(&*file, hole)) {
+                    Err(error) if is_full(&error) => (self.holes, sifted) = (Vec::new(), None),
+                    erased => erased?,
+                }
+                if let Some((index, _)) = sifted.filter(|_| self.holes.is_empty()) {
+                    indexes.replace(self.file, index);
+                }
+                file.sync()?;
+            }
+            bytes = bytes.saturating_sub(file.size()?.saturating_sub(file.used_bytes()?));
+        }
+        let spans = if self.holes.is_empty() { self.spans } else { UNCOUNTED_SPANS };
+        self.outcome = Some(Punched { spans, bytes, needed_bytes });
+        Ok(Cost { operations, ..Cost::default() })
+    }
+
+    /// Takes the runs that are not needed out of the index. Returns their holes, the first one last, and
+    /// the size of the other runs.
+    fn sift(&self, index: &mut Index, is_complete: bool) -> (Vec<Range<u64>>, u64) {
         // Otherwise a needed batch that the index does not list may lie between any two runs.
-        let are_all_listed =
-            indexes.is_complete(self.file) || self.spans == 0 && self.lists_all_corrupt(&index);
+        let are_all_listed = is_complete || self.spans == 0 && self.lists_all_corrupt(index);
         let mut runs = Vec::new();
         index.runs.retain(|&replica_id, own| {
             own.retain(|run| {
@@ -172,24 +257,9 @@ impl Job {
         let needed_bytes = runs.iter().filter(|it| it.1).map(|(it, _)| it.end - it.start).sum();
         let groups = runs.chunk_by(|a, b| a.1 == b.1 && (are_all_listed || a.0.end == b.0.start));
         let holes = groups.filter(|it| !it[0].1).map(|it| it[0].0.start..it[it.len() - 1].0.end);
-        let holes = Vec::from_iter(holes);
-
-        let (mut bytes, mut operations) = (self.end, 0);
-        if let Some(file) = folder.open(Name::Journal(self.file), Access::Buffered)? {
-            if !holes.is_empty() {
-                // Recovery would mend the holes from it.
-                folder.remove(Name::Outline(self.file)).and_then(|()| folder.fs.sync_folder())?;
-                operations = 3 * holes.len() as u64 + 2;
-                match holes.into_iter().try_for_each(|hole| erase(&*file, hole)) {
-                    Err(error) if is_full(&error) => {}
-                    erased => erased.map(|()| indexes.replace(self.file, index))?,
-                }
-                file.sync()?;
-            }
-            bytes = bytes.saturating_sub(file.size()?.saturating_sub(file.used_bytes()?));
-        }
-        self.outcome = Some(Punched { spans: self.spans, bytes, needed_bytes });
-        Ok(Cost { operations, ..Cost::default() })
+        let mut holes = Vec::from_iter(holes);
+        holes.reverse();
+        (holes, needed_bytes)
     }
 
     fn needs(&self, replica_id: ReplicaId, Stretch { bytes, offsets }: &Stretch) -> bool {

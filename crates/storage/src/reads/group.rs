@@ -195,6 +195,15 @@ impl Round {
         (self.readings[0].read.replica_id, self.readings[0].read.priority())
     }
 
+    pub fn is_sweep(&self) -> bool {
+        self.reach.is_some()
+    }
+
+    /// The bytes that it has found for each of its reads.
+    pub fn found(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
+        self.readings.iter().map(|it| (it.read.replica_id, it.walk.bytes - it.read.bytes))
+    }
+
     pub fn run(&mut self, files: &Files, read_ahead: &mut ReadAhead) -> io::Result<()> {
         match self.reach {
             Some(reach) => sweep::run(files, &mut self.readings, reach, read_ahead),

@@ -251,7 +251,7 @@ fn sorting_never_brings_back_what_compaction_dropped_meanwhile() {
         let rig = Rig::keeping_in(".journal", quiet());
         let (mut rig, end) = holding_in(rig, &log);
         rig.checkpoint();
-        rig.options.sort_delay = Duration::from_secs(1);
+        rig.options.sort_delay = Some(Duration::from_secs(1));
         rig.restart();
         rig.run();
 

@@ -22,7 +22,7 @@ const FRAMING_BYTES: (u64, u64) = (200, 8);
 
 /// A disk with batches in every state, and where its log ends.
 fn used_disk(random: &mut SmallRng) -> (Rig, u64) {
-    let sort_delay = Duration::from_secs(*[1, 1 << 30].choose(random).unwrap());
+    let sort_delay = Some(Duration::from_secs(*[1, 1 << 30].choose(random).unwrap()));
     let (mut rig, mut end) = (Rig::with(Options { sort_delay, ..quiet() }), 0);
     for _ in 0..random.random_range(1..12) {
         let from = end;
@@ -182,7 +182,7 @@ fn after_any_damage_a_disk_serves_nothing_wrong_and_every_intact_batch_can_be_sa
 
 #[test]
 fn a_bad_sector_in_a_journal_file_that_has_lost_its_index_costs_only_the_batch_in_it() {
-    let sort_delay = Duration::from_secs(1 << 30);
+    let sort_delay = Some(Duration::from_secs(1 << 30));
     let mut rig = Rig::with(Options { sort_delay, ..quiet() });
     (0..40).for_each(|n| rig.append(n..n + 1));
     rig.checkpoint();

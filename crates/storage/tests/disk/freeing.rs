@@ -75,7 +75,7 @@ fn a_delete_or_a_trim_frees_a_disk_behind_a_batch_that_its_reserve_cannot_take()
         for is_sorted in [false, true] {
             let mut rig = shared_disk(32 * MIB);
             if is_sorted {
-                rig.options.sort_delay = Duration::ZERO;
+                rig.options.sort_delay = Some(Duration::ZERO);
                 rig.restart();
             }
             for n in 0..80 {
@@ -259,7 +259,7 @@ fn writes_are_slowed_for_waste_that_arises_while_a_pass_of_sorting_crawls() {
         write_both(&mut rig, n, (250, 750));
         rig.run();
     }
-    rig.options.sort_delay = Duration::ZERO;
+    rig.options.sort_delay = Some(Duration::ZERO);
     rig.restart();
     (0..10).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
 

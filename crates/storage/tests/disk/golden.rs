@@ -23,7 +23,7 @@ fn write_disk(level: FeatureLevel) {
     rig.fill(2..3);
     rig.append(3..5);
     rig.checkpoint();
-    rig.options.sort_delay = Duration::from_secs(1 << 30);
+    rig.options.sort_delay = Some(Duration::from_secs(1 << 30));
     rig.restart();
     rig.append(5..7);
     rig.seal();

@@ -15,6 +15,7 @@ mod maintenance;
 mod mending;
 mod metadata;
 mod model;
+mod on_demand;
 mod opening;
 mod outlines;
 mod real;

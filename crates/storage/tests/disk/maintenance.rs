@@ -7,7 +7,9 @@ use hawser_model::{Offset, ReplicaId, Retention};
 use hawser_protocol::peer::backfill::Chunk;
 use hawser_storage::{Change, Command, Completion, Options, Priority, SavedState, WorkQueue};
 
-use crate::rig::{PLACES, REPLICA, Rig, batch, batches, offsets, partition, until_idle};
+use crate::rig::{
+    PLACES, REPLICA, Rig, SORTING_TIME, batch, batches, offsets, partition, until_idle,
+};
 
 #[test]
 fn no_other_work_comes_before_the_checkpoint_that_the_journal_is_waiting_for() {
@@ -64,7 +66,8 @@ fn a_slow_disk_shows_progress_while_writes_wait_for_a_checkpoint_of_many_replica
 
 #[test]
 fn a_large_file_is_removed_a_little_at_a_time() {
-    let always_sorting = Options { large_run_bytes: u64::MAX, ..Options::default() };
+    let always_sorting =
+        Options { large_run_bytes: u64::MAX, sort_delay: Some(SORTING_TIME), ..Options::default() };
     let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..always_sorting });
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
     rig.write(Change::Append { replica_id: REPLICA, batches: huge, committed: Offset::new(1) });

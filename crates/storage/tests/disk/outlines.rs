@@ -3,10 +3,10 @@
 
 use hawser_model::Offset;
 use hawser_storage::fs::FileSystem;
-use hawser_storage::{Change, Options, WorkQueue};
+use hawser_storage::{Change, WorkQueue};
 
 use crate::mending::{SECTOR, append_singly, blank, blank_outline, one_large_file, outlined_bytes};
-use crate::rig::{REPLICA, Rig, batches, offsets};
+use crate::rig::{REPLICA, Rig, SORTING_TIME, batches, offsets};
 
 #[test]
 fn an_outline_outlasts_a_power_loss_at_once() {
@@ -129,7 +129,7 @@ fn disk_with_a_checkpoint_in_the_middle_of_a_file() -> (Rig, String) {
     rig.seal();
     append_singly(&mut rig, 1..19);
     let (before, outline) = (rig.contents("a.checkpoint"), rig.files(".outline").into_iter().max());
-    rig.pass(Options::default().sort_delay);
+    rig.pass(SORTING_TIME);
     assert!(rig.contents("a.checkpoint") != before);
     assert_eq!(rig.files(".outline").into_iter().max(), outline);
     (rig, outline.unwrap())

@@ -140,7 +140,7 @@ fn recovery_does_not_revive_a_segment_whose_file_was_removed() {
 
     // The power fails again before a checkpoint has recorded any sorting.
     rig.restart();
-    rig.now.instant = rig.now.instant + 2 * rig.options.sort_delay;
+    rig.now.instant = rig.now.instant + 2 * rig.options.sort_delay.unwrap();
     while rig.files(".segment").is_empty() && rig.work(WorkQueue::Maintenance) {}
     rig.options.scrub_bytes_per_second = 1 << 20;
     rig.restart();

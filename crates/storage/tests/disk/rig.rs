@@ -20,6 +20,8 @@ use hawser_storage::{Priority, ReadError, ReadId, Recovered, SavedState, Ticket}
 pub const REPLICA: ReplicaId = ReplicaId::new(17);
 /// The kinds of file that may hold a committed batch for as long as it is kept.
 pub const PLACES: [&str; 2] = [".journal", ".segment"];
+/// Longer than any disk that sorts puts that off.
+pub const SORTING_TIME: Duration = Duration::from_secs(10);
 
 pub fn owner() -> Owner {
     Owner { cluster: "harbour".into(), node: NodeId::new(1) }
@@ -86,7 +88,7 @@ impl Rig {
     /// For the journal, a disk that sorts nothing unless it is full.
     pub fn keeping_in(place: &str, options: Options) -> Self {
         const A_YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
-        let sort_delay = if place == ".journal" { A_YEAR } else { options.sort_delay };
+        let sort_delay = if place == ".journal" { Some(A_YEAR) } else { options.sort_delay };
         Self::with(Options { sort_delay, ..options })
     }
 
@@ -242,7 +244,7 @@ impl Rig {
     /// holds, unless the disk is to keep them there.
     pub fn checkpoint(&mut self) {
         self.seal();
-        self.now.instant = self.now.instant + Options::default().sort_delay;
+        self.now.instant = self.now.instant + SORTING_TIME;
         self.run();
     }
 

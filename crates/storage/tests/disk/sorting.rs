@@ -46,7 +46,7 @@ fn once_there_is_time_it_is_sorted_and_the_journal_shrinks_back() {
     let mut rig = unsorted(4000);
     assert!(rig.bytes_in(".journal") > 12 * rig.options.journal_file_bytes);
 
-    rig.options.sort_delay = SECOND;
+    rig.options.sort_delay = Some(SECOND);
     rig.restart();
     rig.pass(A_WHILE);
 
@@ -84,7 +84,7 @@ fn the_scrub_finds_corruption_in_the_journal_and_in_an_index_with_no_reader_to_h
 #[test]
 fn where_each_run_of_batches_costs_a_seek_no_piece_of_work_reads_many() {
     let mut rig = unsorted(1000);
-    rig.options.sort_delay = SECOND;
+    rig.options.sort_delay = Some(SECOND);
     rig.restart();
     rig.memory.set_time_per_operation(Duration::from_millis(10));
 
@@ -130,7 +130,7 @@ fn the_space_of_a_deleted_replica_is_freed_even_on_a_device_with_no_bandwidth_to
         rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
     }
     let pinned = rig.files(".journal");
-    rig.options.sort_delay = SECOND;
+    rig.options.sort_delay = Some(SECOND);
     rig.restart();
     rig.write(Change::Delete { replica_id: NEIGHBOUR });
 

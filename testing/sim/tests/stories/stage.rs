@@ -37,7 +37,7 @@ pub fn short_memory(brokers: u32) -> Setup {
 
 /// Batches stay in the journal, unless a disk fills up.
 pub fn never_sorting(mut setup: Setup) -> Setup {
-    setup.storage.sort_delay = seconds(3600);
+    setup.storage.sort_delay = Some(seconds(3600));
     setup
 }
 

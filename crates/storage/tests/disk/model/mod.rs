@@ -88,9 +88,20 @@ fn that_holds_in_the_seeds_that_once_misled_the_model() {
 #[test]
 fn all_of_that_holds_whether_the_disk_sorts_at_once_or_never() {
     for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt] {
-        for sort_delay in [Duration::ZERO, Duration::from_secs(3600)] {
+        for sort_delay in [Some(Duration::ZERO), Some(Duration::from_secs(3600)), None] {
             run_seeds_with(trouble, &Options { sort_delay, ..Options::tiny() }, Duration::ZERO);
         }
+    }
+}
+
+#[test]
+fn all_of_that_holds_among_rare_commands_when_only_what_pays_is_sorted() {
+    for trouble in [Trouble::CrashesOnly, Trouble::Full, Trouble::Corrupt, Trouble::FullAndCorrupt]
+    {
+        for_each_seed(|seed| {
+            let options = Options { sort_delay: None, ..Options::tiny() };
+            World { is_wide: true, ..World::new(seed, trouble, options) }.run();
+        });
     }
 }
 
@@ -129,7 +140,7 @@ fn lost_blocks_and_files_are_never_served_and_never_hidden() {
 }
 
 fn run_widely(seed: u64, trouble: Trouble) -> Rows {
-    let sort_delay = Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]);
+    let sort_delay = Some(Duration::from_millis([0, 400, 3000, 3_600_000][seed as usize % 4]));
     let options = Options { sort_delay, ..Options::tiny() };
     World { is_wide: true, ..World::new(seed, trouble, options) }.run()
 }
