@@ -47,8 +47,6 @@ pub struct Catalog {
     pub contents: Contents,
     pub options: Options,
     pub policies: Map<ReplicaId, Policy>,
-    /// The replicas that are their partitions' preferred leaders.
-    pub preferred: BTreeSet<ReplicaId>,
     pub demands: Map<ReplicaId, Demand>,
     /// The replicas that have changed since the last tick of maintenance.
     pub changed: Set<ReplicaId>,

@@ -133,10 +133,6 @@ impl Machine {
                 self.maintenance.retainer.set_leader_gaps(replica_id, gaps)
             }
             Command::SetNeighbourhood { replica_id, neighbourhood } => {
-                match neighbourhood.leader {
-                    None => _ = self.catalog.preferred.insert(replica_id),
-                    Some(_) => _ = self.catalog.preferred.remove(&replica_id),
-                }
                 self.commits.order.set(replica_id, neighbourhood)
             }
             Command::SetCached { replica_id, is_cached } => {

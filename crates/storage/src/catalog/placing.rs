@@ -57,7 +57,6 @@ impl Catalog {
     /// state in it, as the coordinators do.
     pub fn wanted_sorted_from(&self, replica_id: ReplicaId) -> Option<JournalId> {
         let compacted = self.policy(replica_id).compaction.map(|_| JournalId(0));
-        let compacted = compacted.or(self.preferred.get(&replica_id).map(|_| JournalId(0)));
         compacted.or_else(|| Some(self.demands.get(&replica_id)?.from))
     }
 
