@@ -1,8 +1,8 @@
 # A disk that has just been opened can count as full for two seconds
 
-Status: open
+Status: fixed, other
 
-It costs time, and the metadata shows an empty disk as full meanwhile. No loss or wrong answer to a client was seen.
+It cost time, and the metadata showed an empty disk as full meanwhile. No loss or wrong answer to a client was seen.
 
 **Reproduction.** On `3276b305`, with `SIM_SEED` 85, 258, 266 or 353, which are 4 of the first 400:
 
@@ -21,5 +21,6 @@ By reading, a write to a leader on that disk would be refused in the same way.
   But the second entry is the batch that fills the skip. The story had allowed a loss only from offset 11. No record gets a used offset.
 - In the second, broker 4 knows of a commit that no replica has. So the partition stays offline for an operator, where the story expects a leader.
 
-**Possible cure, not tried.** Send the first credit along with the opened disk. To wait for `Completion::Credit` would not do as it is: `Allocator::report` sends only changes, so a disk that opens without space would never be attached.
-The staging could also assert that broker 4 has no gap at those records.
+**Fix.** The first credit comes along with the opened disk, in `Recovered::credit_bytes`. To wait for `Completion::Credit` would have put off every attach.
+
+**Tests.** `a_disk_opens_with_its_credit`. The broker's fixtures no longer send a `Completion::Credit`, so each of their tests that writes needs the fix. The stories pass at the four seeds.

@@ -124,6 +124,7 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
         without_state: Vec::new(),
         replicas: Vec::new(),
         metadata: None,
+        credit_bytes: u64::MAX,
     };
     let opening = DiskEvent::Opening {
         path: "disk".to_owned(),
@@ -132,7 +133,6 @@ pub fn manager(shared: &mut Shared) -> ReplicaManager {
     };
     manager.take_disk_event(env, SLOT, opening);
     manager.take_disk_event(env, SLOT, DiskEvent::Opened(found.into()));
-    manager.take_disk_event(env, SLOT, DiskEvent::Completed(Completion::Credit(u64::MAX)));
     assert_eq!(manager.attach_disks(env), Ok(()));
     let saved = Completion::Metadata(MetadataOutcome::Saved(env.view.cluster.witness().unwrap()));
     manager.take_disk_event(env, SLOT, DiskEvent::Completed(saved));

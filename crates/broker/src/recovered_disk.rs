@@ -20,6 +20,7 @@ pub struct RecoveredDisk {
     pub(crate) closed_by: Option<BrokerEpoch>,
     pub(crate) witness: Option<Witness>,
     pub(crate) metadata: Option<FoundCopy>,
+    pub(crate) credit_bytes: u64,
     pub(crate) lossy: bool,
     pub(crate) damaged_end: bool,
     pub(crate) corrupt: Vec<ReplicaId>,
@@ -44,6 +45,7 @@ impl RecoveredDisk {
             rows: _,
             replicas: all_found,
             metadata,
+            credit_bytes,
         } = recovered;
         let (mut corrupt, mut without_state, mut replicas) = (Vec::new(), Vec::new(), Vec::new());
         let mut severed = Vec::new();
@@ -71,6 +73,7 @@ impl RecoveredDisk {
             closed_by,
             witness,
             metadata,
+            credit_bytes,
             lossy,
             damaged_end,
             corrupt,

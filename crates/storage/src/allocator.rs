@@ -174,11 +174,16 @@ impl Allocator {
         self.was_refused
     }
 
-    /// Tells the broker what has changed. Its credit is rounded down, so that this is seldom.
-    pub fn report(&mut self, out: &mut Vec<Completion>) {
+    /// The broker's credit. It is rounded down, so that it seldom changes.
+    pub fn credit_bytes(&self) -> u64 {
         let usable_bytes = self.live_room_bytes().saturating_sub(self.compaction_bytes);
         let exact_bytes = usable_bytes / BYTES_PER_BYTE_OF_CREDIT;
-        let credit_bytes = exact_bytes - exact_bytes % (exact_bytes / 16).next_power_of_two();
+        exact_bytes - exact_bytes % (exact_bytes / 16).next_power_of_two()
+    }
+
+    /// Tells the broker what has changed.
+    pub fn report(&mut self, out: &mut Vec<Completion>) {
+        let credit_bytes = self.credit_bytes();
         if std::mem::replace(&mut self.reported_credit_bytes, credit_bytes) != credit_bytes {
             out.push(Completion::Credit(credit_bytes));
         }
@@ -187,9 +192,10 @@ impl Allocator {
         }
     }
 
-    /// The broker has not heard what was reported so far.
-    pub fn report_afresh(&mut self) {
-        (self.was_reported_full, self.reported_credit_bytes) = (false, 0);
+    /// The broker has not heard what was reported so far. Returns the credit that it starts with.
+    pub fn report_afresh(&mut self) -> u64 {
+        (self.was_reported_full, self.reported_credit_bytes) = (false, u64::MAX);
+        self.credit_bytes()
     }
 
     /// Left to whatever shares the file system.

@@ -67,9 +67,9 @@ impl Disk {
             Self { files, machine: machine.into(), inbox, bells, has_failed, is_stopped, _claim };
         // Recovery may have cut logs. That is journaled before it is reported, if there is space.
         while disk.do_job(WorkQueue::Journal, now, &mut Vec::new())? {}
-        disk.machine(&mut Vec::new())?.allocator.report_afresh();
+        let credit_bytes = disk.machine(&mut Vec::new())?.allocator.report_afresh();
         disk.ring(WorkQueue::Journal);
-        Ok((disk, recovered))
+        Ok((disk, Recovered { credit_bytes, ..recovered }))
     }
 
     /// Puts the disk on the schedule of a device that it may share with others.

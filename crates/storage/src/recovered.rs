@@ -39,6 +39,8 @@ pub struct Recovered {
     pub replicas: Vec<RecoveredReplica>,
     /// The whole metadata and then each delta since, as far as the disk has them intact.
     pub metadata: Option<SavedMetadata>,
+    /// The first [`crate::Completion::Credit`]. A batch may come before that does.
+    pub credit_bytes: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -209,6 +209,7 @@ impl Disk {
             tracing::info!(path, replicas, "opened a disk");
         }
         (self.id, self.position) = (Some(found.disk), found.position);
+        self.credit.granted_bytes = found.credit_bytes;
         self.copy_mut().has_file = found.metadata.is_some();
         self.stage = Stage::Attaching(found);
     }

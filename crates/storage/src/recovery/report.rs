@@ -57,6 +57,7 @@ pub fn report(
         rows: Default::default(),
         replicas: replicas.collect(),
         metadata,
+        credit_bytes: 0,
     })
 }
 

@@ -122,3 +122,12 @@ fn an_intact_entry_of_a_newer_build_is_refused_and_the_disk_left_untouched() {
         assert!(contents(&rig.memory) == before);
     }
 }
+
+/// See `journal/bugs/disk-counts-as-full-before-its-first-credit.md`.
+#[test]
+fn a_disk_opens_with_its_credit() {
+    let mut rig = Rig::new();
+    let credit_bytes = rig.restart().credit_bytes;
+    rig.run();
+    assert!(credit_bytes > 1 << 30 && credit_bytes == rig.credit());
+}

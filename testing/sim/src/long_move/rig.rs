@@ -186,13 +186,13 @@ impl Rig {
             rows: Default::default(),
             replicas,
             metadata: None,
+            credit_bytes: u64::MAX,
         };
         let found = Box::new(
             RecoveredDisk::new(recovered, &self.setup.broker).expect("it is of this build"),
         );
         let opening = DiskEvent::Opening { path, disk_session, is_configured: true };
-        let credit = DiskEvent::Completed(Completion::Credit(u64::MAX));
-        for event in [opening, DiskEvent::Opened(found), credit] {
+        for event in [opening, DiskEvent::Opened(found)] {
             self.step_broker(node, Some(Event::Disk { slot: SLOT, event }));
         }
     }
