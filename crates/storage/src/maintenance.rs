@@ -49,6 +49,9 @@ use crate::fs::Space;
 use crate::pacer::{Cost, Pacer, Urgency};
 use crate::reserve::Grant;
 
+/// Writes wait for a survey. So one of more segments and files than this is followed by a rest.
+const SURVEYED_PER_TICK: u64 = 10_000;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Task {
     Checkpoint,
@@ -81,6 +84,7 @@ pub struct Maintenance {
     has_lost: bool,
     /// Whether the use of the journal may have changed since it was last surveyed.
     needs_survey: bool,
+    next_survey: Instant,
 }
 
 pub struct Job {
@@ -140,6 +144,7 @@ impl Maintenance {
             rereader: Rereader::default(),
             has_lost: false,
             needs_survey: true,
+            next_survey: now,
         }
     }
 
@@ -335,7 +340,8 @@ impl Maintenance {
         let changed = BTreeSet::from_iter(take(&mut cx.catalog.changed));
         cx.catalog.demands.retain(|_, it| it.until > cx.now.instant);
         self.needs_survey |= self.sorter.next_review_at().is_some_and(|it| it <= cx.now.instant);
-        if take(&mut self.needs_survey) || cx.allocator.is_full() || !changed.is_empty() {
+        self.needs_survey |= !changed.is_empty();
+        if cx.allocator.is_full() || self.needs_survey && cx.now.instant >= self.next_survey {
             self.survey(cx);
         }
         cx.commits.tick(cx.allocator.is_full() && self.sorter.review.is_wasteful);
@@ -352,6 +358,9 @@ impl Maintenance {
     fn survey(&mut self, cx: &mut Context) {
         cx.allocator.size_reserve(cx.catalog, cx.commits.open_file_bytes());
         let survey = Survey::of(cx.catalog);
+        let items = survey.segments + cx.catalog.contents.sealed.len() as u64;
+        let rest = cx.catalog.options.tick * (items / SURVEYED_PER_TICK) as u32;
+        (self.needs_survey, self.next_survey) = (false, cx.now.instant + rest);
         self.checkpointer.is_wanted |= !survey.unused.is_empty();
         (self.has_lost, cx.catalog.segments) = (survey.has_lost, survey.segments);
         self.sorter.review(&survey, cx);

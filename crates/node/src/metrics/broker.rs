@@ -208,10 +208,9 @@ impl Reading {
             ),
             (
                 "disk_journal_bytes",
-                "Size of the disk's journal files that await sorting, in bytes. Their batches are \
-                 durable, and are sorted when the device has bandwidth to spare. Until then they \
-                 are slower to read from the device. If it keeps growing, the device has none to \
-                 spare.",
+                "Size of the disk's journal files that are to be sorted or freed, in bytes. It \
+                 leaves out history that is not worth sorting. If it keeps growing, the device has \
+                 no bandwidth to spare for freeing space.",
                 |disk| Some(disk.journal_bytes as f64),
             ),
             (
