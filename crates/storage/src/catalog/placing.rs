@@ -11,7 +11,7 @@
 use hawser_format::FeatureLevel;
 use hawser_model::{Instant, ReplicaId};
 
-use super::{Catalog, Log};
+use super::Catalog;
 use crate::name::{FileId, JournalId};
 use crate::segment::{MOST_JOURNAL_FILES, Segment};
 
@@ -78,9 +78,9 @@ impl Catalog {
     /// Like sorting, this is not journaled: after a crash both are as the last checkpoint had them.
     pub fn join_to_sorted(&mut self, replica_id: ReplicaId, id: FileId) -> FileId {
         let limits = self.policy(replica_id).limits(&self.options, self.crowd_around(replica_id));
-        let join = |log: &mut Log| {
+        let joined = self.update(replica_id, |log| {
             log.history.join_to_sorted(id, |it| log.lost.is_empty() && limits.hold(it))
-        };
-        self.update(replica_id, join).flatten().unwrap_or(id)
+        });
+        joined.flatten().unwrap_or(id)
     }
 }
