@@ -114,6 +114,7 @@ The steps between `5c5b1b09` and `3b39e540` were not kept as commits, so the ids
 - [A failover in slices](failover-in-slices.md)
 - [Runs on 150 and 500 machines](many-machines.md)
 - [The fleet and Tidewater on separate machines](fleet-on-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Getting to 1.5 GB/s on separate machines](full-rate.md)
 - [Twenty-four million producer entries](many-producers.md)
 - [What a sequence number proves](producer-sequences.md)
