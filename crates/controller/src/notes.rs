@@ -47,6 +47,8 @@ pub struct Notes {
     shown: BTreeMap<PartitionId, Loss>,
     /// The same for the last plan of a reversal.
     unshared: BTreeMap<PartitionId, Loss>,
+    /// The names that a reversal has freed, each with the mirror that has yet to create its copy.
+    reserved: BTreeMap<String, String>,
     /// What the last recovery is known to have undone.
     pub undone: Vec<String>,
 }
@@ -64,6 +66,7 @@ pub enum Note {
     Restarted(Position),
     Shown(PartitionId, Option<Loss>),
     Unshared(PartitionId, Option<Loss>),
+    Reserved { topic: String, mirror: Option<String> },
 }
 
 impl Notes {
@@ -89,6 +92,10 @@ impl Notes {
             Note::Shown(id, None) => drop(self.shown.remove(&id)),
             Note::Unshared(id, Some(ref loss)) => drop(self.unshared.insert(id, loss.clone())),
             Note::Unshared(id, None) => drop(self.unshared.remove(&id)),
+            Note::Reserved { ref topic, mirror: Some(ref mirror) } => {
+                self.reserved.insert(topic.clone(), mirror.clone());
+            }
+            Note::Reserved { ref topic, mirror: None } => drop(self.reserved.remove(topic)),
             Note::Time(time) => self.steady_time = time,
             Note::Answered(id, ref reply) => {
                 self.make_room_for_an_answer();
@@ -119,6 +126,8 @@ impl Notes {
             Note::Answered(..) => None,
             // A plan changes nothing, and an election needs none.
             Note::Shown(..) | Note::Unshared(..) => None,
+            // It lasts for seconds, and the mirror reports a name that has been taken.
+            Note::Reserved { .. } => None,
         }
     }
 
@@ -161,6 +170,7 @@ impl Notes {
                 let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
                 self.unshared.extract_if(all, |_, _| true).for_each(drop);
             }
+            Record::RemoveMirror(ref mirror) => self.reserved.retain(|_, it| it != mirror),
             Record::RemoveTopic(topic) => {
                 let all = PartitionId { topic, index: 0 }..=PartitionId { topic, index: u32::MAX };
                 self.pinned.extract_if(all.clone(), |_, _| true).for_each(drop);
@@ -213,6 +223,11 @@ impl Notes {
         self.unshared.get(&partition)
     }
 
+    /// The mirror for which a reversal has freed this name.
+    pub fn reserved_for(&self, topic: &str) -> Option<&str> {
+        self.reserved.get(topic).map(String::as_str)
+    }
+
     pub fn restarted_at(&self) -> Position {
         self.restarted_at
     }
@@ -258,6 +273,7 @@ hawser_format::schema! {
         55 shown: BTreeMap<PartitionId, Loss> [since 5],
         56 undone: Vec<String> [since 5, ignorable],
         70 unshared: BTreeMap<PartitionId, Loss> [since 6],
+        75 reserved: BTreeMap<String, String> [since 6],
     }
     enum Note {
         0 Position(place: Place, value: u64),
@@ -271,6 +287,7 @@ hawser_format::schema! {
         40 Restarted(position: Position),
         55 Shown(id: PartitionId, loss: Option<Loss>) [since 5],
         70 Unshared(id: PartitionId, loss: Option<Loss>) [since 6],
+        75 Reserved { 0 topic: String, 1 mirror: Option<String> } [since 6],
     }
 }
 

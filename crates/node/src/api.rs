@@ -267,6 +267,9 @@ pub struct MirrorPlan {
     pub remarks: BTreeMap<String, Vec<String>>,
     /// Of the source's topics whose name is taken here, those that are promoted copies.
     pub promoted: BTreeMap<String, Origin>,
+    /// How the copy of each of those would differ from it.
+    #[serde(default)]
+    pub remarks_if_reversed: BTreeMap<String, Vec<String>>,
     /// The rights and quotas that this cluster has and the source lacks, if the mirror is to copy those.
     pub surplus: hawser_model::metadata::Permits,
 }

@@ -444,7 +444,10 @@ fn follow(
         );
         let layout = Layout::Counts { partitions: Some(added), replicas: None };
         let new = NewTopic { name: source.name.clone(), layout, settings: configs };
-        let created = topics::create_topics(pending, held, &[new], false).remove(0)?;
+        let created = topics::create_copy(pending, held, &new)?;
+        if pending.notes().reserved_for(&source.name).is_some() {
+            pending.note(crate::notes::Note::Reserved { topic: source.name.clone(), mirror: None });
+        }
         let origin = new_origin(mirror, source.id, trimmed.collect());
         pending.record(Record::Origin(created.id.expect("it was created"), origin.into()));
     }

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::metadata::{Origin, Partition, Record, Replica, ReplicaState, Topic};
+use hawser_model::metadata::{
+    MirrorState, Origin, Partition, Record, Replica, ReplicaState, Topic,
+};
 use hawser_model::{NodeId, PartitionId, ReplicaId, TopicId, TopicSetting, TopicSettings};
 use hawser_protocol::kafka::{ErrorCode, MAX_STRING_BYTES};
 use hawser_protocol::peer::admin::{
@@ -47,9 +49,27 @@ pub fn create_topics(
     validate_only: bool,
 ) -> Vec<Outcome<CreatedTopic>> {
     let mut budget = MOST_REPLICAS_AT_ONCE;
-    let create =
-        |pending: &mut _, it: &_| create_topic(pending, held, it, validate_only, &mut budget);
+    let create = |pending: &mut PendingImage, it: &NewTopic| {
+        refuse_if_reserved(pending, &it.name)?;
+        create_topic(pending, held, it, validate_only, &mut budget)
+    };
     serve_each(pending, topics, |topic| &topic.name, create)
+}
+
+/// For a mirror, which may take a reserved name.
+pub fn create_copy(
+    pending: &mut PendingImage,
+    held: &HeldNames,
+    topic: &NewTopic,
+) -> Outcome<CreatedTopic> {
+    create_topic(pending, held, topic, false, &mut { MOST_REPLICAS_AT_ONCE })
+}
+
+fn refuse_if_reserved(pending: &PendingImage, name: &str) -> Outcome {
+    let mirror = pending.notes().reserved_for(name).and_then(|it| pending.cluster().mirror(it));
+    let Some(mirror) = mirror.filter(|it| it.state != MirrorState::Promoted) else { return Ok(()) };
+    let why = format!("the mirror '{}' is about to create '{name}', after a reversal", mirror.name);
+    reject(ErrorCode::TopicAlreadyExists, why)
 }
 
 fn create_topic(

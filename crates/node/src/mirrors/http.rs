@@ -236,6 +236,12 @@ fn plan(
     let mut promoted = source.origins(&Vec::from_iter(taken))?;
     promoted.retain(|_, it| it.is_promoted);
     let mut plan = MirrorPlan { promoted, ..MirrorPlan::default() };
+    let mut replacing = catalog.clone();
+    replacing.retain(|name, _| plan.promoted.contains_key(name));
+    for (name, described) in describe(source, cluster, &replacing)? {
+        let remarks = described.map_or_else(|why| vec![format!("{why:#}")], |it| it.1);
+        plan.remarks_if_reversed.insert(name, remarks);
+    }
     let mut remark = |what: String, topic: Option<&String>| {
         plan.remarks.entry(what).or_default().extend(topic.cloned());
     };

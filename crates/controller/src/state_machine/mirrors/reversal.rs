@@ -117,6 +117,8 @@ pub fn discard(
     pending.record(Record::Mirror(mirror.into()));
     for (id, old, new) in closed {
         held.hold(&old);
+        // A client that has waited for the topic would otherwise have it created anew, empty and writable.
+        pending.note(Note::Reserved { topic: old.clone(), mirror: Some(name.to_owned()) });
         pending.log_event(EventText::topic_set_aside(&old, &new));
         pending.record(Record::Origin(id, new_origin("", closure, Default::default()).into()));
         pending.record(Record::SetAside { id, name: new });

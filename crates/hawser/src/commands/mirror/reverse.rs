@@ -50,6 +50,8 @@ struct Reversal {
     /// This cluster's other topics. The other cluster never had them, or has deleted them since.
     kept: Vec<String>,
     lost: Vec<Lost>,
+    /// What will be different here, with the topics that it concerns.
+    remarks: BTreeMap<String, Vec<String>>,
     /// The ACLs and quotas that the other cluster lacks: those that go, and those that other topics may need.
     revoked: Vec<String>,
     not_revoked: Vec<String>,
@@ -114,11 +116,16 @@ pub fn run(target: &Target, Arguments { mirror, accept_loss }: Arguments) -> Res
         BTreeMap::new()
     };
     let [revoked, not_revoked] = [revoked, not_revoked].map(lines_of);
+    let mut remarks = BTreeMap::<_, Vec<_>>::new();
+    for (topic, all) in plan.remarks_if_reversed.iter().filter(|it| own.topics.contains_key(it.0)) {
+        all.iter().for_each(|it| remarks.entry(it.clone()).or_default().push(topic.clone()));
+    }
     let reversal = Reversal {
         topics: own.topics.into_keys().collect(),
         set_aside,
         kept,
         lost,
+        remarks,
         revoked,
         not_revoked,
         is_done,
@@ -279,7 +286,7 @@ fn check_ends(target: &Target, name: &str, own: &Survey) -> Result<()> {
 }
 
 fn describe(
-    Reversal { topics, set_aside, kept, lost, revoked, not_revoked, is_done }: &Reversal,
+    Reversal { topics, set_aside, kept, lost, remarks, revoked, not_revoked, is_done }: &Reversal,
     name: &str,
 ) -> String {
     let verb = if *is_done { "are" } else { "would be" };
@@ -287,6 +294,7 @@ fn describe(
         "These topics {verb} replaced by the other cluster's, with their configs and their groups' offsets: {}",
         some_of(topics)
     )];
+    lines.extend(remarks.iter().map(|(what, topics)| format!("- {}: {what}", some_of(topics))));
     let row = |it: &Lost| {
         let until = it.until.map_or("?".to_owned(), |it| it.to_string());
         [it.topic.clone(), it.partition.to_string(), it.from.to_string(), until]

@@ -6,7 +6,8 @@ use hawser_model::Timestamp;
 use hawser_protocol::batch::Builder;
 use hawser_protocol::kafka::StrBytes;
 use hawser_protocol::kafka::client::produce_request;
-use hawser_protocol::kafka::messages::EndTxnRequest;
+use hawser_protocol::kafka::messages::metadata_request::MetadataRequestTopic;
+use hawser_protocol::kafka::messages::{EndTxnRequest, MetadataRequest, TopicName};
 use serde_json::json;
 
 use super::access::{administer, pair_with_writers};
@@ -124,6 +125,41 @@ fn a_write_during_a_reversal_is_refused_or_kept() -> Result<()> {
     } else {
         assert!(is_done);
     }
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn no_client_takes_the_name_of_a_replaced_topic_before_its_copy_does() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&second, "mirror promote old").and_then(|_| write(&second, 10..20))?;
+    let topic = MetadataRequestTopic::default().with_name(Some(TopicName("scans".into())));
+    let lookup = MetadataRequest::default().with_topics(Some(vec![topic]));
+    let lookup = lookup.with_allow_auto_topic_creation(true);
+    let mut broker = Connection::to(first.bootstrap())?;
+
+    let mut reversal = command(&first, &reversal_from(&second)).spawn()?;
+    while reversal.try_wait()?.is_none() {
+        broker.call(&lookup, 9)?;
+    }
+    assert!(reversal.wait()?.success());
+    wait_until("the name to be used again", || {
+        broker.call(&lookup, 9).is_ok_and(|it| it.topics[0].error_code == 0)
+    })?;
+
+    catch_up(&first)?;
+    assert_eq!(values(&first)?, numbers(0..20));
+    first.finish().and(second.finish())
+}
+
+#[test]
+fn a_reversal_says_how_the_copies_will_differ() -> Result<()> {
+    let (first, second) = pair()?;
+    say(&second, "mirror promote old")?;
+    say(&second, "topic settings scans --set min.insync.replicas=3")?;
+
+    let said = say(&first, &format!("{} --plan", reversal_from(&second)))?;
+
+    assert!(said.contains("scans: min.insync.replicas is 3 at the source, and will be"), "{said}");
     first.finish().and(second.finish())
 }
 
