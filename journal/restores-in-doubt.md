@@ -15,7 +15,8 @@ Each tiered partition of the lost cluster has *holes*: all beyond its last uploa
 | The transaction's first marker is older than the hole | All its batches were committed before any of its markers | Cluster time. A hole begins at the last uploaded stamp less 3 s, since stamps err late, or at its partition's *horizon* |
 | That partition has a marker of the same producer, before the hole with a serial number as high, or after it with a lower one | A partition has each producer's transactions in order | Nothing. It is of no use where the producer does not write |
 
-A horizon is a leader's word that no transactional batch awaits its upload. Each broker stores all of its own in one object, every 2 s, and only in a cluster that has transactions. A partition of plain records always has one, however slowly it uploads.
+A horizon is a leader's word that no transactional batch awaits its upload. Each broker stores all of its own in one object, and only in a cluster that has transactions.
+It does so every 2 s until 8 s after any partition's upload, since a horizon proves only what has been uploaded, and otherwise once a minute. At first it was always 2 s, which cost an idle broker 86,400 requests a day. A partition of plain records always has one, however slowly it uploads.
 
 The list is part of the restore's plan. Readers wait at it during the copy, and the promotion moves it to the partitions' write-offs, where the usual commands decide it. It is not put there at first, since a doubt stops uploads, and a large restore needs those to free its disks.
 A committed transaction whose marker was not uploaded gets one at the end of the copy. Otherwise the promotion would abort it, and the operator could not show it.
@@ -31,6 +32,11 @@ Only the last was built. The first was [tried earlier](results/restore-up-to-the
 | Markers list their partitions | Exact, but every commit pays, and old objects still need this rule |
 | Judge each marker by its own time | A transaction whose markers lie on both sides of the limit is shown in one partition and in doubt in another, so an abort tears it. Hence the serial numbers, and a look at the last minute of the other topics |
 | Holes, horizons and serial numbers | The restore reads the doubtful objects twice |
+
+## Tried under load
+
+Five librdkafka producers wrote transactions of one to four records to six partitions of two topics, and aborted one in seven. Nodes were killed and paused five times, one broker was paused, and then all were killed.
+In eight runs of about 2,600 uploaded transactions each, no aborted one was shown, and no part of one before the decision or after `abort --restored`. After `commit --restored` all that had been uploaded was shown. Two runs also killed the command and a broker amid the restore.
 
 ## Limits
 

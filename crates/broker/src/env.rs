@@ -37,6 +37,7 @@ impl Shared {
             cluster: Cluster::default(),
             standing: Standing::InTouch,
             agreed_since: None,
+            restores_changed_at: None,
             unreachable: Vec::new(),
         };
         Self { view, out, controller: ControllerLink::default() }

@@ -35,6 +35,8 @@ pub struct Affected {
     pub writes: bool,
     /// A controller's time is provisional until half of the brokers have stored its term.
     pub term: bool,
+    /// Whether a restore would now get more, or must hide more, in any partition of the cluster.
+    pub restores: bool,
     /// The last topic that has gained a partition.
     pub grown: Option<hawser_model::TopicId>,
 }
@@ -55,6 +57,7 @@ impl Affected {
         if let Record::Intent(Intent::Start(..), _) = record {
             return;
         }
+        self.restores |= matches!(record, Record::Tiered(..) | Record::Intent(Intent::Hide(..), _));
         self.intakes |= crate::intakes::are_changed_by(cluster, record);
         self.metadata_answers |= !matches!(record, Record::LogStart(..) | Record::Tiered(..));
         self.writes |= match record {
@@ -124,6 +127,7 @@ pub fn apply_snapshot(
     affected.controllers = snapshot.controllers() != cluster.controllers();
     affected.intakes = true;
     affected.configs = true;
+    affected.restores = true;
     affected.quotas = snapshot.quotas() != cluster.quotas();
     *cluster = Arc::unwrap_or_clone(snapshot);
     Some(affected)

@@ -20,6 +20,8 @@ pub struct View {
     /// While no controller answers: since this time on the monotonic clock, most brokers have said that
     /// they have no later metadata. So this one has every change that was acknowledged before it.
     pub agreed_since: Option<hawser_model::Instant>,
+    /// When this broker last heard of an upload, or of a torn transaction.
+    pub restores_changed_at: Option<hawser_model::Instant>,
 }
 
 /// Whether the cluster goes on without this broker.

@@ -111,6 +111,9 @@ impl Broker {
         if affected.intakes {
             out.push(Effect::Intakes(crate::intakes::of(&view.cluster)));
         }
+        if affected.restores {
+            view.restores_changed_at = Some(view.now());
+        }
         if affected.configs {
             view.follow_configs();
         }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hawser_model::metadata::Topic;
-use hawser_model::{Offset, ReplicaId};
+use hawser_model::{Instant, Offset, ReplicaId};
 use hawser_protocol::peer::admin::UploadLag;
 use hawser_tiering::Horizon;
 
@@ -20,6 +20,11 @@ const BEGIN_EVERY: Duration = Duration::from_millis(500);
 /// A restore may have the transactions of about this long in doubt, although they are whole. Each time costs two
 /// requests to the store.
 const VOUCH_EVERY: Duration = Duration::from_secs(2);
+/// A horizon proves only transactions that have been uploaded, so it need only get past the latest upload of any
+/// partition. This allows for the errors of cluster time.
+const VOUCH_AFTER_AN_UPLOAD_FOR: Duration = Duration::from_secs(8);
+/// This makes up for a request that failed, and keeps the horizons from expiring.
+const VOUCH_WHILE_IDLE_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct LagSurvey {
@@ -30,7 +35,7 @@ pub struct LagSurvey {
     next: Option<ReplicaId>,
     beginning: Every,
     horizons: Vec<Horizon>,
-    vouching: Every,
+    vouched_at: Option<Instant>,
 }
 
 impl LagSurvey {
@@ -60,7 +65,20 @@ impl LagSurvey {
         }
         self.last = self.sum.take();
         let horizons = std::mem::take(&mut self.horizons);
-        if self.vouching.is_due(VOUCH_EVERY, view.now()) { horizons } else { Vec::new() }
+        if !horizons.is_empty() && self.take_turn_to_vouch(view) { horizons } else { Vec::new() }
+    }
+
+    fn take_turn_to_vouch(&mut self, view: &View) -> bool {
+        let Some(last) = self.vouched_at else {
+            self.vouched_at = Some(view.now());
+            return true;
+        };
+        let is_behind =
+            view.restores_changed_at.is_some_and(|at| last < at + VOUCH_AFTER_AN_UPLOAD_FOR);
+        let is_due =
+            view.now() - last >= if is_behind { VOUCH_EVERY } else { VOUCH_WHILE_IDLE_EVERY };
+        self.vouched_at = Some(if is_due { view.now() } else { last });
+        is_due
     }
 }
 
@@ -74,4 +92,31 @@ fn horizon(view: &View, led: Led, hosted: &Hosted) -> Option<Horizon> {
         && hosted.replica.leader()?.knows_high_watermark(log)
         && log.transactional_end() <= uploaded_end.max(log.earliest());
     is_due.then_some(Horizon { folder: led.folder, partition: led.id.index, uploaded_end, at })
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::Now;
+
+    use super::*;
+    use crate::clock::TICK;
+    use crate::fixtures::shared;
+
+    #[test]
+    fn horizons_are_stored_often_only_for_a_while_after_an_upload() {
+        let (mut view, mut survey) = (shared().view, LagSurvey::default());
+        let mut turns_in = |view: &mut View, time: Duration| {
+            let turns = (0..time.div_duration_f64(TICK) as u32).filter(|_| {
+                let now = view.clock.reading(view.config.boot).moment();
+                view.clock.advance(Now { instant: now.instant + TICK, ..now });
+                survey.take_turn_to_vouch(view)
+            });
+            turns.count()
+        };
+        assert_eq!(turns_in(&mut view, VOUCH_WHILE_IDLE_EVERY * 10), 10);
+
+        view.restores_changed_at = Some(view.now());
+        assert_eq!(turns_in(&mut view, BEGIN_EVERY), 1);
+        assert_eq!(turns_in(&mut view, VOUCH_WHILE_IDLE_EVERY), 4);
+    }
 }
