@@ -14,6 +14,7 @@ A recovery, and a controller that takes over after a restart, carry out the inte
 **Cost.** Records go up to two heartbeats later, and each advance is three small records where it was one. With fewer than half of the brokers running, retention waits.
 
 **A full disk** at first waited only 2 s, since the choice seemed to be between that and a disk that stays full. That let deleted records return. Now it waits like any other.
-The copy of the metadata has spare space and draws on the reserve, so full disks still store the intent. While half of the brokers are down, or have used up both, the disk stays full until an operator acts.
+The copy of the metadata has spare space and draws on the reserve, so full disks still store the intent. While half of the brokers are down, or have used up both, the disk stays full until an operator acts, and the status names `hawser remove-broker`.
+No rule can free it sooner. If a minority's disks were enough, the majority could return alone after the controllers had lost theirs, and be the cluster, with the deleted records on the replica that it has. To erase them on the minority's disks without showing a new start would leave acknowledged records unreadable.
 
 **Tests.** `a_log_start_is_not_shown_before_it_is_stored`, `a_log_start_waits_for_half_of_the_brokers_through_a_failover_and_on_a_full_disk`, `a_log_start_that_was_announced_before_a_change_of_retention_deletes_nothing`.

@@ -232,7 +232,10 @@ impl Quorum {
     pub fn awaited(&self, now: Instant) -> BTreeSet<NodeId> {
         let listed = self.loss_search.iter().flat_map(|it| it.listed.iter().copied());
         let others = listed.filter(|&id| id != self.raft.id()).chain(self.peers());
-        others.filter(|&id| self.is_silent(now, id)).collect()
+        // Controllers that wait to be founded have nothing to tell each other.
+        let was_heard = |id| self.links.get(&id).is_some_and(|it| it.last_heard.is_some());
+        let is_idle = |id| self.awaits_founding() && was_heard(id);
+        others.filter(|&id| self.is_silent(now, id) && !is_idle(id)).collect()
     }
 
     fn is_silent(&self, now: Instant, id: NodeId) -> bool {

@@ -108,7 +108,8 @@ pub fn for_any_copy() -> MetadataWait {
 
 pub fn for_half_of_the_brokers() -> MetadataWait {
     let text = "fewer than half of the brokers run with a disk, so topics, settings and users cannot be \
-                changed, and no new replica joins an ISR. Brokers that were added since do not count. \
+                changed, no new replica joins an ISR, and no record is deleted, even on a full disk. \
+                Brokers that were added since do not count. \
                 Start the others, or `hawser remove-broker` those that are gone for good";
     plain(text.to_owned())
 }

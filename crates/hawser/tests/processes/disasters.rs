@@ -94,6 +94,11 @@ fn nodes_on_unmounted_folders_found_no_second_cluster() -> Result<()> {
 
     let status = format!("status --http {}", cluster.node(1).http);
     wait_for_advice(&cluster, &status, "Only if it is new, run `hawser init --config FILE`")?;
+    // Each warning has its own look at which controllers are missing.
+    let warnings = || cluster.node(1001).log_text();
+    wait_until("a second warning", || warnings().matches("`hawser init").count() > 1)?;
+    let last = warnings().lines().rfind(|it| it.contains("`hawser init")).map(str::to_owned);
+    assert!(last.as_ref().is_some_and(|it| !it.contains("start controller")), "{last:?}");
 
     cluster.kill_together(&early)?;
     for disk in &disks {
