@@ -15,7 +15,11 @@ That left the status, the metrics, `disk open` and an operator's commands, which
 **Second fix.** A node that has a node secret serves no stranger without its lease, but for one who shows a token made from that secret. And any broker that hears no controller holds a change behind a barrier, as one with logins always did, and drops it if the rights have changed.
 A check in the controller would do the same as the barrier, and need a new field.
 
-**What is left** is a node without a node secret. To demand a token there would take a new file in every open cluster, and its metrics from Prometheus just when the controllers are down. It would protect little, since such a node takes anybody for another node.
-With `tls.peer_ca` alone that is not so, and a stranger can still read its status and metrics, open a disk, and consent to a recovery, while it is out of touch. The token is the same each time, so whoever overhears it can do as much.
+**Third fix.** A node that links by `tls.peer_ca` alone asks for a token that is made from its private key. The token is the same each time, so whoever overhears it can do as much.
 
-**Tests.** `a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics`, `nor_does_it_show_a_stranger_its_metrics`, `an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret` and `a_strangers_change_waits_for_the_rights_if_no_controller_answers`.
+**No token can guard a node that has neither.** It takes any caller at its peer port for another node, and a node may forward any command and is sent the metadata. Such a node listens beyond loopback only with `allow_unauthenticated`.
+
+**The 503 on `/metrics` stays.** Metrics name topics, groups and users, which the first ACL may just have put out of a stranger's reach, and a node with logins gives Prometheus's user the same answer.
+A node keeps its lease while the controllers are down and most brokers run. Otherwise the nodes that are in touch report this one as fenced, and if there are none, the alert that no node can be scraped fires.
+
+**Tests.** `a_broker_without_its_lease_lets_no_stranger_read_records_or_delete_topics`, `nor_does_it_show_a_stranger_its_metrics`, `an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret`, `where_nodes_link_by_certificates_it_takes_the_nodes_key` and `a_strangers_change_waits_for_the_rights_if_no_controller_answers`.

@@ -51,10 +51,22 @@ impl NodeSecret {
     }
 }
 
+/// Every private key in PEM has this, on a line that is no secret.
+const KEY_LABEL: &[u8] = b"PRIVATE KEY-----";
+
 /// An operator's token shows a node without logins that its caller can read the secret's file.
 impl NodeSecret {
     /// No handshake's statement and no sealing key's begins like it.
     const OPERATOR: &[u8] = b"operator's token";
+
+    /// Of a node secret's file, or of the private key of a node that has only its certificate to link with.
+    pub fn for_operator(contents: &Secret) -> Option<Self> {
+        let whole = contents.expose();
+        match whole.windows(KEY_LABEL.len()).any(|it| it == KEY_LABEL) {
+            true => Some(Self(vec![hmac::Key::new(hmac::HMAC_SHA256, whole)])),
+            false => Self::new(contents),
+        }
+    }
 
     pub fn operators_token(&self) -> Vec<u8> {
         hmac::sign(&self.0[0], Self::OPERATOR).as_ref().to_vec()

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hawser_access::sasl::{self, Mechanism, Proving, Step};
-use hawser_access::{Accounts, NodeSecret, Offer, Proof, Refused, Rights, Secret, User};
+use hawser_access::{Accounts, Offer, Proof, Refused, Rights, Secret, User};
 use hawser_model::Now;
 use hawser_model::metadata::{Access, AccessVersion, Cluster, ClusterSecret};
 use parking_lot::RwLock;
@@ -37,6 +37,7 @@ use crate::config::{Config, OAuth};
 use crate::login_throttle::LoginThrottle;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::secrets::OperatorsProof;
 use crate::socket::Presence;
 use crate::{secrets, threads};
 
@@ -53,7 +54,7 @@ pub struct Authenticator {
     issuer: Option<(Arc<OAuth>, Jwks)>,
     lease: LeaseWord,
     has_logins: bool,
-    pub node_secret: Option<NodeSecret>,
+    pub operators_proof: Option<OperatorsProof>,
     /// Whether no ACL binds a stranger. `None` until this node can tell.
     is_open: watch::Sender<Option<bool>>,
     /// Whether a broker without logins has yet to open the disks that would tell.
@@ -118,8 +119,8 @@ impl Authenticator {
             .map(|url| Jwks::start(url, &config.oauth, Arc::clone(&metrics)));
         let issuer = jwks.transpose()?.map(|jwks| (Arc::new(config.oauth.clone()), jwks));
         let new = Self::new(accounts, issuer, peers.map(Barrier::new), hashers, metrics);
-        let node_secret = secrets::node_secret(config)?;
-        Ok(Arc::new(Self { has_logins: config.authenticates_clients(), node_secret, ..new }))
+        let operators_proof = OperatorsProof::of(config)?;
+        Ok(Arc::new(Self { has_logins: config.authenticates_clients(), operators_proof, ..new }))
     }
 
     fn new(
@@ -139,7 +140,7 @@ impl Authenticator {
             issuer,
             lease: LeaseWord::default(),
             has_logins: true,
-            node_secret: None,
+            operators_proof: None,
             is_open: watch::Sender::new(None),
             awaits_disks: AtomicBool::new(false),
             barrier,

@@ -15,6 +15,7 @@ scripts! { expect_success:
     hung_disk_cannot_be_replaced
     hung_disks_excuse_each_other
     hung_opening_cannot_be_replaced
+    hung_opening_of_the_only_disk
     idle_transactional_ids_fill_a_coordinator
     listed_mount_point_passes_for_a_new_disk
     no_controller_reaches_every_broker

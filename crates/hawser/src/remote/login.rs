@@ -31,7 +31,7 @@ pub struct Login {
     /// Log in with the OAuth token in this file, and not as --user
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// The nodes' secret. A node without logins asks for it while it is out of touch with its cluster
+    /// The nodes' secret, or else the node's TLS key. A node without logins asks for it while it is out of touch with its cluster
     #[arg(long, global = true, help_heading = HEADING, env = "HAWSER_NODE_SECRET_FILE", value_name = "FILE")]
     node_secret_file: Option<PathBuf>,
     #[command(flatten)]
@@ -56,7 +56,9 @@ impl Login {
 
     pub fn operators_token(&self) -> Result<Option<Vec<u8>>> {
         let Some(path) = &self.node_secret_file else { return Ok(None) };
-        let secret = NodeSecret::new(&read_secret(path, "--node-secret-file")?);
+        let contents = std::fs::read(path).context("cannot read --node-secret-file")?;
+        let contents = Secret::from_file_contents(&contents).map_err(anyhow::Error::msg);
+        let secret = NodeSecret::for_operator(&contents.context("--node-secret-file")?);
         Ok(Some(
             secret.context("--node-secret-file is too short for a node secret")?.operators_token(),
         ))

@@ -4,7 +4,7 @@
 //!
 //! No route is reached without the right that it [needs], and each denial is logged. A request is
 //! authorized once all of it has arrived, so a client cannot keep a right by holding back its body.
-//! The one exception is [`OwnStateOnly`].
+//! The exceptions are at an open broker that has yet to read its disks: [`OwnStateOnly`], and the opening of a disk.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -71,7 +71,7 @@ impl Guard {
     fn may_show_own_state(&self, request: &Parts) -> bool {
         let route = request.extensions.get().map(MatchedPath::as_str);
         self.authenticator.awaits_disks.load(Relaxed)
-            && self.authenticator.node_secret.is_none()
+            && self.authenticator.operators_proof.is_none()
             && matches!(route, Some("/" | "/console/{*file}" | api::METRICS))
     }
 
@@ -138,6 +138,11 @@ async fn authorize(
 ) -> Result<Rights, Refusal> {
     if user.proof == hawser_access::Proof::Nothing {
         strangers::admit(authenticator, &request.headers).await?;
+        // The disk that would tell of any ACLs may hang, and have to be replaced.
+        let route = request.extensions.get().map(MatchedPath::as_str);
+        if authenticator.awaits_disks.load(Relaxed) && needs::opens_a_disk(route) {
+            return Ok(Rights::UNLIMITED);
+        }
     }
     if user.proof == hawser_access::Proof::Nothing
         && needs::lease(request.extensions.get().map(MatchedPath::as_str), body)

@@ -23,8 +23,15 @@ pub enum Need {
 /// `route` is `None` for a path that leads nowhere, which is no stranger's business either.
 pub fn of(route: Option<&str>) -> Need {
     let Some(route) = route else { return Need::OnCluster(Describe) };
-    let route = route.strip_suffix(&meant_for("", "{boot}")).unwrap_or(route);
-    stated(route).unwrap_or(Need::SuperUser("only a super user may ask for that"))
+    stated(bare(route)).unwrap_or(Need::SuperUser("only a super user may ask for that"))
+}
+
+pub fn opens_a_disk(route: Option<&str>) -> bool {
+    route.map(bare) == Some(DISKS)
+}
+
+fn bare(route: &str) -> &str {
+    route.strip_suffix(&meant_for("", "{boot}")).unwrap_or(route)
 }
 
 /// Whether a stranger may ask this only of a node that knows its cluster to be open still. The rest is what

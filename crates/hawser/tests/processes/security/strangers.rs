@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use hawser_harness::{Cluster, Ports, run, wait_until};
+use hawser_harness::{Authority, Cluster, Ports, run, wait_until};
 
 use super::http::{answer, status};
 use super::{Locked, one_broker};
@@ -132,7 +132,7 @@ fn nor_does_it_show_a_stranger_its_metrics() {
 #[test]
 fn an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret() -> Result<()> {
     let (secret, other) = (tempfile::NamedTempFile::new()?, tempfile::NamedTempFile::new()?);
-    std::fs::write(&secret, "sixteen or more bytes")?;
+    std::fs::write(&secret, "sixteen or more bytes\nand the secret that is being replaced\n")?;
     std::fs::write(&other, "sixteen other bytes")?;
     let shape = crate::one_broker().brokers(3);
     let mut cluster = shape.set("security.node_secret_file", secret.path().display()).start()?;
@@ -146,6 +146,26 @@ fn an_open_cluster_is_recovered_only_by_one_who_has_its_node_secret() -> Result<
         resume(&other).unwrap_err().to_string().contains("--node-secret-file")
     })?;
     resume(&secret)?;
+
+    cluster.wait_until_ready(1)?;
+    cluster.finish()
+}
+
+#[test]
+fn where_nodes_link_by_certificates_it_takes_the_nodes_key() -> Result<()> {
+    let authority = Authority::new()?;
+    let (own, other) = (authority.issue("node")?, authority.issue("other")?);
+    let shape = crate::one_broker().brokers(3).set("tls.certificate", &own);
+    let mut cluster = shape.set("tls.peer_ca", authority.root()).start()?;
+    cluster.kill_together(&[1, 2, 3, 1001])?;
+    [1, 1001].into_iter().try_for_each(|id| cluster.spawn(id))?;
+    let words = format!("resume --without 2,3 --tls-ca {}", authority.root());
+    let resume = |file: &str| run(command(&cluster, &words).env("HAWSER_NODE_SECRET_FILE", file));
+
+    wait_until("a refusal", || {
+        resume(&other).unwrap_err().to_string().contains("--node-secret-file")
+    })?;
+    resume(&own)?;
 
     cluster.wait_until_ready(1)?;
     cluster.finish()
