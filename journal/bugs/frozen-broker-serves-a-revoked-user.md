@@ -1,8 +1,8 @@
-# A broker whose clocks have all stood still serves a revoked user until it hears another node
+# A broker whose clocks had all stood still took a revoked user's writes
 
-Status: open
+Status: fixed, security
 
-A [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). Security. What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. The only kind of fix, a round trip before every request, was tried and not kept. Found by a developer or a reviewer; which of them was not recorded.
+Its reads remain a [limit of the guarantees](../../docs/guarantees.md#what-no-broker-can-cure). What [telling a fenced broker the version of the users](thawed-broker-shows-later-records.md) has left. Found by a developer or a reviewer; which of them was not recorded.
 
 **How it showed.** In a test, a broker is frozen with all its clocks, as a paused virtual machine may be, and a user's loss of her rights is acknowledged. The broker thaws, hears nobody, and acknowledges her write to a partition of one replica.
 
@@ -24,9 +24,11 @@ The other side cannot do it instead. The controller could acknowledge no change 
 The second could be mended with a time limit on each round. The first cannot, short of a new request to the controllers, which would put them on the path of every write. This is a judgement, and no proof that a fix is impossible:
 every cluster with logins would pay on each request, to keep a user from records that she could read before the freeze, and from partitions of one holder, for at most 10 s.
 
-Restart a broker, instead of resuming its machine, or have the hypervisor set its clock when it thaws.
+**Fix.** Only the writes that no other broker would see wait for such a round: those of a user whose rights can be revoked, to a partition with one holder and a min ISR of 1, in a cluster of several brokers. They wait before the append, since a record is visible once it commits.
+The round is a barrier at the controller. Once no controller has answered for 3 s, it is the brokers' reports, which they now also send on demand. Writes that wait together share a round (`broker/lone_writes.rs`).
 
-**Tests.** `nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_write` is expected to fail.
+**Cost.** Such a write takes one more round trip, waits out a failover of the controller, and waits up to 4 s when the last controller dies. Below level 6 each then waits for the next periodic reports, up to 2 s. Every other request pays a lookup of its connection.
 
-**A narrower cure was weighed, and not built:** a round trip only before a lone holder appends a user's write. It must come before the append, since the record is visible once it commits. A barrier at the controller would stop such
-partitions whenever the controllers are down. The brokers' reports that stand in for it begin after 3 s of silence and come once a second, so they would first need a round on demand.
+**What is left.** For the rest of the lease she can read what the broker held before the freeze, all of which she could read then. A stranger in an open cluster does not wait, since every cluster of one replica would pay for that. He can still write to a topic that was deleted during the freeze.
+
+**Tests.** `nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_write` was expected to fail until then. `a_lone_holder_waits_for_no_timer_whether_or_not_a_controller_answers`.

@@ -36,7 +36,8 @@ A committed transaction in doubt keeps its serial number, so an operator's abort
 |---|---|
 | Readers that were past it before the loss | No cure is possible. The transaction was whole when they read it |
 | All that it wrote in the partition is lost with the headers | No cure is possible. The same disks would result had another producer written those offsets |
-| Its marker is lost | It is in doubt where it has lost batches, but no serial number is known, so an abort there leaves its other partitions as they are |
+| Its marker is lost | It is in doubt where it has lost batches, but an abort there leaves its other partitions as they are. Batches carry no serial number, and the coordinator merges a producer's outcomes into runs. So the same disks result whichever of the producer's transactions between two surviving markers wrote here. Putting all of those in doubt in every partition would be a cure, and is not built |
+| A mirror shows a part until it has heard of the loss, which takes up to 5 s and waits while it is paused | No cure is possible. It copies each partition by itself, so it may have shown the debit before the credit was copied, and before the loss |
 
 **Tests.** `a_torn_transaction_is_hidden_in_its_other_partitions_too`. `a_torn_transaction_is_hidden_in_a_compacted_topic_too`, `compaction_removes_a_hidden_transaction_on_every_replica_and_keeps_the_earlier_value`, and `a_torn_transaction_that_may_have_replaced_earlier_values_is_left_to_the_operator`.
 `a_key_does_not_vanish_behind_a_hidden_record_if_the_topic_is_compacted_later` now demands the earlier value, where it took the torn one. `a_torn_transaction_is_in_doubt_in_another_partition_that_is_compacted`, `a_transaction_in_doubt_that_the_operator_aborts_is_hidden_in_its_other_partitions_too`.

@@ -27,6 +27,7 @@ use crate::late::changes;
 use crate::lease::Lease;
 use crate::lifecycle::Phase;
 use crate::links::{self, Links};
+use crate::lone_writes::LoneWrites;
 use crate::mirrors::Mirrors;
 use crate::operator;
 use crate::replica_manager::ReplicaManager;
@@ -49,6 +50,7 @@ pub struct Broker {
     held_events: Vec<Event>,
     held_fetches: Vec<Waiter>,
     holds_clients: bool,
+    lone_writes: LoneWrites,
     links: Links,
     mirrors: Mirrors,
     /// Produce requests that are handled together, so as to prefetch for them. Empty between steps.
@@ -66,6 +68,7 @@ impl Broker {
             held_events: Vec::new(),
             held_fetches: Vec::new(),
             holds_clients: false,
+            lone_writes: LoneWrites::default(),
             links: Links::default(),
             mirrors: Mirrors::default(),
             run: Vec::new(),
@@ -141,6 +144,11 @@ impl Broker {
         self.requests.doubt_rights(self.lease.is_in_doubt());
         self.holds_clients = self.lease.is_being_renewed(self.shared.view.now());
         if !self.holds_clients {
+            self.lone_writes.review(&mut self.shared.env(), &self.lease);
+            while let Some(event) = self.lone_writes.release() {
+                self.dispatch(event);
+                self.resume_waiters();
+            }
             take(&mut self.held_fetches).into_iter().for_each(|it| self.resume(it, Outcome::Due));
             for event in take(&mut self.held_events) {
                 self.handle(event);
@@ -159,6 +167,12 @@ impl Broker {
         {
             return self.held_events.push(event);
         }
+        if let Some(event) = self.lone_writes.admit(&self.shared.view, &self.requests, event) {
+            self.dispatch(event);
+        }
+    }
+
+    fn dispatch(&mut self, event: Event) {
         let env = &mut self.shared.env();
         match event {
             Event::Connected { connection, client, user, listener } => {
@@ -281,6 +295,9 @@ impl Broker {
             (Waiter::Change(change), outcome) => changes::resume(env, change, outcome),
             (Waiter::Parked(connection), outcome) => {
                 self.with_requests(|it, cx| it.unpark(cx, connection, outcome))
+            }
+            (Waiter::LoneWrites { before }, outcome) => {
+                outcome.answer().inspect(|_| self.lone_writes.confirm(before));
             }
             (Waiter::Mirror { id, place }, outcome) => self.mirrors.resume(env, id, place, outcome),
             (Waiter::Nobody, _) => {}

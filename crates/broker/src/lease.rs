@@ -173,10 +173,32 @@ impl Lease {
         // A broker that hears no controller may have a version that restored controllers have lost.
         if self.rights_age(view) >= REPORT_AFTER {
             self.learn_of(view, from, report.claim);
+            if report.is_urgent {
+                self.report(view, out, from, false);
+            }
         }
         if report.claim.revocations < ours.revocations {
             out.send(from, Message::AccessVersion(ours));
         }
+    }
+
+    /// While no controller answers, has the others report at once, which advances [`Self::agreed_since`].
+    pub fn ask_for_reports(&self, view: &View, out: &mut Outbox) {
+        if self.rights_age(view) >= REPORT_AFTER {
+            let others = view.cluster.brokers().filter(|it| it.id != view.config.id);
+            others.for_each(|it| self.report(view, out, it.id, true));
+        }
+    }
+
+    fn report(&self, view: &View, out: &mut Outbox, to: NodeId, is_urgent: bool) {
+        let report = AccessReport {
+            claim: own_claim(view),
+            clock: view.clock.reading(view.config.boot),
+            heard: self.reports.get(&to).map(|it| it.clock),
+            last_structural: view.cluster.witness().map(|it| it.last_structural),
+            is_urgent,
+        };
+        out.send(to, Message::AccessReport(report.into()));
     }
 
     fn warn_once(&self) {
@@ -216,10 +238,7 @@ impl Lease {
         let (mut brokers, mut alike) = (1, 1);
         for other in cluster.brokers().filter(|it| it.id != view.config.id) {
             let theirs = self.reports.get(&other.id);
-            let (heard, last_structural) =
-                (theirs.map(|it| it.clock), cluster.witness().map(|it| it.last_structural));
-            let report = AccessReport { claim: ours, clock, heard, last_structural };
-            out.send(other.id, Message::AccessReport(report.into()));
+            self.report(view, out, other.id, false);
             let is_recent = |it: ClockReading| it.boot == clock.boot && age(it.moment()) < LEASE;
             brokers += 1;
             alike += usize::from(theirs.and_then(|it| it.heard).is_some_and(is_recent));
@@ -256,6 +275,7 @@ mod tests {
             clock: ClockReading::default(),
             heard: Some(reading(view)),
             last_structural: None,
+            is_urgent: false,
         }
     }
 

@@ -42,6 +42,7 @@ mod lease;
 mod lifecycle;
 mod links;
 mod log_start;
+mod lone_writes;
 mod metadata;
 mod metadata_copy;
 mod metrics;

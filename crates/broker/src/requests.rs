@@ -114,6 +114,10 @@ impl Requests {
         self.connections.are_rights_in_doubt = is_in_doubt;
     }
 
+    pub fn user_of(&self, connection: ConnectionId) -> Option<&User> {
+        self.connections.user_of(connection)
+    }
+
     pub fn prefetch_for(&self, view: &View, replicas: &Replicas, events: &[Event]) {
         prefetching::prefetch_for(&self.connections, view, replicas, events);
     }

@@ -34,6 +34,10 @@ pub enum Waiter {
     Change(Box<Change>),
     /// The requests of a connection that is being probed.
     Parked(ConnectionId),
+    /// A round for the [lone writes](crate::lone_writes) before this serial number.
+    LoneWrites {
+        before: u64,
+    },
     /// One partition of a mirror's call.
     Mirror {
         id: u64,

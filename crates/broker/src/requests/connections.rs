@@ -105,6 +105,10 @@ impl Connections {
         }
     }
 
+    pub fn user_of(&self, id: ConnectionId) -> Option<&User> {
+        self.open.get(&id).map(|it| &it.user)
+    }
+
     /// A connection and its current rights. `None` if the connection has closed, or if its login has
     /// been revoked or may have been. Then it may make no more requests.
     pub fn review(

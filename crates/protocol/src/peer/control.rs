@@ -176,6 +176,8 @@ pub struct AccessReport {
     pub heard: Option<ClockReading>,
     /// The last change in its metadata that can have been of a setting. `None` from feature level 4.
     pub last_structural: Option<Position>,
+    /// A write waits for the receiver's next report.
+    pub is_urgent: bool,
 }
 
 /// What a broker, as a witness, can tell a controller that is unsure how far the metadata log had
@@ -310,6 +312,7 @@ hawser_format::schema! {
     struct AccessReport {
         0 claim: AccessClaim, 1 clock: ClockReading, 2 heard: Option<ClockReading>,
         3 last_structural: Option<Position> [since 5, ignorable],
+        4 is_urgent: bool [since 6, ignorable],
     }
     enum WitnessReport { 1 Seen(value: Option<Witness>), 2 Opening(value: Option<Witness>) }
     struct Heartbeat {

@@ -111,13 +111,40 @@ fn a_thawed_broker_serves_users_again_once_it_has_caught_up() {
     assert!(is_written(&mut cluster));
 }
 
-// A known bug: journal/bugs/frozen-broker-serves-a-revoked-user.md
 #[test]
-#[should_panic(expected = "the revoked user has written")]
 fn nor_does_a_thawed_broker_that_has_heard_no_other_node_take_a_revoked_users_write() {
     let mut cluster = revoked_in_a_freeze(&[1], |it| it.unheard.extend([2, 3].map(NodeId::new)));
     cluster.connect(ann());
     assert!(!is_written(&mut cluster), "the revoked user has written");
+
+    cluster.unheard.clear();
+    cluster.run_for(LEASE);
+    cluster.connect(super_user());
+    assert!(!reads_records(&mut cluster), "her write was appended");
+}
+
+/// A request runs the cluster for two ticks, and this waits no longer.
+fn assert_writes_are_prompt(cluster: &mut Cluster) {
+    cluster.connect(ann());
+    for _ in 0..10 {
+        cluster.responses.clear();
+        cluster.request(Request::decode(frame(&write(), 9).into()).unwrap());
+        let [Response::Produce(answer)] = &cluster.responses[..] else { panic!("it waits") };
+        assert!(answer.partitions[0].result.is_ok());
+    }
+}
+
+#[test]
+fn a_lone_holder_waits_for_no_timer_whether_or_not_a_controller_answers() {
+    let mut cluster = Cluster::start(3);
+    create_on(&mut cluster, HONEST, &[1]);
+    grant(&mut cluster);
+    assert!(is_written(&mut cluster));
+    assert_writes_are_prompt(&mut cluster);
+
+    cluster.stall_controller(LEASE * 10);
+    cluster.run_for(LEASE * 2);
+    assert_writes_are_prompt(&mut cluster);
 }
 
 #[test]
