@@ -46,6 +46,9 @@ pub struct Speed {
     /// Readers keep no fetch session and do not pause between fetches, as with librdkafka.
     #[arg(long)]
     eager_readers: bool,
+    /// How many consumer groups each read all of it [default: the load's]
+    #[arg(long)]
+    groups: Option<u32>,
     /// Scales the tidewater load, which has 150 brokers at full size.
     #[arg(long, default_value_t = 15)]
     tidewater_brokers: u16,
@@ -86,6 +89,7 @@ impl Speed {
         let mut load = self.load.load(self.tidewater_brokers);
         load.brokers = self.brokers.unwrap_or(load.brokers);
         load.producers = self.producers.unwrap_or(load.producers);
+        load.groups = self.groups.unwrap_or(load.groups);
         load.linger = self.linger_ms.map_or(load.linger, Duration::from_millis);
         let load = if self.eager_readers { load.with_eager_readers() } else { load };
         if self.retention() == traffic::LONG_RETENTION { load.with_stock_segments() } else { load }
