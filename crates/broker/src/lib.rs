@@ -69,6 +69,7 @@ pub use config::{Config, ListenerId, Security, Settings};
 pub use event::{Caller, ConnectionId, DiskSlot, Effect, Greeting, Proof, RequestId};
 pub use group_lag::{GroupOffsets, GroupSnapshot};
 pub use hawser_coordinator::partition_for;
+pub use hawser_replication::prefetch;
 pub use input::{DiskEvent, Event};
 pub use intakes::Intakes;
 pub use metrics::{BrokerMetrics, Counters, DiskMetrics, WaitHistogram, WaitingRequests};

@@ -24,10 +24,11 @@ mod shares;
 mod token_buckets;
 mod unread;
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use hawser_broker::{ConnectionId, Event};
+use hawser_broker::{ConnectionId, Event, prefetch};
 use hawser_model::Map;
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
@@ -178,9 +179,16 @@ impl Clients {
             clients: &self,
             pool_entry,
         };
-        let serving = Box::pin(async move {
+        let mut serving = Box::pin(async move {
             let _permit = permit;
             connection.serve(stream).await;
+        });
+        // With thousands of connections, a request finds none of this in a cache.
+        let shared = &*pipeline;
+        let serving = poll_fn(move |context| {
+            prefetch(shared);
+            prefetch(&*serving);
+            serving.as_mut().poll(context)
         });
         if eviction.or(serving).await.is_none() {
             self.metrics.client_connections_evicted.inc();

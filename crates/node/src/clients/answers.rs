@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use hawser_broker::admission::Account;
-use hawser_broker::{ConnectionId, Event, Proof, RequestId};
+use hawser_broker::{ConnectionId, Event, Proof, RequestId, prefetch};
 use hawser_model::Instant;
 use hawser_model::dynamic::{Dynamic, Values};
 use hawser_model::metadata::{Cluster, Quotas};
@@ -16,6 +17,8 @@ use hawser_protocol::kafka::Response;
 use tokio::time::timeout;
 
 use super::Clients;
+use super::connection::USUAL_ANSWER_BYTES;
+use super::pipeline::Pipeline;
 use super::unread::OverBudget;
 use crate::clock;
 use crate::io_threads::IoThread;
@@ -117,7 +120,7 @@ impl Outbox {
     }
 
     pub fn set_intakes(&self, topics: hawser_broker::Intakes) {
-        *self.clients.decoder.intakes.write() = Arc::new(topics);
+        self.clients.decoder.set_intakes(topics);
     }
 
     /// Tells the admission queue how far away the other brokers are.
@@ -132,20 +135,31 @@ impl Outbox {
             if !answers.is_empty() {
                 let (clients, answers) = (Arc::clone(&self.clients), std::mem::take(answers));
                 let thread = self.clients.io_threads.thread(IoThread::Network(index));
-                thread.spawn(async move { clients.hand_out(answers) });
+                thread.spawn(async move { clients.deliver(clients.hand_out(answers)) });
             }
         }
-        self.clients.hand_out(self.staying.drain(..));
+        if !self.staying.is_empty() {
+            let answered = self.clients.hand_out(std::mem::take(&mut self.staying));
+            // In a task, so that the step's messages to other brokers are written first.
+            let clients = Arc::clone(&self.clients);
+            self.clients.io_threads.home().spawn(async move { clients.deliver(answered) });
+        }
         due
     }
 }
 
 impl Clients {
-    fn hand_out(&self, answers: impl IntoIterator<Item = (RequestId, Response)>) {
-        let pipelines = self.pipelines.read();
-        let (now, mut times) = (std::time::Instant::now(), Vec::new());
-        for (id, mut response) in answers {
-            let pipeline = &pipelines[&id.connection];
+    /// Returns the pipelines that have been given an answer, for [`Self::deliver`].
+    fn hand_out(&self, answers: Answers) -> Vec<Arc<Pipeline>> {
+        // Each pass asks for the memory that the next one needs.
+        let all = self.pipelines.read();
+        answers.iter().for_each(|(id, _)| prefetch(&*all[&id.connection]));
+        let pipelines = Vec::from_iter(answers.iter().map(|it| Arc::clone(&all[&it.0.connection])));
+        drop(all);
+        pipelines.iter().for_each(|it| it.prefetch_next_slot());
+
+        let (now, mut times) = (std::time::Instant::now(), Vec::with_capacity(answers.len()));
+        for ((id, mut response), pipeline) in answers.into_iter().zip(&pipelines) {
             encode_to_be_counted(&mut response, || pipeline.version_of(id.serial));
             let charged =
                 self.unread.hold(&mut response, pipeline.waiting_bytes(), pipeline.share());
@@ -163,6 +177,17 @@ impl Clients {
             times.push((key, now - asked_at));
         }
         self.metrics.traffic.note_answers(times);
+        pipelines
+    }
+
+    /// Only a connection's own writer knows its quotas.
+    fn deliver(&self, pipelines: Vec<Arc<Pipeline>>) {
+        if self.limiter.is_on() {
+            return pipelines.iter().for_each(|it| it.wake_writer());
+        }
+        let mut scratch = BytesMut::with_capacity(USUAL_ANSWER_BYTES);
+        let bytes: usize = pipelines.into_iter().map(|it| it.deliver(&mut scratch)).sum();
+        self.metrics.client_sent_bytes.inc_by(bytes as u64);
     }
 }
 

@@ -11,6 +11,7 @@
 mod intakes;
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -50,7 +51,9 @@ type Queue = Mutex<Turns<Box<dyn FnOnce() + Send>>>;
 pub struct Decoder {
     ordinary: Pool,
     enormous: Pool,
-    pub intakes: RwLock<Arc<Intakes>>,
+    intakes: RwLock<Arc<Intakes>>,
+    /// Spares most clusters a lock that all threads share.
+    has_intakes: AtomicBool,
     pub key: Arc<OnceLock<FingerprintKey>>,
     /// Apart, so that a topic with a slow codec holds up no write to an ordinary one.
     for_intakes: IntakeLanes,
@@ -79,9 +82,16 @@ impl Decoder {
             ordinary,
             enormous,
             intakes: RwLock::default(),
+            has_intakes: AtomicBool::new(false),
             key: Arc::default(),
             for_intakes,
         })
+    }
+
+    pub fn set_intakes(&self, topics: Intakes) {
+        let mut intakes = self.intakes.write();
+        self.has_intakes.store(!topics.is_empty(), Ordering::Release);
+        *intakes = Arc::new(topics);
     }
 
     /// Gives each batch its topic's codec, and compares its records with the topic's limits. The room
@@ -91,6 +101,9 @@ impl Decoder {
         write: &mut produce::Request,
         account: &mut Account,
     ) -> Option<Room> {
+        if !self.has_intakes.load(Ordering::Acquire) {
+            return None;
+        }
         let is_concerned =
             |it: &Intakes| write.partitions.iter().any(|to| it.contains_key(&to.topic));
         let intakes = Some(&*self.intakes.read()).filter(|it| is_concerned(it)).cloned()?;
@@ -199,10 +212,11 @@ fn decode_within(
     )
 }
 
-/// The count begins anew once all the tasks that are ready now have run, which is a round.
+/// The count begins anew once all the tasks that are ready now have run, which is a round. That is
+/// arranged well before the limit, so that the bytes of many rounds never add up to it.
 fn count_in_round(bytes: usize) {
     let before = DECODED_BYTES.replace(DECODED_BYTES.get() + bytes);
-    if before < BYTES_PER_ROUND && before + bytes >= BYTES_PER_ROUND {
+    if (before + 1..=before + bytes).contains(&(BYTES_PER_ROUND / 8)) {
         tokio::spawn(async {
             tokio::task::yield_now().await;
             DECODED_BYTES.set(0);
@@ -289,6 +303,20 @@ mod tests {
         }
         begin(&decoder, &metrics, &frame).await.unwrap();
         assert_eq!(metrics.client_requests_offloaded.get(), 18);
+    }
+
+    #[tokio::test]
+    async fn a_steady_load_is_never_handed_to_the_pool() {
+        let (decoder, metrics) = (Arc::new(Decoder::new().unwrap()), Arc::new(Metrics::default()));
+        DECODED_BYTES.set(0);
+        let frame = write(Compression::None, 30_000);
+        for _round in 0..100 {
+            for request in [(); 10].map(|()| begin(&decoder, &metrics, &frame)) {
+                request.await.unwrap();
+            }
+            yield_now().await;
+        }
+        assert_eq!(metrics.client_requests_offloaded.get(), 0);
     }
 
     #[test]

@@ -6,17 +6,23 @@
 //! Requests take effect, and their responses leave, in the order in which they came. A request keeps its admission ticket for
 //! exactly as long as the broker has it, whether or not its connection is still open.
 
+mod driving;
+mod shortcut;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
-use std::task::{Poll, Waker};
+use std::task::Poll;
 use std::time::Instant;
 
+use bytes::Bytes;
+use hawser_broker::prefetch;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Header, Response, must_await};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::driving::Bell;
 use super::gate::Pass;
 use super::shares::Share;
 use super::unread::{Held, LARGE_BYTES};
@@ -26,6 +32,7 @@ use crate::socket::Presence;
 #[derive(Default)]
 pub struct Pipeline {
     state: Mutex<State>,
+    bell: Bell,
     share: OnceLock<Arc<Share>>,
     pub presence: Presence,
 }
@@ -40,9 +47,10 @@ struct State {
     /// The memory held by large responses, by serial number, until they have been written.
     large: Vec<(u64, Held)>,
     pieces_written: u64,
-    /// The waker of the connection's task, which both reads and writes. It is replaced when the
-    /// task moves to another thread.
-    task: Option<Waker>,
+    /// Whether the [`shortcut`] may write to the socket.
+    is_socket_lent: bool,
+    /// What the socket did not take from the shortcut.
+    unsent: Option<Bytes>,
     wants_room: bool,
     /// Whether a request has begun to arrive, and has no slot yet.
     is_reading: bool,
@@ -53,9 +61,10 @@ struct State {
     probes: Vec<(u64, oneshot::Sender<()>)>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are answers")]
 pub enum Next {
     Answer(Header, Response),
+    /// The end of answers whose start has been written.
+    Unsent(Bytes),
     /// The next response's first byte must be written, and then this sender told.
     FirstByte(oneshot::Sender<()>),
 }
@@ -83,7 +92,7 @@ impl Pipeline {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.state.lock());
         if !state.is_abandoned && serial >= state.first {
             state.probes.push((serial, sender));
-            state.wake();
+            self.bell.ring();
         }
         receiver
     }
@@ -137,7 +146,7 @@ impl Pipeline {
         if !matches!(header.key, Produce | Metadata | ApiVersions | InitProducerId)
             && !std::mem::replace(&mut state.does_more_than_produce, true)
         {
-            state.wake();
+            self.bell.ring();
         }
         state.slots.push_back(Slot {
             header,
@@ -154,7 +163,13 @@ impl Pipeline {
         state.slots[(serial - state.first) as usize].header.version
     }
 
-    /// Returns the type of the request, and when it went to the broker.
+    /// Begins to fetch the memory that an answer will touch. The pipeline itself should be in the cache.
+    pub fn prefetch_next_slot(&self) {
+        self.state.lock().slots.front().into_iter().for_each(prefetch);
+    }
+
+    /// Returns the type of the request, and when it went to the broker. The response waits for
+    /// [`Self::deliver`].
     pub fn answer(
         &self,
         serial: u64,
@@ -172,8 +187,8 @@ impl Pipeline {
         assert!(matches!(stage, Stage::Asked { .. }), "a request is answered once");
         *stage = Stage::Answered(response);
         state.large.extend(held.map(|held| (serial, held)));
-        if index == 0 || state.wants_room || !state.large.is_empty() {
-            state.wake();
+        if state.wants_room {
+            self.bell.wake_reader();
         }
         (state.slots[index].header.key, state.slots[index].asked_at)
     }
@@ -181,7 +196,7 @@ impl Pipeline {
     /// Discards all responses, present and future, because the connection has closed.
     pub fn abandon(&self) {
         let mut state = self.state.lock();
-        state.is_abandoned = true;
+        (state.is_abandoned, state.is_socket_lent, state.unsent) = (true, false, None);
         state.large.clear();
         state.probes.clear();
         for slot in &mut state.slots {
@@ -195,22 +210,31 @@ impl Pipeline {
     pub fn hang_up_when_empty(&self) {
         let mut state = self.state.lock();
         state.hangs_up_when_empty = true;
-        state.wake();
+        self.bell.ring();
     }
 
-    /// Waits for the next response in order. Call it only after the responses taken earlier have
-    /// been written, since it releases their memory.
+    /// Waits for the next response in order, where there is no socket to write it to.
     pub async fn next_answer(&self) -> (Header, Response) {
-        self.when(State::next_answer).await
+        poll_fn(|context| {
+            self.bell.listen(context.waker());
+            self.state.lock().next_answer(&self.bell).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
-    /// Like [`Self::next_answer`], for the one who writes to the socket.
-    pub async fn next(&self) -> Next {
+    /// Waits for the next thing to write. Call it only after the responses taken earlier have been
+    /// written, since it releases their memory. With `lends_socket`, the [`shortcut`] may write
+    /// meanwhile.
+    pub async fn next(&self, lends_socket: bool) -> Next {
         self.when(|state| {
-            state.next_answer().map(|it| Next::Answer(it.0, it.1)).or_else(|| {
-                let place = state.probes.iter().position(|it| it.0 == state.first)?;
-                Some(Next::FirstByte(state.probes.swap_remove(place).1))
-            })
+            let next = (state.unsent.take().map(Next::Unsent))
+                .or_else(|| state.next_answer(&self.bell).map(|it| Next::Answer(it.0, it.1)))
+                .or_else(|| {
+                    let place = state.probes.iter().position(|it| it.0 == state.first)?;
+                    Some(Next::FirstByte(state.probes.swap_remove(place).1))
+                });
+            state.is_socket_lent = lends_socket && next.is_none();
+            next
         })
         .await
     }
@@ -234,7 +258,7 @@ impl Pipeline {
     }
 
     pub fn next_answer_now(&self) -> Option<(Header, Response)> {
-        self.state.lock().pop()
+        self.state.lock().pop(&self.bell)
     }
 
     /// Returns once every response has been taken for writing.
@@ -265,18 +289,9 @@ impl Pipeline {
         2 * state.first + state.slots.len() as u64 + state.pieces_written
     }
 
+    /// Only for the futures of [`Self::drive`], which listens to the bell for them.
     fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> impl Future<Output = T> {
-        poll_fn(move |context| {
-            let mut state = self.state.lock();
-            let found = ready(&mut state);
-            if found.is_none() {
-                state
-                    .task
-                    .get_or_insert_with(|| context.waker().clone())
-                    .clone_from(context.waker());
-            }
-            found.map_or(Poll::Pending, Poll::Ready)
-        })
+        poll_fn(move |_| ready(&mut self.state.lock()).map_or(Poll::Pending, Poll::Ready))
     }
 }
 
@@ -290,31 +305,25 @@ impl Slot {
 }
 
 impl State {
-    fn next_answer(&mut self) -> Option<(Header, Response)> {
+    fn next_answer(&mut self, bell: &Bell) -> Option<(Header, Response)> {
         self.large.retain(|(serial, _)| *serial >= self.first);
         if self.hangs_up_when_empty && self.slots.is_empty() && !self.is_reading {
             let key = ApiKey::ApiVersions;
             let nothing = Header { key, version: 0, correlation_id: 0, client_id: None };
             return Some((nothing, Response::HangUp));
         }
-        self.pop()
+        self.pop(bell)
     }
 
-    fn pop(&mut self) -> Option<(Header, Response)> {
+    fn pop(&mut self, bell: &Bell) -> Option<(Header, Response)> {
         let slot = self.slots.pop_front_if(|slot| matches!(slot.stage, Stage::Answered(_)))?;
         let Stage::Answered(response) = slot.stage else { unreachable!("it was just checked") };
         self.first += 1;
         self.probes.retain(|it| it.0 >= self.first);
         self.waiting_bytes -= slot.answer_bytes;
         if self.wants_room {
-            self.wake();
+            bell.wake_reader();
         }
         Some((slot.header, response))
-    }
-
-    fn wake(&self) {
-        if let Some(task) = &self.task {
-            task.wake_by_ref();
-        }
     }
 }

@@ -75,6 +75,10 @@ impl Limiter {
         self.quotas.send_replace(quotas);
     }
 
+    pub fn is_on(&self) -> bool {
+        self.is_on.load(Ordering::Relaxed)
+    }
+
     pub fn meter(&self, user: Arc<str>) -> Meter<'_> {
         Meter { limiter: self, user, state: Mutex::new(None) }
     }
@@ -98,7 +102,7 @@ impl Limiter {
 impl Meter<'_> {
     /// Whether any quota is set. While none is, the other methods need not be called.
     pub fn is_on(&self) -> bool {
-        self.limiter.is_on.load(Ordering::Relaxed)
+        self.limiter.is_on()
     }
 
     /// `None` if this request may be read now. Otherwise, something to wait for before asking again.

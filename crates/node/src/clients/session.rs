@@ -58,7 +58,8 @@ impl Session {
         }
         let Request { header, body } = Request::decode(frame.bytes)?;
         let respond = |response: Response| {
-            _ = pipeline.answer(pipeline.ask(&header, None), response, 0, None)
+            pipeline.answer(pipeline.ask(&header, None), response, 0, None);
+            pipeline.wake_writer();
         };
         match (body, std::mem::take(&mut self.awaits_token)) {
             (RequestBody::SaslHandshake(asked), false)

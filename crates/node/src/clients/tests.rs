@@ -2,6 +2,7 @@
 
 mod front_door;
 mod limits;
+mod shortcut;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

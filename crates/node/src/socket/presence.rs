@@ -48,7 +48,7 @@ const CLOSURE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Info);
 
-/// Lets any thread read the state of a socket, without keeping it open.
+/// Lets any thread use a socket, without keeping it open.
 #[derive(Clone, Default)]
 pub struct Presence(Weak<Mutex<Watched>>);
 
@@ -73,6 +73,13 @@ impl Presence {
         let info = self.info()?;
         let is_fresh = Duration::from_millis(field(&info, MS_SINCE_SENDING_AT)?) < within;
         field(&info, ROUND_TRIP_MICROS_AT).filter(|_| is_fresh).map(Duration::from_micros)
+    }
+
+    /// Writes what the socket takes at once, and returns how much that is. It leaves the socket with
+    /// its event loop, and an error for the socket's owner to meet.
+    pub fn send_now(&self, bytes: &[u8]) -> usize {
+        let send = || SockRef::from(self.0.upgrade()?.lock().stream.as_ref()?).send(bytes).ok();
+        send().unwrap_or(0)
     }
 
     /// Waits until all that has been written is acknowledged. False if the connection ends first.

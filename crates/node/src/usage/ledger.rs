@@ -38,14 +38,17 @@ pub struct Tab<'a> {
     hasher: &'a RandomState,
     user: Arc<str>,
     address: IpAddr,
-    /// That of the latest request, to which responses are charged too.
+    /// A hash of those two.
+    party_key: u64,
+    /// That of the latest Fetch, to which its response is charged.
     client_id: Mutex<String>,
 }
 
 impl Ledger {
     pub fn tab(&self, connection: u64, user: Arc<str>, address: IpAddr) -> Tab<'_> {
         let page = &self.pages[connection as usize % PAGES];
-        Tab { page, hasher: &self.hasher, user, address, client_id: Mutex::default() }
+        let party_key = self.hasher.hash_one((&user, address));
+        Tab { page, hasher: &self.hasher, user, address, party_key, client_id: Mutex::default() }
     }
 
     pub(super) fn take(&self) -> impl Iterator<Item = Entry> {
@@ -56,19 +59,20 @@ impl Ledger {
 impl Tab<'_> {
     /// A Produce counts as a request to the first of its topics.
     pub fn charge_request(&self, request: &Request) {
-        let named = request.header.client_id.as_deref().unwrap_or_default();
-        let mut client_id = self.client_id.lock();
-        cut(named).clone_into(&mut client_id);
+        let client_id = cut(request.header.client_id.as_deref().unwrap_or_default());
+        if let RequestBody::Fetch(_) = request.body {
+            client_id.clone_into(&mut self.client_id.lock());
+        }
         let mut requests = 1;
         if let RequestBody::Produce(write) = &request.body {
             for run in write.partitions.chunk_by(|a, b| a.topic == b.topic) {
                 let bytes_in = run.iter().flat_map(|it| &it.batch).map(|it| it.size() as u64).sum();
                 let load = Load { bytes_in, bytes_out: 0, requests: std::mem::take(&mut requests) };
-                self.add(&client_id, Some(&run[0].topic), load);
+                self.add(client_id, Some(&run[0].topic), load);
             }
         }
         if requests > 0 {
-            self.add(&client_id, None, Load { requests, ..Load::default() });
+            self.add(client_id, None, Load { requests, ..Load::default() });
         }
     }
 
@@ -90,8 +94,12 @@ impl Tab<'_> {
             (2 * PAGE_ENTRIES, (user, None, topic)),
             (usize::MAX, (None, None, None)),
         ];
-        for (room, names @ (user, client, topic)) in ever_vaguer {
-            let (key, mut page) = (self.hasher.hash_one(names), self.page.lock());
+        for (room, (user, client, topic)) in ever_vaguer {
+            let key = match client {
+                Some(_) => self.hasher.hash_one((self.party_key, client_id, topic)),
+                None => self.hasher.hash_one((user, topic)),
+            };
+            let mut page = self.page.lock();
             if let Some((.., total)) = page.get_mut(&key) {
                 *total += load;
                 return;

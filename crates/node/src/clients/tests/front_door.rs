@@ -28,7 +28,7 @@ impl Rig {
         (user.name, user.is_super) = (name.into(), false);
         tokio::spawn(async move {
             let (client, (input, output)) = ([127, 0, 0, 1].into(), tokio::io::split(ours));
-            let (pipeline, clients, pool_entry) = (&*pipeline, &*clients, None.into());
+            let (pipeline, clients, pool_entry) = (&pipeline, &*clients, None.into());
             Connection {
                 id,
                 client,
