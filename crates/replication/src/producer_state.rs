@@ -260,7 +260,7 @@ impl ProducerState {
     ) -> Bytes {
         let size = producers.len() * USUAL_PRODUCER_BYTES;
         let listed_from = Some(self.transactions.listed_from()).filter(|it| *it > known_until);
-        let archive = expired.map(|_| self.archive.clone()).unwrap_or_default();
+        let (archive, index) = expired.map(|_| self.archive.to_saved()).unwrap_or_default();
         let saved = Saved {
             epochs: self.epochs.clone(),
             open: self.transactions.open().collect(),
@@ -268,8 +268,8 @@ impl ProducerState {
             expired: expired.cloned(),
             overtaken,
             remembers_from: self.remembers_from,
-            archive: archive.hashes,
-            index: archive.index,
+            archive,
+            index,
             listed_from: listed_from.unwrap_or_default(),
             tiered_start: self.tiered_start,
         };
@@ -307,7 +307,7 @@ impl ProducerState {
         let is_whole = saved.expired.is_some();
         if let Some(expired) = saved.expired {
             self.expired = expired;
-            self.archive = Archive { hashes: saved.archive, index: saved.index };
+            self.archive = Archive::restore(saved.archive, saved.index);
         }
         for batch in saved.overtaken {
             self.overtaken.add(batch, self.producers.count());

@@ -10,53 +10,84 @@
 //! A producer that comes back starts a new entry in the table, on every replica alike. Only a leader
 //! reads pages.
 
+mod filters;
 mod index;
+
+use std::mem::take;
 
 use bytes::Bytes;
 use hawser_format::FeatureLevel;
 use hawser_model::ProducerId;
 
+use self::filters::Filters;
 pub use self::index::Index;
 use super::Producer;
 
 /// Bounds the step that moves hashes to disk, at about the cost of halving the largest table.
-const MOST_BYTES_PER_RUN: usize = 4 << 20;
+const MOST_HASHES_PER_RUN: usize = 1 << 20;
 
 type Hash = [u8; 4];
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct Archive {
     /// For each page, the hashes of its producers' ids: four bytes each, big-endian and sorted.
     /// Empty for an index page, and for a page that the index covers.
-    pub(super) hashes: Vec<Bytes>,
-    pub(super) index: Index,
+    hashes: Vec<Bytes>,
+    index: Index,
+    filters: Filters,
 }
 
+impl PartialEq for Archive {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.hashes, &self.index) == (&other.hashes, &other.index)
+    }
+}
+
+impl Eq for Archive {}
+
 impl Archive {
+    pub(super) fn restore(hashes: Vec<Bytes>, index: Index) -> Self {
+        let mut filters = Filters::default();
+        let in_memory = (0..).zip(&hashes).skip(index.end() as usize);
+        in_memory.for_each(|(page, hashes)| filters.add(page, hashes.as_chunks().0));
+        Self { hashes, index, filters }
+    }
+
+    /// What [`Self::restore`] takes.
+    pub(super) fn to_saved(&self) -> (Vec<Bytes>, Index) {
+        (self.hashes.clone(), self.index.clone())
+    }
+
     pub fn pages(&self) -> u32 {
         self.hashes.len() as u32
     }
 
     /// The memory that [`Self::move_hashes`] can free.
     pub fn memory_bytes(&self) -> usize {
-        self.hashes.iter().skip(self.index.end() as usize).map(Bytes::len).sum()
+        self.filters.memory_bytes()
     }
 
     /// Adds a page, and returns its number and its body.
     pub fn add(&mut self, producers: Vec<Producer>) -> (u32, Bytes) {
-        self.hashes.push(hashes_of(&producers));
+        let hashes = hashes_of(&producers);
+        self.filters.add(self.pages(), hashes.as_chunks().0);
+        self.hashes.push(hashes);
         (self.pages() - 1, hawser_format::encode(&producers, FeatureLevel::OLDEST))
     }
 
     /// Moves the oldest hashes from memory to new index pages of about `page_entries`, and returns
     /// their numbers and bodies. Memory must have some.
     pub fn move_hashes(&mut self, page_entries: usize) -> Vec<(u32, Bytes)> {
-        let (first, mut bytes) = (self.pages(), 0);
-        let oldest = self.hashes[self.index.end() as usize..].iter_mut().map_while(|hashes| {
-            let has_room = bytes < MOST_BYTES_PER_RUN;
-            bytes += hashes.len();
-            has_room.then(|| std::mem::take(hashes))
-        });
+        let (first, mut end, mut count) = (self.pages(), self.index.end(), 0);
+        for hashes in Vec::from_iter(self.filters.sizes()) {
+            if count > 0 && count + hashes > MOST_HASHES_PER_RUN {
+                break;
+            }
+            (end, count) = (self.filters.remove_oldest(), count + hashes);
+        }
+        // Index pages have no hashes, and belong to the run that reaches them.
+        end += self.hashes[end as usize..].iter().take_while(|it| it.is_empty()).count() as u32;
+        let oldest = self.hashes[self.index.end() as usize..end as usize].iter_mut().map(take);
         let pages = self.index.add(&Vec::from_iter(oldest), first, page_entries);
         self.hashes.extend(pages.iter().map(|_| Bytes::new()));
         pages
@@ -64,10 +95,8 @@ impl Archive {
 
     /// The pages that may have this producer, newest first, among those that the index does not cover.
     pub fn candidates(&self, id: ProducerId) -> impl Iterator<Item = u32> {
-        let (wanted, numbers) = (hash(id), (self.index.end()..self.pages()).rev());
-        numbers.filter(move |&it| {
-            self.hashes[it as usize].as_chunks().0.binary_search(&wanted).is_ok()
-        })
+        let wanted = hash(id);
+        self.filters.pages_with(wanted).filter(move |&it| has(&self.hashes[it as usize], wanted))
     }
 
     /// The newest index page before the page `before` that may list this producer.
@@ -104,6 +133,16 @@ impl Archive {
         };
         is_that_page.then_some(producers)
     }
+}
+
+/// Hashes are spread evenly, so the search begins around where this one is to be expected.
+fn has(hashes: &[u8], wanted: Hash) -> bool {
+    const REACH: usize = 128;
+    let all: &[Hash] = hashes.as_chunks().0;
+    let expected = ((u64::from(u32::from_be_bytes(wanted)) * all.len() as u64) >> 32) as usize;
+    let near = &all[expected.saturating_sub(REACH)..all.len().min(expected + REACH)];
+    let is_near = near.first() <= Some(&wanted) && Some(&wanted) <= near.last();
+    (if is_near { near } else { all }).binary_search(&wanted).is_ok()
 }
 
 fn hashes_of(producers: &[Producer]) -> Bytes {
@@ -162,6 +201,22 @@ mod tests {
         for (number, body) in (0..).zip(&bodies) {
             assert!(archive.is_page(number, body) && !archive.is_page(number, &[]));
             assert!(!archive.is_page((number + 1) % 9, body));
+        }
+    }
+
+    #[test]
+    fn each_producer_is_found_in_its_pages_after_a_restart_too() {
+        let (mut archive, _) = with_two_runs();
+        let pages = [0..3000, 2000..9000, 9000..9001]
+            .map(|ids| (archive.add(producers(ids.clone())).0, ids));
+        let (hashes, index) = archive.to_saved();
+        let restored = Archive::restore(hashes, index);
+        assert_eq!(restored.memory_bytes(), archive.memory_bytes());
+        for id in 0..10_000 {
+            let expected = pages.iter().rev().filter(|it| it.1.contains(&id)).map(|it| it.0);
+            for archive in [&archive, &restored] {
+                assert!(archive.candidates(ProducerId::new(id)).eq(expected.clone()));
+            }
         }
     }
 
