@@ -44,7 +44,15 @@ pub struct Named<'a> {
     pub partition: &'a Partition,
 }
 
-impl Named<'_> {
+impl<'a> Named<'a> {
+    pub fn of(topic: &'a Topic, index: i32) -> Result<Self, ErrorCode> {
+        let found = u32::try_from(index).ok().and_then(|index| {
+            let partition = topic.partitions.get(index as usize)?;
+            Some(Self { id: PartitionId { topic: topic.id, index }, topic, partition })
+        });
+        found.ok_or(ErrorCode::UnknownTopicOrPartition)
+    }
+
     /// Fails if only coordinators may write to the topic, or only a mirror.
     pub fn check_open_to_clients(&self) -> Result<(), ErrorCode> {
         if self.topic.is_internal() {
@@ -104,12 +112,7 @@ impl View {
     }
 
     pub fn find(&self, topic: &TopicRef, index: i32) -> Result<Named<'_>, ErrorCode> {
-        let topic = self.find_topic(topic)?;
-        let found = u32::try_from(index).ok().and_then(|index| {
-            let partition = topic.partitions.get(index as usize)?;
-            Some(Named { id: PartitionId { topic: topic.id, index }, topic, partition })
-        });
-        found.ok_or(ErrorCode::UnknownTopicOrPartition)
+        Named::of(self.find_topic(topic)?, index)
     }
 
     /// Finds a partition after authorizing the operation, so that an unauthorized client does not

@@ -8,8 +8,11 @@ mod empty;
 mod look;
 mod memory;
 mod partitions;
+mod rows;
 mod session;
 mod sources;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -57,7 +60,10 @@ pub fn handle(
     request: FetchRequest,
 ) -> Result<Option<SessionKey>, fetch::Response> {
     let opened = open_session(fetches, id.connection, payer, version, &request);
-    let key = opened.and_then(|key| update(fetches, key, version, &request));
+    let key = opened.and_then(|key| {
+        fetches.session(key).review(cx.view.cluster.position, request.rack_id.is_empty());
+        update(fetches, key, version, &request)
+    });
     let key = key.map_err(|code| fetch::Response { error: Some(code), ..Default::default() })?;
     let max_bytes = bytes(request.max_bytes).min(MOST_BYTES);
     let is_debugging_replica =
@@ -97,8 +103,7 @@ fn bytes(claimed: i32) -> usize {
     claimed.try_into().unwrap_or(0)
 }
 
-/// Finds or creates the request's fetch session. A sessionless request gets a temporary session,
-/// which ends when the request is answered.
+/// Finds or creates the request's fetch session. A sessionless request gets a temporary one.
 fn open_session(
     fetches: &mut Fetches,
     connection: ConnectionId,
@@ -144,19 +149,21 @@ fn edit(fetches: &mut Fetches, key: SessionKey, version: i16, request: &FetchReq
         let named = topic_ref(&topic.topic, topic.topic_id);
         topic.partitions.iter().for_each(|&index| fetches.forget(key, named.clone(), index));
     }
-    let session = fetches.session(key);
-    for topic in &request.topics {
-        let named = topic_ref(&topic.topic, topic.topic_id);
-        for partition in &topic.partitions {
-            session.partitions.want(Wanted {
-                topic: named.clone(),
-                index: partition.partition,
-                epoch: LeaderEpoch::from_wire(partition.current_leader_epoch),
-                offset: partition.fetch_offset,
-                max_bytes: bytes(partition.partition_max_bytes),
-            });
-        }
+    let names = Vec::from_iter(request.topics.iter().map(|it| topic_ref(&it.topic, it.topic_id)));
+    let all = request.topics.iter().zip(&names).flat_map(|(asked, topic)| {
+        asked.partitions.iter().map(move |partition| Wanted {
+            topic,
+            index: partition.partition,
+            epoch: LeaderEpoch::from_wire(partition.current_leader_epoch),
+            offset: partition.fetch_offset,
+            max_bytes: bytes(partition.partition_max_bytes),
+        })
+    });
+    if request.session_epoch <= 0 {
+        return fetches.list(key, all);
     }
+    let partitions = &mut fetches.session(key).partitions;
+    all.for_each(|wanted| partitions.want(wanted));
 }
 
 /// Whether the session has an open request that can be answered now.
@@ -170,8 +177,8 @@ pub fn is_ready(cx: &Context, fetches: &mut Fetches, key: SessionKey) -> bool {
 /// If the request finds too little, its session is woken when one of its partitions changes.
 fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Open) -> bool {
     let (mut found_bytes, mut found_batches, mut idle) = (0_usize, 0, Vec::new());
-    for (place, _, look) in look::look_at_each(cx, fetches.get(key).partitions.due(), &open.reader)
-    {
+    let due = fetches.get(key).partitions.due();
+    for (place, wanted, look) in look::look_at_each(cx, due, &open.reader) {
         match look {
             Look::Records(records) => {
                 let in_memory = records.sizes(cx);
@@ -185,9 +192,7 @@ fn finds_enough(cx: &Context, fetches: &mut Fetches, key: SessionKey, open: &Ope
                 }
                 idle.push((place, records.partition, Seen::TooLittle));
             }
-            Look::Nothing { partition, bounds, .. } => {
-                idle.push((place, partition, Seen::Nothing(bounds)))
-            }
+            Look::Nothing { .. } => idle.extend(look.seen(wanted).map(|it| (place, it.0, it.1))),
             Look::NotYet(partition) => idle.push((place, partition, Seen::TooLittle)),
             Look::Now(_) | Look::PastTheEnd(_) => return true,
         }

@@ -1,8 +1,9 @@
 //! [Prefetches](hawser_replication::prefetch) what the next few requests, or partitions of a Fetch,
 //! will use.
 
+use hawser_model::metadata::Partition;
 use hawser_protocol::kafka::produce::PartitionData;
-use hawser_protocol::kafka::{Request, RequestBody, TopicRef};
+use hawser_protocol::kafka::{Request, RequestBody};
 use hawser_replication::prefetch;
 
 use super::connections::Connections;
@@ -28,21 +29,20 @@ pub fn prefetch_for(connections: &Connections, view: &View, replicas: &Replicas,
             connections.prefetch(id.connection);
         }
     }
-    prefetch_leaders(view, replicas, batches.map(|it| (&it.topic, it.index)), Access::Edit);
+    let mut partitions = [None; PREFETCHED];
+    for (place, batch) in partitions.iter_mut().zip(batches) {
+        *place = view.find(&batch.topic, batch.index).ok().map(|it| it.partition);
+    }
+    prefetch_leaders(replicas, partitions.into_iter().flatten(), Access::Edit);
 }
 
 /// Takes no more than the first [`PREFETCHED`].
 pub fn prefetch_leaders<'a>(
-    view: &View,
     replicas: &Replicas,
-    names: impl Iterator<Item = (&'a TopicRef, i32)>,
+    partitions: impl Iterator<Item = &'a Partition> + Clone,
     access: Access,
 ) {
-    let mut partitions = [None; PREFETCHED];
-    for (place, (topic, index)) in partitions.iter_mut().zip(names) {
-        *place = view.find(topic, index).ok().map(|it| it.partition);
-        place.iter().for_each(|it| prefetch(*it));
-    }
-    let partitions = partitions.into_iter().flatten().inspect(|it| prefetch(&it.replicas[..]));
+    partitions.clone().for_each(prefetch);
+    let partitions = partitions.inspect(|it| prefetch(&it.replicas[..]));
     replicas.prefetch(partitions.filter_map(|it| it.leader), access);
 }

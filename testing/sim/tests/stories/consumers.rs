@@ -8,6 +8,7 @@ use hawser_protocol::batch::Outcome::Abort;
 use hawser_protocol::kafka::messages::FetchRequest;
 use hawser_protocol::peer::transaction::Protocol;
 use hawser_sim::clients::requests::{self, LIBRDKAFKA, NO_EPOCH, Want};
+use hawser_sim::dice::Dice;
 
 use crate::compaction::EAGER;
 use crate::stage::*;
@@ -94,6 +95,47 @@ fn a_batch_over_the_partitions_limit_is_delivered_although_its_neighbours_are_bu
         records.any(|bytes| bytes.len() > 2000)
     });
     assert!(is_delivered);
+}
+
+#[test]
+fn a_fetch_without_a_session_is_answered_alike_whatever_its_connection_asked_before() {
+    for seed in 0..4 {
+        let (mut sim, mut dice) = (Sim::with(Setup::default()), Dice::new(seed));
+        let (ids, mut ends) = ([(); 6].map(|()| sim.create_partition([A, B, C])), [0; 6]);
+        let (regular, mut order) = (sim.connection_to(A), Vec::from_iter(0..6));
+        for turn in 0..120 {
+            let one = dice.number(0..=5);
+            match dice.number(0..=19) {
+                0..6 => ends[one] = sim.write(&Parcel::plain(ids[one], &turn.to_string())) + 1,
+                6 => {
+                    reassign(&mut sim, ids[one], dice.one_of([[B, C, A], [A, B, C]]));
+                    sim.run_for(seconds(1));
+                }
+                7 => order = Vec::from_iter((0..dice.number(0..=9)).map(|_| dice.number(0..=5))),
+                8 => order = dice.shuffled(0..6),
+                9 => configure(&mut sim, A, ids[one], "retention.ms", "86400000"),
+                _ if order.is_empty() => {}
+                _ => order.rotate_left(1),
+            }
+            sim.run_for(millis(200));
+            let targets = ids.map(|id| sim.target(id));
+            let wants = Vec::from_iter(order.iter().map(|&it| {
+                let offset =
+                    ends[it].saturating_add_signed(dice.one_of([0, 0, 0, 0, 0, -1, -2, 1]));
+                let leader_epoch = if dice.chance(0.03) { 99 } else { NO_EPOCH };
+                (&targets[it], Want { leader_epoch, ..from(offset, 1000) })
+            }));
+            let fetch = requests::fetch(&wants, millis(dice.one_of([0, 20])));
+            let fetch = fetch.with_max_bytes(dice.one_of([1, 1 << 20]));
+
+            // A leader may change at any time.
+            let before = sim.request(A, &fetch, 16).unwrap();
+            let answer = regular(&mut sim, &fetch);
+            if answer != before {
+                assert_eq!(answer, sim.request(A, &fetch, 16).unwrap());
+            }
+        }
+    }
 }
 
 /// On two disks of [`A`], with a batch of this size each, which has left the memory.

@@ -10,18 +10,17 @@
 
 use std::collections::BTreeMap;
 
-use hawser_protocol::batch::{self, Ages, AppendTimes, Batch};
+use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::fetch::{Fetched, PartitionResult, Response};
-use hawser_replication::{Log, abort_marker_in};
+use hawser_protocol::kafka::fetch::Response;
 use hawser_storage::ReadError;
-use hawser_tiering::Aborted;
 
 use super::empty::{self, Sifted};
 use super::look::Records;
 use super::memory::Grant;
+use super::rows::{fetched, fetched_remotely};
 use super::session::{Fetches, Open};
-use super::sources::{self, READING_BYTES, Share, Source};
+use super::sources::{self, READING_BYTES, Share, Wait};
 use crate::disks::Query;
 use crate::event::RequestId;
 use crate::requests::context::{Context, Progress};
@@ -60,12 +59,11 @@ impl Answer {
         let session_id = fetches.get(key).id;
         let chosen = sources::choose(cx, fetches, key, &open, in_doubt);
         if session_id == 0 {
-            fetches.close(key);
+            fetches.keep_for_next_request(key);
         }
-        let partitions = Vec::with_capacity(chosen.sources.len());
         let mut answer = Self {
             id: open.id,
-            response: Response { session_id, partitions, ..Response::default() },
+            response: Response { session_id, partitions: chosen.rows, ..Response::default() },
             max_bytes: open.max_bytes,
             locality: Locality::of(&open.reader.rack, cx.view.config.rack.as_deref()),
             bytes: chosen.memory_bytes,
@@ -73,33 +71,14 @@ impl Answer {
             grant: chosen.grant,
             put_off: None,
         };
-        for (place, (wanted, source)) in chosen.sources.into_iter().enumerate() {
-            let result = match source {
-                Source::Known(result) => result,
-                Source::Memory(records, batches) => {
-                    let end = batches.last().map(|last| last.header.end());
-                    assert!(
-                        end <= Some(records.bounds.high_watermark),
-                        "only committed records are served"
-                    );
-                    Ok(fetched(cx, &records, batches))
+        for (place, wait) in chosen.waits {
+            match wait {
+                Wait::Confirmation(replica_id) => cx.confirm_leader(place, replica_id),
+                Wait::Disk(records, share, disk) => {
+                    answer.read(cx, place, records, share, chosen.disks[&disk].granted_bytes)
                 }
-                Source::IfLeading(replica_id, result) => {
-                    cx.confirm_leader(place, replica_id);
-                    result
-                }
-                Source::Disk(records, share, disk) => {
-                    answer.read(cx, place, records, share, chosen.disks[&disk].granted_bytes);
-                    // This stands unless the read succeeds.
-                    Err(ErrorCode::KafkaStorageError.into())
-                }
-                Source::Remote(records, share) => {
-                    answer.read(cx, place, records, share, share.bytes);
-                    Err(ErrorCode::KafkaStorageError.into())
-                }
-            };
-            let (topic, index) = (wanted.topic, wanted.index);
-            answer.response.partitions.push(PartitionResult { topic, index, result });
+                Wait::Remote(records, share) => answer.read(cx, place, records, share, share.bytes),
+            }
         }
         answer.complete(cx, fetches)
     }
@@ -185,68 +164,5 @@ impl Answer {
             }
             response
         })
-    }
-}
-
-/// The batches and their aborted transactions come from the same object.
-fn fetched_remotely(
-    cx: &Context,
-    records: &Records,
-    mut batches: Vec<Batch>,
-    aborted: &[Aborted],
-) -> Fetched {
-    Aborted::settle(aborted, &mut batches, records.settled_end);
-    let aborted = records.committed_only.then(|| {
-        let firsts =
-            BTreeMap::from_iter(aborted.iter().map(|it| ((it.producer, it.marker), it.first)));
-        Log::aborted_by(&mut batches, |producer, offset| abort_marker_in(&firsts, producer, offset))
-    });
-    Fetched { aborted, ..bare(cx, records, batches) }
-}
-
-fn fetched(cx: &Context, records: &Records, mut batches: Vec<Batch>) -> Fetched {
-    let mut aborted = None;
-    if records.committed_only || records.range.start < records.settled_end {
-        // If the log start offset advanced during the read, or compaction purged, the aborted
-        // transactions for these batches may have been forgotten, so the batches cannot be sent.
-        let log = cx.replicas().log(records.replica_id).filter(|log| {
-            log.start() <= records.range.start
-                && log.aborted_listed_from() <= records.aborted_listed_from.max(records.range.start)
-        });
-        match log {
-            Some(log) if records.committed_only => aborted = Some(log.aborted_among(&mut batches)),
-            Some(log) => {
-                for batch in batches.iter_mut().filter(|it| it.header.base < records.settled_end) {
-                    let outcome = log.outcome_of(&batch.header);
-                    batch.settle(|_, _| outcome != Some(batch::Outcome::Commit));
-                }
-            }
-            None => batches.clear(),
-        }
-    }
-    let log = records.is_for_mirror.then(|| cx.replicas().log(records.replica_id)).flatten();
-    Fetched { aborted, unpurged_from: log.map(Log::unpurged_from), ..bare(cx, records, batches) }
-}
-
-/// Without the aborted transactions.
-fn bare(cx: &Context, records: &Records, batches: Vec<Batch>) -> Fetched {
-    cx.replicas().served.note_batches(records.replica_id, &batches);
-    let (ages, append_times) = match records.is_for_mirror {
-        true => (
-            Ages::of(&batches, cx.view.cluster_now_in(records.partition)),
-            AppendTimes::of(&batches),
-        ),
-        false => Default::default(),
-    };
-    let (bounds, marked_from) = (records.bounds, records.settled_end);
-    Fetched {
-        bounds,
-        batches,
-        ages,
-        append_times,
-        marked_from,
-        unpurged_from: None,
-        aborted: None,
-        read_from: None,
     }
 }

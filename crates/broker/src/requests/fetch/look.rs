@@ -15,8 +15,9 @@ use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
 use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
 use hawser_replication::{Follower, Leader, Log};
+use smallvec::SmallVec;
 
-use super::partitions::{Place, Wanted};
+use super::partitions::{Place, Seen, Wanted};
 use super::session::{EmptyBatches, Reader};
 use crate::replicas::{Access, PREFETCHED};
 use crate::requests::context::Context;
@@ -85,30 +86,61 @@ impl Records {
     }
 }
 
-/// Examines these partitions as they are asked for, and prefetches a few ahead.
+impl Look {
+    /// What a response with this would tell the client.
+    pub fn bounds(&self) -> Option<Bounds> {
+        match self {
+            Self::Records(Records { bounds, .. }) | Self::Nothing { bounds, .. } => Some(*bounds),
+            Self::Now(result) => Some(result.as_ref().ok()?.bounds),
+            Self::NotYet(_) | Self::PastTheEnd(_) => None,
+        }
+    }
+
+    /// The partition to watch, if the client is being answered with this.
+    pub fn seen(&self, wanted: &Wanted) -> Option<(PartitionId, Seen)> {
+        match *self {
+            Self::Records(ref records) => Some((records.partition, Seen::Served)),
+            Self::Nothing { partition, bounds, leader } => {
+                let is_idle = leader.is_some() && wanted.offset == bounds.high_watermark.to_wire();
+                Some((partition, Seen::Nothing { bounds, is_idle }))
+            }
+            Self::NotYet(_) | Self::PastTheEnd(_) | Self::Now(_) => None,
+        }
+    }
+}
+
+/// Examines these partitions as they are asked for, and prefetches a few ahead. A topic is found and
+/// authorized once for each run of its partitions.
 pub fn look_at_each<'a>(
     cx: &'a Context,
-    mut partitions: impl Iterator<Item = (Place, &'a Wanted)> + Clone,
+    partitions: impl Iterator<Item = (Place, &'a Wanted)>,
     reader: &'a Reader,
 ) -> impl Iterator<Item = (Place, &'a Wanted, Look)> {
-    // The first is often the only one that is needed.
-    let mut prefetched = 1;
+    let (view, mut last_topic) = (cx.view, None);
+    let mut found = partitions.map(move |(place, wanted)| {
+        last_topic.take_if(|(name, _)| *name != &wanted.topic);
+        let (_, topic) = *last_topic.get_or_insert_with(|| {
+            let may_read = view.check_topic(&reader.rights, Read, &wanted.topic);
+            (&wanted.topic, may_read.and_then(|()| view.find_topic(&wanted.topic)))
+        });
+        (place, wanted, topic.and_then(|topic| Named::of(topic, wanted.index)))
+    });
+    // The first is often the only one that is needed. These are in reverse order.
+    let mut ahead = SmallVec::<[_; PREFETCHED]>::from_iter(found.next());
     std::iter::from_fn(move || {
-        if prefetched == 0 {
-            let names = partitions.clone().map(|(_, it)| (&it.topic, it.index));
-            prefetch_leaders(cx.view, cx.replicas(), names, Access::Read);
-            prefetched = PREFETCHED;
+        if ahead.is_empty() {
+            ahead.extend(found.by_ref().take(PREFETCHED));
+            let partitions = ahead.iter().filter_map(|it| Some(it.2.ok()?.partition));
+            prefetch_leaders(cx.replicas(), partitions, Access::Read);
+            ahead.reverse();
         }
-        prefetched -= 1;
-        partitions.next().map(|(place, wanted)| (place, wanted, look(cx, wanted, reader)))
+        let (place, wanted, named) = ahead.pop()?;
+        let look = named.map(|named| look(cx, named, wanted, reader));
+        Some((place, wanted, look.unwrap_or_else(|code| Look::Now(Err(code.into())))))
     })
 }
 
-fn look(cx: &Context, wanted: &Wanted, reader: &Reader) -> Look {
-    let named = match cx.view.find_for(&reader.rights, Read, &wanted.topic, wanted.index) {
-        Ok(named) => named,
-        Err(code) => return Look::Now(Err(code.into())),
-    };
+fn look(cx: &Context, named: Named, wanted: &Wanted, reader: &Reader) -> Look {
     look_at(cx, named, wanted, reader).unwrap_or_else(|code| {
         Look::Now(Err(Refusal {
             code,

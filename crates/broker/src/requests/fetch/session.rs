@@ -1,10 +1,14 @@
 //! Fetch sessions (KIP-227): the [partitions](super::partitions) that each consumer fetches, the memory
 //! that they take, and the sessions that a change in a partition wakes.
+//!
+//! A request without a session gets a *temporary* one. That is kept for its connection's next such
+//! request, which nearly always lists the same partitions. Nothing that the client is sent depends on that.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_access::Rights;
+use hawser_model::metadata::Position;
 use hawser_model::{Map, Nonce, PartitionId};
 use hawser_protocol::kafka::{ErrorCode, StrBytes, TopicRef};
 use smallvec::SmallVec;
@@ -26,6 +30,8 @@ const PARTITIONS_PER_SESSION: usize = 100_000;
 const MEMORY_BYTES: usize = 256 << 20;
 /// Temporary sessions that wait for records count too, and may take this much more.
 const TEMPORARY_BYTES: usize = 128 << 20;
+/// The memory for the temporary sessions that are kept between requests.
+const KEPT_BYTES: usize = 64 << 20;
 /// A request of this size may always wait.
 const SMALL_BYTES: usize = 16 << 10;
 
@@ -36,18 +42,23 @@ pub struct Fetches {
     woken: Vec<SessionKey>,
     last_serial: u64,
     memory: Memory,
+    kept: Memory,
     /// What the responses that wait for disks have been granted.
     pub(super) reading: Memory,
 }
 
 pub struct Session {
-    /// The session id, or 0 for a temporary session that lasts for one request.
+    /// The session id, or 0 for a temporary session.
     pub id: i32,
     pub open: Option<Open>,
     last_epoch: i32,
     pub partitions: Partitions,
     is_woken: bool,
     grant: Grant,
+    /// For a temporary session that is kept.
+    kept_grant: Grant,
+    /// The metadata by which its partitions were found idle.
+    idle_as_of: Option<Position>,
 }
 
 /// A request that has not been answered yet.
@@ -112,8 +123,23 @@ impl Session {
             last_epoch: 0,
             partitions: Partitions::default(),
             is_woken: false,
-            grant: Grant::empty(payer),
+            grant: Grant::empty(payer.clone()),
+            kept_grant: Grant::empty(payer),
+            idle_as_of: None,
         }
+    }
+
+    /// Partitions stay idle only while the metadata, with its rights and its leaders, is the same.
+    pub fn review(&mut self, metadata: Position, may_be_idle: bool) {
+        let before = std::mem::replace(&mut self.idle_as_of, may_be_idle.then_some(metadata));
+        if self.id == 0 && (before != Some(metadata) || !may_be_idle) {
+            self.partitions.end_idleness();
+        }
+    }
+
+    /// Between requests.
+    fn is_kept(&self) -> bool {
+        self.id == 0 && self.open.is_none()
     }
 
     fn grant_from(&mut self, memory: &mut Memory, limit_bytes: usize) -> bool {
@@ -135,6 +161,7 @@ impl Fetches {
             woken: Vec::new(),
             last_serial: boot.get() >> 32,
             memory: Memory::default(),
+            kept: Memory::default(),
             reading: Memory::default(),
         }
     }
@@ -166,12 +193,33 @@ impl Fetches {
 
     /// Opens a session, which is temporary unless the client asks for one that lasts.
     pub fn open(&mut self, connection: ConnectionId, payer: Payer, to_last: bool) -> SessionKey {
+        let others = self.sessions.range(keys_of(connection));
+        let lasts =
+            to_last && others.filter(|it| !it.1.is_kept()).count() < SESSIONS_PER_CONNECTION;
+        if !lasts && let Some(kept) = self.kept_for(connection).next() {
+            return kept;
+        }
         self.last_serial += 1;
         let key = SessionKey { connection, serial: self.last_serial };
-        let lasts = to_last && self.sessions_of(connection).len() < SESSIONS_PER_CONNECTION;
         let id = if lasts { (key.serial % i32::MAX as u64) as i32 + 1 } else { 0 };
         self.sessions.insert(key, Session::new(id, payer));
         key
+    }
+
+    fn kept_for(&self, connection: ConnectionId) -> impl Iterator<Item = SessionKey> {
+        self.sessions.range(keys_of(connection)).filter(|it| it.1.is_kept()).map(|it| *it.0)
+    }
+
+    /// A temporary session has been answered. It is closed if memory is short, or its connection
+    /// has another.
+    pub fn keep_for_next_request(&mut self, key: SessionKey) {
+        let is_alone = self.kept_for(key.connection).eq([key]);
+        let session = self.sessions.get_mut(&key).expect("a closed session is not used");
+        self.memory.release(&mut session.grant);
+        let bytes = size_of::<Session>() + session.partitions.memory_bytes();
+        if !(is_alone && self.kept.resize(&mut session.kept_grant, bytes, KEPT_BYTES)) {
+            self.close(key);
+        }
     }
 
     pub fn resume(
@@ -202,10 +250,21 @@ impl Fetches {
     /// Removes a partition from a session. Its watch is removed too, since the write that would
     /// clear the watch may never come.
     pub fn forget(&mut self, key: SessionKey, topic: TopicRef, index: i32) {
-        if let Some((place, watched)) = self.session(key).partitions.remove(topic, index)
-            && let Some(watchers) = watched.and_then(|it| self.watchers.get_mut(&it))
-        {
-            watchers.retain(|watcher| *watcher != (key, place));
+        let watch = self.session(key).partitions.remove(topic, index);
+        self.unwatch(key, watch);
+    }
+
+    /// See [`Partitions::list`].
+    pub fn list<'a>(&mut self, key: SessionKey, all: impl Iterator<Item = Wanted<&'a TopicRef>>) {
+        let watches = self.session(key).partitions.list(all);
+        self.unwatch(key, watches);
+    }
+
+    fn unwatch(&mut self, key: SessionKey, all: impl IntoIterator<Item = (Place, PartitionId)>) {
+        for (place, partition) in all {
+            if let Some(watchers) = self.watchers.get_mut(&partition) {
+                watchers.retain(|watcher| *watcher != (key, place));
+            }
         }
     }
 
@@ -232,6 +291,7 @@ impl Fetches {
     pub fn close(&mut self, key: SessionKey) -> Option<Open> {
         let mut session = self.sessions.remove(&key)?;
         self.memory.release(&mut session.grant);
+        self.kept.release(&mut session.kept_grant);
         for partition in session.partitions.watched() {
             if let Some(watchers) = self.watchers.get_mut(&partition) {
                 watchers.retain(|(watcher, _)| *watcher != key);
@@ -241,15 +301,18 @@ impl Fetches {
     }
 
     /// Watches these partitions for changes.
-    pub fn watch(&mut self, key: SessionKey, examined: Vec<(Place, PartitionId, Seen)>) {
+    pub fn watch(
+        &mut self,
+        key: SessionKey,
+        examined: impl IntoIterator<Item = (Place, PartitionId, Seen)>,
+    ) {
         let session = self.sessions.get_mut(&key).expect("a closed session is not used");
         for (place, partition, seen) in examined {
             if session.partitions.watch(place, partition, seen) {
                 self.watchers.entry(partition).or_default().push((key, place));
             }
-            // Its response will list every partition, due or not.
-            if session.id == 0 && matches!(seen, Seen::Nothing(_)) {
-                session.partitions.end_turn(place);
+            if let (0, Seen::Nothing { bounds, is_idle }) = (session.id, seen) {
+                session.partitions.rest(place, bounds, is_idle);
             }
         }
     }
@@ -300,8 +363,7 @@ mod tests {
         let key = fetches.open(ConnectionId(1), user(1), true);
         let topic = TopicRef::Name("scans".into());
         let idle = PartitionId { topic: TopicId::new(1), index: 0 };
-        let wanted =
-            Wanted { topic: topic.clone(), index: 0, epoch: None, offset: 0, max_bytes: 1 };
+        let wanted = Wanted { topic: &topic, index: 0, epoch: None, offset: 0, max_bytes: 1 };
 
         for _ in 0..100 {
             fetches.session(key).partitions.want(wanted.clone());
@@ -320,8 +382,7 @@ mod tests {
         let may_wait_with_150_mb = |connection| {
             let key = fetches.open(ConnectionId(connection), user(connection), false);
             for index in 0..5000 {
-                let wanted =
-                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                let wanted = Wanted { topic: &topic, index, epoch: None, offset: 0, max_bytes: 1 };
                 fetches.session(key).partitions.want(wanted);
             }
             fetches.may_wait(key)
@@ -336,8 +397,7 @@ mod tests {
         let open_with_150_mb = |fetches: &mut Fetches, connection| {
             let key = fetches.open(ConnectionId(connection), user(connection), true);
             for index in 0..5000 {
-                let wanted =
-                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                let wanted = Wanted { topic: &topic, index, epoch: None, offset: 0, max_bytes: 1 };
                 fetches.session(key).partitions.want(wanted);
             }
             (key, fetches.grant_memory(key))
@@ -364,8 +424,7 @@ mod tests {
             let key = fetches.open(ConnectionId(connection), payer, true);
             let topic = TopicRef::Name(StrBytes::from_string(topic.into()));
             for index in 0..partitions {
-                let wanted =
-                    Wanted { topic: topic.clone(), index, epoch: None, offset: 0, max_bytes: 1 };
+                let wanted = Wanted { topic: &topic, index, epoch: None, offset: 0, max_bytes: 1 };
                 fetches.session(key).partitions.want(wanted);
             }
             fetches.grant_memory(key)

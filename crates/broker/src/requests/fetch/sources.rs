@@ -13,12 +13,13 @@ use std::collections::BTreeMap;
 use hawser_model::ReplicaId;
 use hawser_protocol::batch::Batch;
 use hawser_protocol::kafka::ErrorCode;
-use hawser_protocol::kafka::fetch::{Bounds, Fetched, Refusal};
+use hawser_protocol::kafka::fetch::{Bounds, Fetched, PartitionResult, Refusal};
 
 use super::empty;
 use super::look::{Look, Records, look_at_each};
 use super::memory::{Grant, Memory};
-use super::partitions::{Place, Seen, Wanted};
+use super::partitions::{Place, Wanted};
+use super::rows::fetched;
 use super::session::{Fetches, Open};
 use crate::event::DiskSlot;
 use crate::requests::context::Context;
@@ -31,14 +32,19 @@ const UNCHARGED_READ_BYTES: usize = 1 << 20;
 /// Bounds the work on partitions that may turn out not to fit, to about a millisecond.
 const MOST_WAITING: usize = 1000;
 
-/// Where one partition's part of the response comes from.
-pub enum Source {
-    Known(Result<Fetched, Refusal>),
-    Memory(Records, Vec<Batch>),
+/// What one partition's part of the response waits for.
+pub enum Wait {
     Disk(Records, Share, DiskSlot),
     Remote(Records, Share),
-    /// A result that is sent only if this replica is confirmed as the leader.
-    IfLeading(ReplicaId, Result<Fetched, Refusal>),
+    /// Its result is sent only if this replica is confirmed as the leader.
+    Confirmation(ReplicaId),
+}
+
+/// Where the records of a partition come from.
+enum Source {
+    Memory(Vec<Batch>),
+    Disk(Share, DiskSlot),
+    Remote(Share),
 }
 
 /// The most that one partition may return.
@@ -49,7 +55,9 @@ pub struct Share {
 }
 
 pub struct Chosen {
-    pub sources: Vec<(Wanted, Source)>,
+    pub rows: Vec<PartitionResult>,
+    /// With the place of the row that waits.
+    pub waits: Vec<(usize, Wait)>,
     pub disks: BTreeMap<DiskSlot, DiskShare>,
     /// The size of the batches that come from memory.
     pub memory_bytes: usize,
@@ -82,50 +90,60 @@ pub fn choose(
     open: &Open,
     in_doubt: bool,
 ) -> Chosen {
+    fetches.session(key).review(cx.view.cluster.position, open.reader.rack.is_empty() && !in_doubt);
     let (session, memory) = fetches.with_reading_memory(key);
+    let (partitions, at_all) = (&session.partitions, open.is_full || in_doubt);
+    let count = if at_all { partitions.count() } else { partitions.due_count().min(MOST_WAITING) };
     let mut chosen = Chosen::new(session.new_grant(), open.max_bytes);
-    let (mut examined, mut seen, at_all) = (Vec::new(), Vec::new(), open.is_full || in_doubt);
-    let partitions = &session.partitions;
-    let (all, due) = (at_all.then(|| partitions.all()), (!at_all).then(|| partitions.due()));
-    let partitions = all.into_iter().flatten().chain(due.into_iter().flatten());
-    for (place, wanted, look) in look_at_each(cx, partitions, &open.reader) {
-        match &look {
-            &Look::Nothing { partition, bounds, .. } => {
-                seen.push((place, partition, Seen::Nothing(bounds)))
-            }
-            Look::Records(records) => seen.push((place, records.partition, Seen::Served)),
-            _ => {}
+    chosen.rows.reserve(count);
+    let mut examined = Vec::with_capacity(partitions.due_count().min(count));
+
+    let listed = open.is_full.then(|| partitions.listed()).into_iter().flatten();
+    let all = (at_all && !open.is_full).then(|| partitions.all()).into_iter().flatten();
+    let in_order =
+        listed.chain(all).chain((!at_all).then(|| partitions.due()).into_iter().flatten());
+    let unknown = in_order.clone().filter(|(place, _)| partitions.idle_at(*place).is_none());
+    let mut looks = look_at_each(cx, unknown, &open.reader);
+    for (place, wanted) in in_order {
+        if let Some(bounds) = partitions.idle_at(place) {
+            chosen.add(wanted, nothing(bounds), None);
+            continue;
         }
-        let source = match look {
-            Look::Records(records) => chosen.share_out(cx, memory, place, wanted, records),
-            Look::Now(result) => Source::Known(result),
-            Look::NotYet(_) => Source::Known(Err(ErrorCode::NotLeaderOrFollower.into())),
-            Look::PastTheEnd(replica_id) => {
-                Source::IfLeading(replica_id, Err(ErrorCode::OffsetOutOfRange.into()))
+        let (.., look) = looks.next().expect("it has the same partitions");
+        let (seen, told) = (look.seen(wanted), look.bounds());
+        examined.push((place, told, seen));
+        let is_news = open.is_full || partitions.told(place) != told;
+        match look {
+            Look::Records(records) => match chosen.share_out(cx, memory, place, wanted, &records) {
+                Some(source) => chosen.add_records(cx, wanted, records, source),
+                None if is_news => chosen.add(wanted, nothing(records.bounds), None),
+                None => {}
+            },
+            Look::Now(result) => chosen.add(wanted, result, None),
+            Look::NotYet(_) => chosen.add(wanted, Err(ErrorCode::NotLeaderOrFollower.into()), None),
+            Look::PastTheEnd(leader) => {
+                let refusal = ErrorCode::OffsetOutOfRange.into();
+                chosen.add(wanted, Err(refusal), Some(Wait::Confirmation(leader)))
             }
-            Look::Nothing { bounds, leader: Some(replica_id), .. } if in_doubt => {
-                Source::IfLeading(replica_id, nothing(bounds))
+            Look::Nothing { bounds, leader: Some(leader), .. } if in_doubt => {
+                chosen.add(wanted, nothing(bounds), Some(Wait::Confirmation(leader)))
             }
-            Look::Nothing { bounds, .. } => Source::Known(nothing(bounds)),
-        };
-        examined.push((place, wanted.clone(), source));
+            Look::Nothing { bounds, .. } if is_news => chosen.add(wanted, nothing(bounds), None),
+            Look::Nothing { .. } => {}
+        }
         if chosen.waiting >= MOST_WAITING && !at_all {
             break;
         }
     }
+    drop(looks);
     chosen.give_rest_to_disks(memory);
 
-    let session = fetches.session(key);
-    for (place, wanted, source) in examined {
-        let has_new_bounds = session.partitions.tell(place, source.bounds());
-        if open.is_full || has_new_bounds || !source.has_only_bounds() {
-            chosen.sources.push((wanted, source));
-        }
-    }
-    if session.id != 0 {
-        chosen.first_served.into_iter().for_each(|place| session.partitions.send_to_back(place));
-        fetches.watch(key, seen);
-    }
+    let partitions = &mut fetches.session(key).partitions;
+    examined.iter().for_each(|&(place, told, _)| partitions.tell(place, told));
+    chosen.first_served.into_iter().for_each(|place| partitions.send_to_back(place));
+    let seen =
+        examined.into_iter().filter_map(|(place, _, seen)| seen.map(|it| (place, it.0, it.1)));
+    fetches.watch(key, seen);
     chosen
 }
 
@@ -136,7 +154,8 @@ fn nothing(bounds: Bounds) -> Result<Fetched, Refusal> {
 impl Chosen {
     fn new(grant: Grant, max_bytes: usize) -> Self {
         Self {
-            sources: Vec::new(),
+            rows: Vec::new(),
+            waits: Vec::new(),
             disks: BTreeMap::new(),
             memory_bytes: 0,
             grant,
@@ -149,15 +168,45 @@ impl Chosen {
         }
     }
 
+    #[inline]
+    fn add(&mut self, wanted: &Wanted, result: Result<Fetched, Refusal>, wait: Option<Wait>) {
+        if let Some(wait) = wait {
+            self.waits.push((self.rows.len(), wait));
+        }
+        self.rows.push(PartitionResult {
+            topic: wanted.topic.clone(),
+            index: wanted.index,
+            result,
+        });
+    }
+
+    fn add_records(&mut self, cx: &Context, wanted: &Wanted, records: Records, source: Source) {
+        let wait = match source {
+            Source::Memory(batches) => {
+                let end = batches.last().map(|last| last.header.end());
+                assert!(
+                    end <= Some(records.bounds.high_watermark),
+                    "only committed records are served"
+                );
+                return self.add(wanted, Ok(fetched(cx, &records, batches)), None);
+            }
+            Source::Disk(share, disk) => Wait::Disk(records, share, disk),
+            Source::Remote(share) => Wait::Remote(records, share),
+        };
+        // This stands unless the read succeeds.
+        self.add(wanted, Err(ErrorCode::KafkaStorageError.into()), Some(wait));
+    }
+
+    /// `None` if the response has no room for these records.
     fn share_out(
         &mut self,
         cx: &Context,
         memory: &mut Memory,
         place: Place,
         wanted: &Wanted,
-        records: Records,
-    ) -> Source {
-        let (bounds, is_first) = (records.bounds, self.first_served.is_none());
+        records: &Records,
+    ) -> Option<Source> {
+        let is_first = self.first_served.is_none();
         let unsure_bytes = if records.is_remote { 0 } else { self.remote_bytes };
         let rest = self.max_bytes.saturating_sub(self.given_bytes - unsure_bytes);
         let share = Share { bytes: rest.min(wanted.max_bytes), is_first };
@@ -168,28 +217,28 @@ impl Chosen {
             _ if records.is_remote => {
                 let share = self.take_share(memory, share);
                 self.remote_bytes += share.map_or(0, |it| it.bytes);
-                share.map(|share| Source::Remote(records, share))
+                share.map(Source::Remote)
             }
             Some(_) if share.bytes == 0 && !is_first => None,
             Some(found) => {
-                let batches = share.of(empty::sift_tail(cx, &records, found, share.bytes));
+                let batches = share.of(empty::sift_tail(cx, records, found, share.bytes));
                 let bytes = batches.iter().map(Batch::size).sum();
                 let fits = self.give(memory, bytes, self.grant.bytes() > 0);
                 self.memory_bytes += if fits { bytes } else { 0 };
-                fits.then_some(Source::Memory(records, batches))
+                fits.then_some(Source::Memory(batches))
             }
             None if self.waiting >= MOST_WAITING && !is_first => None,
             None => {
                 let share = self.share_of_disk(memory, hosted.slot, share, wanted.max_bytes);
-                share.map(|share| Source::Disk(records, share, hosted.slot))
+                share.map(|share| Source::Disk(share, hosted.slot))
             }
         };
-        let is_served = matches!(&source, Some(Source::Memory(_, batches)) if !batches.is_empty());
+        let is_served = matches!(&source, Some(Source::Memory(batches)) if !batches.is_empty());
         if is_served || matches!(source, Some(Source::Disk(..) | Source::Remote(..))) {
             self.first_served.get_or_insert(place);
         }
         self.waiting += usize::from(!is_served);
-        source.unwrap_or(Source::Known(nothing(bounds)))
+        source
     }
 
     /// A disk's first partition takes its share of the size limit. The others join in that.
@@ -253,20 +302,5 @@ impl Share {
             batches.clear();
         }
         batches
-    }
-}
-
-impl Source {
-    fn bounds(&self) -> Option<Bounds> {
-        match self {
-            Self::Known(result) | Self::IfLeading(_, result) => Some(result.as_ref().ok()?.bounds),
-            Self::Memory(records, _) | Self::Disk(records, ..) | Self::Remote(records, _) => {
-                Some(records.bounds)
-            }
-        }
-    }
-
-    fn has_only_bounds(&self) -> bool {
-        matches!(self, Self::Known(Ok(Fetched { read_from: None, .. })))
     }
 }
