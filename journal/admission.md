@@ -1,6 +1,6 @@
 # One admission queue, and one rule for slow or dead
 
-Date: 2027-01-05. Status: current. The old code is commit 4d4ed4a; the options were first tried on 7b495db, with the old storage.
+Date: 2027-01-05. Status: current, but for the floor and the one lock, which were [replaced](admission-by-connection.md). The old code is commit 4d4ed4a; the options were first tried on 7b495db, with the old storage.
 
 Since then, the rule of 1 MB/s for arriving frames has been [replaced](bugs/stalled-requests-stop-large-writes.md), [idle claims make way](bugs/feigned-jam.md),
 and [a write is decoded before it is admitted](bugs/refused-batches-are-decompressed.md). The figures below are from before those changes.

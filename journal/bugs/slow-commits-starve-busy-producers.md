@@ -1,8 +1,8 @@
 # Slow commits make the admission queue starve the busiest producers
 
-Status: open
+Status: fixed, other
 
-Open for commits that take over about 400 ms although fsyncs and TCP's round trips are quick, as behind a proxy or on machines that are short of cores. Fixed otherwise, but **Tidewater has not been run again.** Nothing was lost, but a cluster that could carry its load fell ever further behind.
+Nothing was lost, but a cluster that could carry its load fell ever further behind.
 
 [Tidewater on 50 four-core machines](../fleet-on-machines.md) left its brokers short of cores, and commits took 100 to 200 ms on average. On several brokers the busiest producers
 fell behind for as long as the load lasted, by up to 457 s, while the median wait stayed near 230 ms.
@@ -11,10 +11,9 @@ fell behind for as long as the load lasted, by up to 457 s, while the median wai
 2 MiB in each *L* less its target: 12 MB/s at 300 ms, against a target of 125. Here the time went to small requests and to the network. Light connections go first, so the window
 held back only the large batches, which cost the least for each byte.
 
-**Fix.** The window has [a floor that follows trials](../admission.md#commits-that-are-slow-whatever-the-window) (7d8e2456).
+**Fix.** All leaders [halve their windows together](../admission-by-connection.md#commits-that-are-slow-whatever-the-window) now and then. What writes take even so is the target, with no upper limit. Finding it takes 8 to 16 commits.
 
-**What is left.** The floor takes seconds to rise, and noise can mislead it: one real run of three gained nothing. It gives less and less as commits near five times
-`clients.write_queue_time`, since longer queues would come close to `broker.stall_timeout`. Such a cluster still needs that setting raised.
+**A first fix,** [a floor that followed trials](../admission.md#commits-that-are-slow-whatever-the-window) (7d8e2456), took seconds to rise, was misled by noise, and gave nothing beyond five times `clients.write_queue_time`.
 
 **An attempt that failed.** We let the floor's bound rise to 1.5 times what writes take with the window at its narrowest. The model then carried its load at 800 and 1,600 ms.
 Real brokers with fsyncs of 400 ms gained nothing: 1.4 of 3 MB/s, against 1.3. Their samples at one window ranged from 0.9 to 3.4 s, which drowns a step of a fifth, and a trial took 4 to 12 s. It was taken out.
@@ -29,4 +28,4 @@ The same brokers then took 2.8 of 3 MB/s, and were 4 s behind where they had bee
 **Distant replicas.** The target also allows for twice TCP's own round trip to the other brokers, less 100 ms, with no upper limit. That time leaves out the sockets' queues, so leaders on one saturated link do not widen each other's windows, unless the network itself queues.
 With a round trip of 600 ms, [real brokers then took all of 24 MB/s](../slow-replicas.md). The model carries over 0.9 of its rate at 600 and 1,600 ms, and 0.89 at 3 s.
 
-**Tests.** `distant_replicas_cost_no_throughput_until_they_are_near_again`, `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` is expected to fail. [A script with distant replicas](../../testing/known-bugs/scripts/distant_replicas_starve_busy_producers.py) shows it on real brokers, which take 3.4 of 6 MB/s. It is run by hand, since it times them. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.
+**Tests.** `distant_replicas_cost_no_throughput_until_they_are_near_again`, `fsyncs_that_are_all_slow_cost_no_throughput_until_one_is_quick`. `nor_do_commits_that_take_many_times_the_queue_time` failed before the fix. [A script with distant replicas](../../testing/known-bugs/scripts/distant_replicas_starve_busy_producers.py) showed it on real brokers, which took 3.4 of 6 MB/s. It is run by hand, since it times them. The fix has `commits_that_are_slow_whatever_the_window_do_not_cost_throughput` and `the_window_opens_when_commits_turn_slow_and_the_queue_is_short_again_afterwards`.

@@ -7,7 +7,7 @@
 //!
 //! | a request in the lane | is admitted while |
 //! |---|---|
-//! | `Write`: Produce | the unanswered writes fit the window |
+//! | `Write`: Produce | its connection is answered promptly, so that it takes the [`Bypass`]; or else the unanswered writes fit the window |
 //! | `AdminRead` and `AdminChange`: those that wait for the controller, or build an answer over many steps | fewer than [`ADMIN_AT_ONCE`] of its lane are unanswered |
 //! | `Bulk`: any other that is large or pipelined | the unanswered ones fit the request memory |
 //!
@@ -15,28 +15,30 @@
 //! short: the last three lanes take turns to fill a step, which is full at `BYTES_PER_STEP`.
 //!
 //! A connection's first large write asks as soon as it begins to arrive, and holds a *claim* on the
-//! window until the rest has come. A socket that is not read stops its sender. So in a retry storm,
-//! reconnecting producers send their backlogs a few at a time and leave room on the link for
-//! replication, where they would otherwise all time out together and start again.
+//! window until the rest has come.
 //!
 //! # Invariant
 //!
 //! Every request that waits is admitted in the end. The broker answers every request, one that waits
-//! for other clients keeps no ticket, and a claim lapses by itself. Light writes that pass the queue
-//! leave it half of the window. No lane waits for another lane's answers, so consumers and groups
+//! for other clients keeps no ticket, and a claim lapses by itself. Writes that pass the queue take
+//! no room in the window. No lane waits for another lane's answers, so consumers and groups
 //! never queue behind producers.
 
-mod floor;
+mod bypass;
+mod claims;
+mod dips;
 mod turns;
 mod window;
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::Instant;
+use hawser_model::{Instant, Now};
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::{Request, RequestBody};
 
+pub use self::bypass::Bypass;
+use self::claims::Claims;
 pub use self::turns::{Account, Client, Turns};
 use self::window::{Mark, Window};
 
@@ -63,12 +65,6 @@ pub const ADMIN_AT_ONCE: u64 = 4;
 /// only for [`SHORT_POLL_MS`].
 const LONG_POLL_BYTES: u64 = 32 << 10;
 const SHORT_POLL_MS: i32 = 500;
-/// A write's size is only its client's word, so a claim is for at most this many bytes, and lapses
-/// after this time.
-const MOST_CLAIMED_BYTES: u64 = 1 << 20;
-const CLAIM_LAPSES_AFTER: Duration = Duration::from_secs(1);
-/// How long after the last [idle claim](Admission::found_idle) further claims are still let in for it.
-const IDLENESS_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lane {
@@ -96,14 +92,14 @@ pub struct Ticket {
     demand: Demand,
     since: Mark,
     stage: Stage,
-    /// Whether it is a light connection's write that did not wait for its turn.
-    has_passed: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 enum Stage {
     /// A claim, with its number.
     Arriving(u64),
+    /// A write in the [`Bypass`].
+    Passed,
     Admitted,
     Delivered,
 }
@@ -115,18 +111,14 @@ pub struct Place(Lane, u64);
 /// `W` stands for a waiting request, and is handed back with its ticket.
 pub struct Admission<W> {
     waiting: [Turns<(Demand, W)>; LANES],
-    /// The sum of [`Demand::cost`] over each lane's tickets, claims aside.
+    /// The sum of [`Demand::cost`] over each lane's tickets, but for claims and writes that have passed.
     taken: [u64; LANES],
-    /// The part of the writes' sum that has passed the queue.
-    passed: u64,
     memory_bytes: u64,
     window: Window,
-    /// When each claim lapses, and its size, by its number.
-    claims: BTreeMap<u64, (Instant, u64)>,
-    claims_made: u64,
-    claimed_bytes: u64,
-    /// By how much claims may exceed the window, and until when, because earlier ones were idle.
-    idle: (u64, Instant),
+    bypass: Arc<Bypass>,
+    /// How many bytes the bypass had answered when the window last heard.
+    passed_bytes: u64,
+    claims: Claims,
     step: Step,
     rests: [Rest; LANES],
 }
@@ -209,10 +201,6 @@ impl Demand {
         }
     }
 
-    fn claimed_bytes(self) -> u64 {
-        self.cost().min(MOST_CLAIMED_BYTES)
-    }
-
     fn step_bytes(self) -> u64 {
         if self.lane == Lane::Write { 0 } else { self.bytes.clamp(SMALL_BYTES, BYTES_PER_STEP) }
     }
@@ -225,6 +213,13 @@ impl Ticket {
         self.demand = self.demand.of_batches(batches);
     }
 
+    /// Tells the connection's account that this request has been answered.
+    pub fn answered(&self, account: &mut Account, now: Instant) {
+        if self.demand.lane == Lane::Write && !self.is_claim() {
+            account.answered(now - self.since.time);
+        }
+    }
+
     /// Whether it is only a claim, which must go to [`Admission::arrived`].
     pub fn is_claim(&self) -> bool {
         matches!(self.stage, Stage::Arriving(_))
@@ -232,22 +227,26 @@ impl Ticket {
 }
 
 impl<W> Admission<W> {
-    /// Writes may take `memory_bytes`, and bulk requests as much again. Under overload, the
+    /// Writes may take `memory_bytes`, and a quarter more if they pass. Bulk requests may take
+    /// `memory_bytes` too. Under overload, the
     /// window aims to answer a write `write_queue_time` after it is admitted.
     pub fn new(memory_bytes: u64, write_queue_time: Duration) -> Self {
         Self {
             waiting: Default::default(),
             taken: [0; LANES],
-            passed: 0,
             memory_bytes,
             window: Window::new(memory_bytes, write_queue_time),
-            claims: BTreeMap::new(),
-            claims_made: 0,
-            claimed_bytes: 0,
-            idle: Default::default(),
+            bypass: Arc::default(),
+            passed_bytes: 0,
+            claims: Claims::default(),
             step: Step::default(),
             rests: Default::default(),
         }
+    }
+
+    /// [`Self::try_admit`] and [`Self::finish`] try this first, so a caller need not.
+    pub fn bypass(&self) -> &Arc<Bypass> {
+        &self.bypass
     }
 
     /// Takes the time of the quickest fsync since the last call.
@@ -262,28 +261,30 @@ impl<W> Admission<W> {
     }
 
     /// Admits a request at once, if it fits and none waits in its lane. A light connection's write
-    /// need not wait for its turn either, and may overfill the window. `account` is the connection's.
+    /// need not wait for its turn either, and passes. `account` is the connection's.
     pub fn try_admit(
         &mut self,
         demand: Demand,
         account: &mut Account,
         now: Instant,
     ) -> Option<Ticket> {
-        let lane = demand.lane as usize;
-        let overfull_bytes = self.memory_bytes.min(2 * self.window.bytes());
-        // Claims cost a liar nothing, so they take turns only once real writes have been late.
-        let may_go = (demand.arrive_within.is_some() && !self.window.is_narrow())
-            || (self.waiting[lane].is_empty() && self.fits(demand, now));
-        let may_pass = !may_go
-            && demand.lane == Lane::Write
-            && self.taken[lane] + demand.cost() <= overfull_bytes
-            && self.waiting[lane].let_pass(demand.bytes, account);
-        let mut ticket = (may_go || may_pass).then(|| self.admit(demand, now))?;
-        if may_pass && !ticket.is_claim() {
-            ticket.has_passed = true;
-            self.passed += demand.cost();
+        if let Some(ticket) = self.bypass.try_admit(demand, account, now) {
+            return Some(ticket);
         }
-        Some(ticket)
+        let (lane, is_claim) = (demand.lane as usize, demand.arrive_within.is_some());
+        // Claims cost a liar nothing, so they take turns only once real writes have been late.
+        if is_claim && (!self.window.is_narrow() || self.bypass.is_prompt(account, now))
+            || self.waiting[lane].is_empty() && self.fits(demand, now)
+        {
+            return Some(self.admit(demand, now));
+        }
+        let unanswered_bytes = self.taken[lane] + self.bypass.taken_bytes() + demand.cost();
+        let is_light = demand.lane == Lane::Write
+            && unanswered_bytes <= self.memory_bytes.min(2 * self.window.bytes(now))
+            && self.waiting[lane].let_pass(demand.bytes, account);
+        is_light.then(|| {
+            if is_claim { self.admit(demand, now) } else { self.bypass.enter(demand, now) }
+        })
     }
 
     /// Queues a request that [`Self::try_admit`] has refused.
@@ -328,8 +329,7 @@ impl<W> Admission<W> {
         else {
             panic!("only a claim arrives");
         };
-        self.end_claim(number);
-        self.idle.0 = self.idle.0.saturating_sub(claim.demand.claimed_bytes());
+        self.claims.end_as_arrived(number, claim.demand.cost());
         if now - claim.since.time > within {
             self.window.arrived_late(claim.demand.cost(), claim.since, now);
         }
@@ -340,13 +340,10 @@ impl<W> Admission<W> {
         Place(Lane::Write, self.waiting[Lane::Write as usize].push_front((demand, waiter), account))
     }
 
-    /// Ends a claim for which hardly any bytes are coming. It has left the link unused, so two are
-    /// let in for it. However many idle claims wait, they are then through in a few rounds. Each
-    /// write that arrives takes as much back.
+    /// Ends a claim for which hardly any bytes are coming.
     pub fn found_idle(&mut self, claim: &Ticket, now: Instant) {
         let Stage::Arriving(number) = claim.stage else { panic!("only a claim can be idle") };
-        self.end_claim(number);
-        self.idle = (self.idle_bytes(now) + claim.demand.claimed_bytes(), now + IDLENESS_LASTS);
+        self.claims.end_as_idle(number, claim.demand.cost(), now);
     }
 
     /// Notes that a request is being sent to the broker, which a write need not do. One that may
@@ -354,6 +351,9 @@ impl<W> Admission<W> {
     /// poll waits for a producer, so what they held could shut out the requests that they wait for.
     pub fn deliver(&mut self, ticket: Ticket, request: &mut Request) -> Option<Ticket> {
         let demand = ticket.demand;
+        if demand.lane == Lane::Write {
+            return Some(ticket);
+        }
         self.step.delivered_bytes += demand.step_bytes();
         self.step.was_filled_by_one |= demand.step_bytes() == BYTES_PER_STEP;
         match &mut request.body {
@@ -381,17 +381,14 @@ impl<W> Admission<W> {
 
     /// Takes a ticket back, because its request has been answered or will never reach the broker.
     pub fn finish(&mut self, ticket: Ticket, now: Instant) {
-        let demand = ticket.demand;
-        match ticket.stage {
-            Stage::Arriving(number) => return self.end_claim(number),
-            _ if demand.lane == Lane::Write => {
-                self.window.answered(demand.cost(), ticket.since, self.writes_wait(), now)
-            }
+        let Some(Ticket { demand, since, stage }) = self.bypass.finish(ticket) else { return };
+        match stage {
+            Stage::Arriving(number) => return self.claims.end(number),
+            _ if demand.lane == Lane::Write => self.window.answered(demand.cost(), since, now),
             Stage::Admitted => self.step.admitted_bytes -= demand.step_bytes(),
-            Stage::Delivered => {}
+            Stage::Passed | Stage::Delivered => {}
         }
         self.taken[demand.lane as usize] -= demand.cost();
-        self.passed -= if ticket.has_passed { demand.cost() } else { 0 };
         let rest = &mut self.rests[demand.lane as usize];
         let work = std::mem::take(&mut rest.longest_step);
         if work > LONG_STEP {
@@ -401,10 +398,14 @@ impl<W> Admission<W> {
 
     /// Call it after each of the broker's steps, before the tickets of its answers are given back. Returns the time by which another is due, if a rest
     /// ends then.
-    pub fn end_step(&mut self, took: Duration, now: Instant) -> Option<Instant> {
-        while let Some(claim) = self.claims.first_entry().filter(|claim| claim.get().0 <= now) {
-            self.claimed_bytes -= claim.remove().1;
-        }
+    pub fn end_step(&mut self, took: Duration, clocks: Now) -> Option<Instant> {
+        let (now, writes_wait) = (clocks.instant, self.writes_wait());
+        let before = std::mem::replace(&mut self.passed_bytes, self.bypass.answered_bytes());
+        self.window.end_step(self.passed_bytes - before, writes_wait, clocks);
+        // The last quarter is out of reach of the writers of a disk that has just turned slow.
+        let room = (self.memory_bytes * 5 / 4).saturating_sub(self.taken[Lane::Write as usize]);
+        self.bypass.limit(room, self.window.prompt_time(writes_wait));
+        self.claims.lapse(now);
         for lane in [Lane::AdminRead, Lane::AdminChange].map(|lane| lane as usize) {
             if self.taken[lane] > 0 {
                 self.rests[lane].longest_step = self.rests[lane].longest_step.max(took);
@@ -423,24 +424,19 @@ impl<W> Admission<W> {
         !self.waiting[Lane::Write as usize].is_empty()
     }
 
-    pub fn window_bytes(&self) -> u64 {
-        self.window.bytes()
+    pub fn window_bytes(&self, now: Instant) -> u64 {
+        self.window.bytes(now)
     }
 
     fn fits(&self, demand: Demand, now: Instant) -> bool {
         let (taken, cost) = (self.taken[demand.lane as usize], demand.cost());
         let limit = match demand.lane {
             Lane::Write => {
-                let claimed = if demand.arrive_within.is_some() {
-                    self.claimed_bytes.saturating_sub(self.idle_bytes(now))
-                } else {
-                    0
-                };
-                let window = self.window.bytes();
-                let excused =
-                    self.passed.saturating_sub(window / 2).min(self.memory_bytes - window);
+                let claimed = demand.arrive_within.map_or(0, |_| self.claims.bytes(now));
+                let free_memory = self.memory_bytes.saturating_sub(self.bypass.taken_bytes());
+                let window = self.window.bytes(now).min(free_memory);
                 // A large write need not wait until the window is empty, which would idle the disks.
-                return taken - excused + claimed + cost.min(window / 2) <= window;
+                return taken + claimed + cost.min(window / 2) <= window;
             }
             Lane::AdminRead | Lane::AdminChange => ADMIN_AT_ONCE,
             Lane::Bulk => self.memory_bytes,
@@ -450,17 +446,9 @@ impl<W> Admission<W> {
             && self.step.rests_until.max(self.rests[demand.lane as usize].until) <= now
     }
 
-    fn idle_bytes(&self, now: Instant) -> u64 {
-        if now < self.idle.1 { self.idle.0 } else { 0 }
-    }
-
     fn admit(&mut self, demand: Demand, now: Instant) -> Ticket {
         let stage = if demand.arrive_within.is_some() {
-            let bytes = demand.claimed_bytes();
-            self.claims_made += 1;
-            self.claims.insert(self.claims_made, (now + CLAIM_LAPSES_AFTER, bytes));
-            self.claimed_bytes += bytes;
-            Stage::Arriving(self.claims_made)
+            Stage::Arriving(self.claims.make(demand.cost(), now))
         } else {
             self.taken[demand.lane as usize] += demand.cost();
             if demand.lane != Lane::Write {
@@ -469,11 +457,7 @@ impl<W> Admission<W> {
             }
             Stage::Admitted
         };
-        Ticket { demand, since: self.window.mark(now), stage, has_passed: false }
-    }
-
-    fn end_claim(&mut self, number: u64) {
-        self.claimed_bytes -= self.claims.remove(&number).map_or(0, |(_, bytes)| bytes);
+        Ticket { demand, since: self.window.mark(now), stage }
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Clients {
     dynamic_limits: Arc<RwLock<ClientLimits>>,
     io_threads: Arc<IoThreads>,
     budget: Budget,
+    /// For frames that will pass the admission queue, since those that wait there may hold all of `budget`.
+    overtaking_budget: Budget,
     shares: Shares,
     gate: Arc<Gate>,
     limiter: Limiter,
@@ -94,6 +96,7 @@ impl Clients {
         metrics: Arc<Metrics>,
     ) -> anyhow::Result<Arc<Self>> {
         let (budget, decoder) = (Budget::new(limits.request_memory_bytes), Decoder::new()?);
+        let overtaking_budget = Budget::new(limits.request_memory_bytes / 4);
         let (pipelines, complaints) = Default::default();
         Ok(Arc::new(Self {
             new_producers: NewProducerLimiter::new(limits.new_producers_per_second),
@@ -103,6 +106,7 @@ impl Clients {
             limits,
             io_threads,
             budget,
+            overtaking_budget,
             shares: Shares::new(),
             limiter: Limiter::default(),
             decoder,

@@ -1,9 +1,13 @@
 //! The test plays the connections, and a cluster that answers writes in order at a fixed rate.
 
+mod neighbours;
+
 use std::collections::VecDeque;
 
+use hawser_model::Timestamp;
 use hawser_protocol::kafka::Header;
 
+use super::claims::{CLAIM_LAPSES_AFTER, IDLENESS_LASTS};
 use super::*;
 
 const MIB: usize = 1 << 20;
@@ -14,6 +18,10 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 fn write(bytes: usize) -> Demand {
     Demand::of(Some(ApiKey::Produce), bytes, true).unwrap()
+}
+
+fn clocks(instant: Instant) -> Now {
+    Now { instant, wall: Timestamp::new(0) + (instant - Instant::default()) }
 }
 
 /// Connections are numbered, and each asks again as soon as it has been admitted.
@@ -69,6 +77,7 @@ impl Rig {
         let (end, before) = (self.now + time, self.answered_bytes);
         while self.now < end {
             self.now = self.now + MS;
+            self.queue.end_step(Duration::ZERO, clocks(self.now));
             while let Some((_, ticket)) = self.unanswered.pop_front_if(|it| it.0 <= self.now) {
                 self.answered_bytes += ticket.demand.bytes;
                 self.queue.finish(ticket, self.now);
@@ -129,7 +138,6 @@ fn commits_that_are_slow_whatever_the_window_do_not_cost_throughput() {
 }
 
 #[test]
-#[should_panic = "of what it can take"] // See `journal/bugs/slow-commits-starve-busy-producers.md`.
 fn nor_do_commits_that_take_many_times_the_queue_time() {
     for latency in [800 * MS, 1600 * MS] {
         let mut rig = Rig::flooded(8e6, latency);
@@ -138,7 +146,7 @@ fn nor_do_commits_that_take_many_times_the_queue_time() {
         assert!(used > 0.8, "the cluster gets {used:.2} of what it can take at {latency:?}");
 
         rig.latency = 5 * MS;
-        rig.run_for(Duration::from_secs(30));
+        rig.run_for(40 * latency);
         assert!(rig.busy_until - rig.now < 5 * QUEUE_TIME);
     }
 }
@@ -196,11 +204,11 @@ fn writes_that_arrive_late_narrow_even_a_window_that_is_held_open_for_slow_commi
     let mut rig = Rig::flooded(50e6, 400 * MS);
     let since = rig.queue.window.mark(rig.now);
     rig.run_for(TIMEOUT);
-    assert!(rig.queue.window_bytes() > 10 << 20);
+    assert!(rig.queue.window_bytes(rig.now) > 10 << 20);
 
     rig.queue.window.arrived_late(MIB as u64, since, rig.now);
     rig.run_for(4 * TIMEOUT);
-    assert!(rig.queue.window_bytes() < 4 << 20);
+    assert!(rig.queue.window_bytes(rig.now) < 4 << 20);
 
     rig.run_for(Duration::from_secs(30));
     assert!(rig.run_for(Duration::from_secs(30)) > 0.85);
@@ -229,11 +237,11 @@ fn writes_that_are_stuck_do_not_narrow_the_window_and_it_widens_again_after_they
         now
     };
     let later = answer_promptly(&mut queue);
-    assert_eq!(queue.window_bytes(), MEMORY_BYTES);
+    assert_eq!(queue.window_bytes(later), MEMORY_BYTES);
     stuck.into_iter().for_each(|ticket| queue.finish(ticket, later));
-    assert!(queue.window_bytes() < MEMORY_BYTES * 2 / 3);
+    assert!(queue.window_bytes(later) < MEMORY_BYTES * 2 / 3);
     answer_promptly(&mut queue);
-    assert_eq!(queue.window_bytes(), MEMORY_BYTES);
+    assert_eq!(queue.window_bytes(later), MEMORY_BYTES);
 }
 
 #[test]
@@ -329,7 +337,7 @@ fn claims_that_send_nothing_lapse_and_hold_up_no_write_that_has_arrived() {
     assert_eq!(storm.admit_all().len(), 6);
 
     storm.now = storm.now + CLAIM_LAPSES_AFTER;
-    storm.queue.end_step(Duration::ZERO, storm.now);
+    storm.queue.end_step(Duration::ZERO, clocks(storm.now));
     assert!(matches!(&storm.admit_all()[..], [(2, _)]));
 }
 
@@ -351,7 +359,7 @@ fn floods_of_admin_requests_and_of_bulk_requests_do_not_shut_each_other_out() {
                 queue.finish(ticket, now);
                 served[lane] += 1;
             }
-            queue.end_step(Duration::ZERO, now);
+            queue.end_step(Duration::ZERO, clocks(now));
         }
         assert!(served.iter().all(|&count| count >= 5), "{served:?} of sizes {sizes:?}");
     }
@@ -367,7 +375,7 @@ fn a_pause_of_the_process_during_a_large_request_is_not_followed_by_a_longer_res
     let ((), ticket) = queue.admit_next(now).unwrap();
     queue.deliver(ticket, &mut request);
 
-    assert_eq!(queue.end_step(Duration::from_secs(60), now), Some(now + LONGEST_REST));
+    assert_eq!(queue.end_step(Duration::from_secs(60), clocks(now)), Some(now + LONGEST_REST));
 }
 
 #[test]
@@ -379,9 +387,9 @@ fn an_admin_lane_rests_after_work_that_was_done_when_the_controller_answered() {
     let demand = Demand::of(Some(key), 100, true).unwrap();
     let ticket = queue.try_admit(demand, &mut Account::default(), now).unwrap();
     let ticket = queue.deliver(ticket, &mut request).unwrap();
-    queue.end_step(Duration::ZERO, now);
+    queue.end_step(Duration::ZERO, clocks(now));
 
-    queue.end_step(100 * MS, now);
+    queue.end_step(100 * MS, clocks(now));
     queue.finish(ticket, now);
 
     queue.wait(demand, &mut Account::default(), ());
@@ -403,7 +411,7 @@ fn writes_that_take_their_turns_and_send_nothing_cannot_keep_others_out() {
         if claims.iter().any(|(producer, _)| *producer == HONEST) {
             // Afterwards, writes take turns again.
             storm.now = storm.now + IDLENESS_LASTS;
-            storm.queue.end_step(Duration::ZERO, storm.now);
+            storm.queue.end_step(Duration::ZERO, clocks(storm.now));
             return assert!((0..10).filter_map(|it| storm.claim(it, MIB)).count() < 3);
         }
     }

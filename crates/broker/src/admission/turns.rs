@@ -8,6 +8,9 @@
 //! another waiting by opening more connections.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hawser_model::Instant;
 
 /// A request counts as this many bytes more than it has, for the work that it costs whatever its size.
 const REQUEST_BYTES: u64 = 2 << 10;
@@ -23,12 +26,15 @@ const BEHIND: u64 = 1 << 63;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Client(pub u16);
 
-/// How many bytes one connection has been given while others waited. It stops counting against the
-/// connection once the queue has emptied.
+/// What one connection has had of the queue, and how long its writes take.
 #[derive(Clone, Copy, Default)]
 pub struct Account {
     client: Client,
+    /// While others waited. It stops counting against the connection once the queue has emptied.
     given_bytes: u64,
+    last_write_took: Option<Duration>,
+    /// When it first asked for a write since that answer.
+    asked_at: Option<Instant>,
 }
 
 pub struct Turns<T> {
@@ -62,12 +68,25 @@ struct Waiter<T> {
 impl Account {
     /// The account of a new connection.
     pub fn of(client: Client) -> Self {
-        Self { client, given_bytes: 0 }
+        Self { client, ..Self::default() }
     }
 
     /// An account of the same client, which has been given nothing.
     pub fn anew(&self) -> Self {
         Self::of(self.client)
+    }
+
+    /// How long its writes keep it waiting, as far as is known.
+    pub(super) fn wait(&self, now: Instant) -> Duration {
+        self.last_write_took.unwrap_or(Duration::MAX).max(now - self.asked_at.unwrap_or(now))
+    }
+
+    pub(super) fn asks(&mut self, now: Instant) {
+        self.asked_at.get_or_insert(now);
+    }
+
+    pub(super) fn answered(&mut self, took: Duration) {
+        (self.last_write_took, self.asked_at) = (Some(took), None);
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use hawser_broker::admission::{Account, Demand};
+use hawser_broker::admission::Demand;
 use hawser_protocol::kafka::messages::ApiKey;
 use hawser_protocol::kafka::produce;
 use hawser_protocol::kafka::{self, Malformed, WRITE_HEADING_BYTES};
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use self::progress::{LEAST_STRIDE_BYTES, Progress};
 use super::Clients;
 use super::budget::{Advance, ORDINARY_BYTES};
-use super::gate::Pass;
+use super::gate::{Pass, Seat};
 use super::shares::Share;
 use crate::socket;
 
@@ -76,7 +76,7 @@ pub struct Frames<'a, R> {
     unread: BytesMut,
     /// Whether the memory of `unread` may begin with earlier frames.
     has_cut: bool,
-    account: Account,
+    seat: Seat,
     has_sent_large_write: bool,
     /// The size of the largest frame that has arrived whole.
     largest_bytes: usize,
@@ -116,7 +116,7 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
             socket,
             unread: BytesMut::new(),
             has_cut: false,
-            account: share.account(),
+            seat: clients.gate.seat(share.account()),
             has_sent_large_write: false,
             largest_bytes: 0,
             clients,
@@ -228,33 +228,29 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         let demand = Demand::write(bytes.len().max(write.batch_bytes())).of_batches(batches);
         drop(bytes);
         if let Some(claim) = claim {
-            return Box::pin(claim.arrived(batches, &mut self.account)).await;
+            return Box::pin(claim.arrived(batches)).await;
         }
-        if let Some(pass) = self.clients.gate.try_enter(demand, &mut self.account) {
+        if let Some(pass) = self.seat.try_enter(demand) {
             return pass;
         }
         socket::shrink(&mut self.unread);
         // It keeps its place if the connection closes, which a producer with `acks=0` may do as soon as
         // it has sent.
-        Box::pin(self.clients.gate.enter(demand, &mut self.account)).await
+        Box::pin(self.seat.enter(demand)).await
     }
 
     /// Waits until any other request is admitted. `is_alone` says that the connection has no request
     /// in flight.
     pub async fn admit(&mut self, frame: &Frame, is_alone: bool) -> io::Result<Option<Pass>> {
-        let gate = &self.clients.gate;
         let Some(demand) = Demand::of(frame.key(), frame.bytes.len(), is_alone) else {
             return Ok(None);
         };
-        if let Some(pass) = gate.try_enter(demand, &mut self.account) {
+        if let Some(pass) = self.seat.try_enter(demand) {
             return Ok(Some(pass));
         }
         socket::shrink(&mut self.unread);
-        let mut account = self.account;
-        let entering = Box::pin(gate.enter(demand, &mut account));
-        let pass = Box::pin(self.unless_closed(entering)).await?;
-        self.account = account;
-        Ok(Some(pass))
+        let seat = self.seat.clone();
+        Box::pin(self.unless_closed(Box::pin(seat.enter(demand)))).await.map(Some)
     }
 
     /// Awaits `wait`, but fails if the client closes the connection first. That gives up no write with
@@ -297,12 +293,12 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         self.has_sent_large_write = true;
         let (gate, demand) = (&self.clients.gate, Demand::arriving_write(size, timeout));
         let deadline = Instant::now() + timeout;
-        let claim = match gate.try_enter(demand, &mut self.account) {
+        let claim = match self.seat.try_enter(demand) {
             Some(claim) => Ok(claim),
             None => {
                 let entering = async {
                     let _announced = self.share.announce(size).await;
-                    gate.enter(demand, &mut self.account).await
+                    self.seat.enter(demand).await
                 };
                 timeout_at(deadline - timeout / 2, entering).await
             }
@@ -350,7 +346,10 @@ impl<'a, R: AsyncRead + Unpin> Frames<'a, R> {
         if LENGTH_BYTES + size <= self.unread.len() {
             return Ok(Frame::uncharged(self.cut(size)));
         }
-        let mut memory = self.clients.budget.begin(self.share, size);
+        let mut memory = match size <= ORDINARY_BYTES && self.seat.overtakes() {
+            true => self.clients.overtaking_budget.begin(self.share.for_overtaking(), size),
+            false => self.clients.budget.begin(self.share, size),
+        };
         let mut progress = Progress::new(Instant::now());
         let mut bytes = Vec::new();
         // A buffer that grows is copied, so a steady producer's frame gets its whole size at once.

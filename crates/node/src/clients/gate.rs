@@ -3,12 +3,13 @@
 //! # Invariant
 //!
 //! A ticket returns to the queue, and a place in it is given up, as soon as it is dropped. So a
-//! connection may end at any moment.
+//! connection may end at any moment. A write that takes the [`Bypass`] locks only its own connection's account.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use hawser_broker::admission::{Account, Admission, Demand, Place, Ticket};
+use hawser_broker::admission::{Account, Admission, Bypass, Demand, Place, Ticket};
 use hawser_model::Instant;
 use hawser_protocol::kafka::{Request, RequestBody};
 use hawser_storage::fs::take_quickest_fsync;
@@ -19,53 +20,45 @@ use crate::clock;
 use crate::config::ClientLimits;
 use crate::metrics::Metrics;
 
-type Queue = Admission<oneshot::Sender<Pass>>;
+type Waiter = (Seat, oneshot::Sender<Pass>);
+type Queue = Admission<Waiter>;
 
 pub struct Gate {
     queue: Mutex<Queue>,
+    bypass: Arc<Bypass>,
+    writes_wait: AtomicBool,
     metrics: Arc<Metrics>,
 }
 
+/// One connection's way in. Nobody locks the queue while holding its account.
+#[derive(Clone)]
+pub struct Seat(Arc<(Arc<Gate>, Mutex<Account>)>);
+
 /// Holds a ticket until it is dropped.
 pub struct Pass {
-    gate: Arc<Gate>,
+    seat: Seat,
     ticket: Option<Ticket>,
 }
 
-struct Waiting<'a>(&'a Arc<Gate>, Place);
+struct Waiting<'a>(&'a Gate, Place);
 
 impl Gate {
     pub fn new(limits: &ClientLimits, metrics: Arc<Metrics>) -> Arc<Self> {
         let queue = Admission::new(limits.request_memory_bytes.into(), limits.write_queue_time);
-        Arc::new(Self { queue: Mutex::new(queue), metrics })
+        let bypass = Arc::clone(queue.bypass());
+        Arc::new(Self { queue: Mutex::new(queue), bypass, writes_wait: false.into(), metrics })
     }
 
-    pub fn try_enter(self: &Arc<Self>, demand: Demand, account: &mut Account) -> Option<Pass> {
-        let now = clock::instant();
-        let ticket = self.queue.lock().try_admit(demand, account, now)?;
-        Some(self.pass(ticket))
-    }
-
-    pub async fn enter(self: &Arc<Self>, demand: Demand, account: &mut Account) -> Pass {
-        self.wait(|queue, sender, _| queue.wait(demand, account, sender)).await
-    }
-
-    async fn wait(
-        self: &Arc<Self>,
-        join: impl FnOnce(&mut Queue, oneshot::Sender<Pass>, Instant) -> Place,
-    ) -> Pass {
-        let (sender, pass) = oneshot::channel();
-        let _waiting = Waiting(self, self.change(|queue, now| join(queue, sender, now)));
-        self.metrics.client_requests_delayed.inc_by(pass.is_empty().into());
-        pass.await.expect("every request gets its turn")
+    pub fn seat(self: &Arc<Self>, account: Account) -> Seat {
+        Seat(Arc::new((Arc::clone(self), Mutex::new(account))))
     }
 
     /// See [`Admission::end_step`].
-    pub fn end_step(self: &Arc<Self>, took: Duration) -> Option<Instant> {
+    pub fn end_step(&self, took: Duration) -> Option<Instant> {
         self.change(|queue, now| {
-            self.metrics.client_write_window_bytes.set(queue.window_bytes() as i64);
+            self.metrics.client_write_window_bytes.set(queue.window_bytes(now) as i64);
             take_quickest_fsync().into_iter().for_each(|it| queue.note_fsync(it));
-            queue.end_step(took, now)
+            queue.end_step(took, clock::now())
         })
     }
 
@@ -75,38 +68,75 @@ impl Gate {
     }
 
     pub fn writes_wait(&self) -> bool {
-        self.queue.lock().writes_wait()
+        self.writes_wait.load(Relaxed)
     }
 
     /// Changes the queue, and then admits the waiting requests that may now go.
-    fn change<T>(self: &Arc<Self>, change: impl FnOnce(&mut Queue, Instant) -> T) -> T {
+    fn change<T>(&self, change: impl FnOnce(&mut Queue, Instant) -> T) -> T {
         let (now, mut queue) = (clock::instant(), self.queue.lock());
         let outcome = change(&mut queue, now);
         let admitted = Vec::from_iter(std::iter::from_fn(|| queue.admit_next(now)));
+        self.writes_wait.store(queue.writes_wait(), Relaxed);
         // The lock is released first: the pass of a connection that has just closed is dropped
         // below, and dropping a pass takes the lock.
         drop(queue);
-        admitted.into_iter().for_each(|(sender, ticket)| drop(sender.send(self.pass(ticket))));
+        for ((seat, sender), ticket) in admitted {
+            drop(sender.send(Pass { seat, ticket: Some(ticket) }));
+        }
         outcome
     }
+}
 
-    fn pass(self: &Arc<Self>, ticket: Ticket) -> Pass {
-        Pass { gate: Arc::clone(self), ticket: Some(ticket) }
+impl Seat {
+    pub fn try_enter(&self, demand: Demand) -> Option<Pass> {
+        let ((gate, account), now) = (&*self.0, clock::instant());
+        let passed = gate.bypass.try_admit(demand, &mut account.lock(), now);
+        let ticket =
+            passed.or_else(|| gate.queue.lock().try_admit(demand, &mut account.lock(), now))?;
+        Some(Pass { seat: self.clone(), ticket: Some(ticket) })
+    }
+
+    /// Whether other writes are held back, and this connection's next would pass them.
+    pub fn overtakes(&self) -> bool {
+        let (gate, account) = &*self.0;
+        gate.writes_wait() && gate.bypass.is_prompt(&account.lock(), clock::instant())
+    }
+
+    pub async fn enter(&self, demand: Demand) -> Pass {
+        self.wait(|queue, account, waiter, _| queue.wait(demand, account, waiter)).await
+    }
+
+    async fn wait(
+        &self,
+        join: impl FnOnce(&mut Queue, &mut Account, Waiter, Instant) -> Place,
+    ) -> Pass {
+        let ((gate, account), (sender, pass)) = (&*self.0, oneshot::channel());
+        let place =
+            gate.change(|queue, now| join(queue, &mut account.lock(), (self.clone(), sender), now));
+        let _waiting = Waiting(gate, place);
+        gate.metrics.client_requests_delayed.inc_by(pass.is_empty().into());
+        pass.await.expect("every request gets its turn")
+    }
+
+    fn gate(&self) -> &Gate {
+        &self.0.0
     }
 }
 
 impl Pass {
     /// See [`Admission::arrived`].
-    pub async fn arrived(mut self, batches: usize, account: &mut Account) -> Self {
+    pub async fn arrived(mut self, batches: usize) -> Self {
         let mut claim = self.ticket.take().expect("a pass has a ticket");
         claim.count_batches(batches);
-        self.gate.wait(|queue, sender, now| queue.arrived(claim, account, sender, now)).await
+        self.seat
+            .wait(|queue, account, waiter, now| queue.arrived(claim, account, waiter, now))
+            .await
     }
 
     /// See [`Admission::found_idle`].
     pub fn found_idle(&self) {
         let claim = self.ticket.as_ref().expect("a pass has a ticket");
-        self.gate.change(|queue, now| queue.found_idle(claim, now));
+        self.seat.gate().change(|queue, now| queue.found_idle(claim, now));
     }
 
     /// See [`Admission::deliver`] and [`Admission::charge`]. A Fetch becomes a session, and those have a
@@ -114,7 +144,7 @@ impl Pass {
     pub fn deliver(mut self, request: &mut Request, field_bytes: usize) -> Option<Self> {
         if !matches!(request.body, RequestBody::Produce(_)) {
             let ticket = self.ticket.take().expect("a pass has a ticket");
-            self.ticket = Some(self.gate.change(|queue, _| {
+            self.ticket = Some(self.seat.gate().change(|queue, _| {
                 let mut ticket = queue.deliver(ticket, request)?;
                 if !matches!(request.body, RequestBody::Fetch(_)) {
                     queue.charge(&mut ticket, field_bytes);
@@ -128,8 +158,10 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        if let Some(ticket) = self.ticket.take() {
-            self.gate.change(|queue, now| queue.finish(ticket, now));
+        let (Some(ticket), (gate, account)) = (self.ticket.take(), &*self.seat.0) else { return };
+        ticket.answered(&mut account.lock(), clock::instant());
+        if let Some(ticket) = gate.bypass.finish(ticket) {
+            gate.change(|queue, now| queue.finish(ticket, now));
         }
     }
 }

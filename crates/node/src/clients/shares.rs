@@ -40,6 +40,7 @@ pub struct Share {
     pub overdrafts: [Arc<Semaphore>; 2],
     pub unread_bytes: AtomicUsize,
     announced: Semaphore,
+    for_overtaking: OnceLock<Box<Share>>,
 }
 
 impl Shares {
@@ -63,6 +64,7 @@ impl Default for Share {
             overdrafts: [1, 1].map(|count| Arc::new(Semaphore::new(count))),
             unread_bytes: AtomicUsize::new(0),
             announced: Semaphore::new(MOST_ANNOUNCED_BYTES),
+            for_overtaking: OnceLock::new(),
         }
     }
 }
@@ -71,6 +73,11 @@ impl Share {
     /// An account for one of the client's connections, in a queue where they take turns.
     pub fn account(&self) -> Account {
         Account::of(self.client)
+    }
+
+    /// Its share of the second budget for frames.
+    pub fn for_overtaking(&self) -> &Self {
+        self.for_overtaking.get_or_init(Box::default)
     }
 
     /// Waits until the client may queue a write that has not arrived yet.

@@ -350,7 +350,13 @@ impl Sim {
         } else if matches!(response, Response::HangUp) {
             *exchange = Exchange::HangUp;
         }
-        ticket.into_iter().for_each(|ticket| self.return_ticket(node, ticket));
+        if let Some(ticket) = ticket {
+            let now = self.clocks(node).instant;
+            if let Some(unread) = self.connections.unread(id.connection) {
+                ticket.answered(&mut unread.account, now);
+            }
+            self.return_ticket(node, ticket);
+        }
         self.send_answers(id.connection);
         if was_held_up {
             self.in_process(node, Duration::ZERO, move |sim| {
@@ -470,8 +476,8 @@ impl Sim {
     /// Admits the requests that may go after a step. Returns the time by which another step is due,
     /// if the queue needs one.
     pub(super) fn admit_waiting(&mut self, node: NodeId) -> Option<Instant> {
-        let now = self.clocks(node).instant;
-        let due = self.broker(node).admission.end_step(STEP_TIME, now);
+        let clocks = self.clocks(node);
+        let (due, now) = (self.broker(node).admission.end_step(STEP_TIME, clocks), clocks.instant);
         while let Some((id, ticket)) = self.broker(node).admission.admit_next(now) {
             self.take_ticket(node, id, ticket);
             self.read_requests(node, id);

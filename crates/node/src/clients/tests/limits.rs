@@ -348,3 +348,17 @@ async fn a_huge_long_poll_is_cut_short_and_ordinary_requests_pass_it() {
     let RequestBody::Fetch(ordinary) = rig.request().await.1.body else { panic!() };
     assert_eq!((huge.max_wait_ms, ordinary.max_wait_ms), (500, 60_000));
 }
+
+#[tokio::test]
+async fn a_connection_that_is_answered_promptly_passes_writes_that_have_taken_all_the_memory() {
+    let mut rig = Rig::cramped().await;
+    let mut healthy = rig.client_sending(&produce(Compression::None, &[100])).await;
+    let (first, _) = rig.request().await;
+    rig.answer(first);
+    (0..20).for_each(|_| rig.send_meanwhile(produce(Compression::None, &[MIB / 2; 2])));
+    while timeout(A_WHILE, rig.request()).await.is_ok() || !rig.clients.gate.writes_wait() {}
+
+    let large = produce(Compression::None, &[MIB / 2]);
+    let passes = async { while rig.request().await.0.connection != first.connection {} };
+    tokio::join!(healthy.write_all(&large), passes).0.unwrap();
+}
