@@ -144,7 +144,7 @@ impl Window {
         self.answered_bytes += bytes;
         let weight = (2.0 * bytes as f64 / self.bytes).min(1.0);
         self.took = self.took.mul_f64(1.0 - weight) + took.mul_f64(weight);
-        self.dips.unavoidable = self.dips.unavoidable.min(self.took.mul_f64(SLACK));
+        self.dips.unavoidable = self.dips.unavoidable.min(2 * self.took);
         let time_to_spare = 1.0 - took.div_duration_f64(self.target());
         self.bytes = self.most_bytes.min(self.bytes + bytes as f64 * time_to_spare.max(0.0));
         time_to_spare > 0.0
