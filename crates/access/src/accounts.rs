@@ -12,6 +12,7 @@ use std::sync::Arc;
 use hawser_model::metadata::{Access, ClusterSecret, Credential, ScramHash};
 
 use crate::scram::{self, SaltedPassword};
+use crate::verified::Verified;
 use crate::{Offer, Proof, Secret, User, decoy, subject};
 
 /// What a node's configuration adds to the accounts in the cluster's metadata: the super users, and
@@ -22,6 +23,7 @@ pub struct Accounts {
     admin: Option<Admin>,
     /// The key of made-up salts. It is this node's own until the cluster's is known.
     salt_key: ClusterSecret,
+    verified: Arc<Verified>,
 }
 
 /// The super user whose password is in the node's configuration, and who can therefore log in
@@ -45,11 +47,14 @@ pub enum Refused {
     TwoPasswords(Arc<str>),
     /// The password was changed or removed while the login was under way.
     Revoked(Arc<str>),
+    /// The client left while its password waited to be hashed.
+    Abandoned,
 }
 
 impl Accounts {
     pub fn new(super_users: BTreeSet<String>, random: [u8; 16]) -> Self {
-        Self { super_users, admin: None, salt_key: ClusterSecret::new(random) }
+        let verified = Arc::new(Verified::new(random));
+        Self { super_users, admin: None, salt_key: ClusterSecret::new(random), verified }
     }
 
     pub fn with_admin(self, name: &str, password: Secret) -> Self {
@@ -98,9 +103,37 @@ impl Accounts {
         name: &str,
         password: &Secret,
     ) -> Result<User, Refused> {
+        self.judge(offer, access, name, |hash, credential| {
+            let is_right = scram::is_password(hash, credential, password);
+            if is_right {
+                self.verified.insert(credential, password);
+            }
+            is_right
+        })
+    }
+
+    /// The user, if [`Self::check_password`] has lately found this password right, and still would. This is
+    /// quick, so whoever is sent on to that check has learnt that it has guessed wrong.
+    pub fn recall_password(
+        &self,
+        offer: &Offer,
+        access: &Access,
+        name: &str,
+        password: &Secret,
+    ) -> Option<User> {
+        self.judge(offer, access, name, |_, it| self.verified.contains(it, password)).ok()
+    }
+
+    fn judge(
+        &self,
+        offer: &Offer,
+        access: &Access,
+        name: &str,
+        is_password: impl Fn(ScramHash, &Credential) -> bool,
+    ) -> Result<User, Refused> {
         let check = |&hash| {
             let (user, credential) = self.credential(access, name, hash);
-            settle(user, scram::is_password(hash, &credential, password))
+            settle(user, is_password(hash, &credential))
         };
         let is_known = |it: &Result<_, _>| *it != Err(Refused::UnknownUser);
         let mut verdict = Err(Refused::UnknownUser);
@@ -168,7 +201,7 @@ impl Refused {
     /// The account that was tried. Empty unless it exists.
     pub fn user(&self) -> &str {
         match self {
-            Self::Malformed | Self::NotOffered | Self::UnknownUser => "",
+            Self::Malformed | Self::NotOffered | Self::UnknownUser | Self::Abandoned => "",
             Self::WrongPassword(user) | Self::TwoPasswords(user) | Self::Revoked(user) => user,
         }
     }
@@ -179,6 +212,7 @@ impl fmt::Display for Refused {
         match self {
             Self::Malformed => write!(f, "its login was malformed"),
             Self::NotOffered => write!(f, "its listener does not offer its mechanism"),
+            Self::Abandoned => write!(f, "it left before its password had been checked"),
             Self::TwoPasswords(user) => {
                 write!(f, "{user:?} has two different passwords; set its password again")
             }

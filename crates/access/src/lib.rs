@@ -15,6 +15,7 @@ pub mod scram;
 mod secret;
 mod subject;
 mod user;
+mod verified;
 
 pub use accounts::{Accounts, Refused};
 pub use hawser_model::metadata::Operation;

@@ -233,6 +233,31 @@ mod tests {
             let offer = Offer::new(&own.into(), &[others].into());
             let check = |it| accounts.check_password(&offer, &access, "truck", &Secret::new(it));
             assert_eq!(["steam", "diesel"].map(|it| check(it).is_ok()), expected, "{offer:?}");
+            let recall = |it| accounts.recall_password(&offer, &access, "truck", &Secret::new(it));
+            assert_eq!(["steam", "diesel"].map(|it| recall(it).is_some()), expected, "{offer:?}");
+        }
+    }
+
+    #[test]
+    fn a_remembered_password_counts_only_for_its_user_and_until_it_is_changed() {
+        let (Node(accounts, mut access), diesel) = (Node::with_truck(), Secret::new("diesel"));
+        let recall =
+            |access: &Access, name| accounts.recall_password(&offer(), access, name, &diesel);
+        assert_eq!(recall(&access, "truck"), None);
+        accounts.check_password(&offer(), &access, "truck", &diesel).unwrap();
+        assert_eq!(
+            ["truck", "admin", "van"].map(|it| recall(&access, it).is_some()),
+            [true, false, false]
+        );
+
+        let new = SaltedPassword::derive(HASH, &Secret::new("steam"), b"salt", USUAL_ITERATIONS);
+        for credential in [Some(new.credential()), None] {
+            access.apply(&AccessChange::Credential {
+                user: "truck".into(),
+                hash: HASH,
+                credential,
+            });
+            assert_eq!(recall(&access, "truck"), None);
         }
     }
 

@@ -84,6 +84,12 @@ pub struct Caller<'a> {
     pub presence: Option<&'a Presence>,
 }
 
+impl Caller<'_> {
+    fn has_left(&self) -> bool {
+        self.presence.is_some_and(Presence::has_left)
+    }
+}
+
 /// Why a password has not let its client in.
 #[derive(Debug, PartialEq, Eq)]
 pub enum NoLogin {
@@ -275,7 +281,9 @@ impl Authenticator {
         self.release_verdict(caller.address, &name, verdict).await
     }
 
-    /// Checks a password on a hashing thread.
+    /// Checks a password on a hashing thread, unless it is known to be right. The time that this takes tells
+    /// which it is, so all of it happens in the client's turn at the throttle. A fleet that shares a
+    /// password thus costs one hash.
     pub async fn check_password(
         self: &Arc<Self>,
         caller: Caller<'_>,
@@ -283,13 +291,25 @@ impl Authenticator {
         password: Secret,
     ) -> Result<User, NoLogin> {
         self.can_judge(&name).await?;
-        let (this, offer) = (Arc::clone(self), caller.offer.clone());
-        let check = move || {
-            let Known { accounts, access, .. } = this.known.read().clone();
-            (accounts.check_password(&offer, &access, &name, &password), name)
+        let turn = self.throttle.turn(caller.address, &name).await;
+        if caller.has_left() {
+            turn.forgo();
+            return Err(NoLogin::Undecided);
+        }
+        let Known { accounts, access, .. } = self.known.read().clone();
+        let verdict = match accounts.recall_password(caller.offer, &access, &name, &password) {
+            Some(user) => Ok(user),
+            None => {
+                let (this, offer) = (Arc::clone(self), caller.offer.clone());
+                let check = move || {
+                    let Known { accounts, access, .. } = this.known.read().clone();
+                    accounts.check_password(&offer, &access, &name, &password)
+                };
+                self.in_turn(caller, check).await.unwrap_or(Err(Refused::Abandoned))
+            }
         };
-        let (verdict, name) = self.in_turn(caller, check).await.ok_or(NoLogin::Undecided)?;
-        self.release_verdict(caller.address, &name, verdict).await
+        turn.end(verdict.is_ok());
+        self.announce(caller.address, verdict).await
     }
 
     /// Checks an OAuth token, whose user must be `named` if that is given.
@@ -329,7 +349,7 @@ impl Authenticator {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let turn = Arc::clone(&self.hashing_turns).acquire_owned().await;
-        if caller.presence.is_some_and(Presence::has_left) {
+        if caller.has_left() {
             return None;
         }
         let work = move || {
@@ -346,9 +366,13 @@ impl Authenticator {
         verdict: Result<T, Refused>,
     ) -> Result<T, NoLogin> {
         self.throttle.await_turn(client, name, verdict.is_ok()).await;
+        self.announce(client, verdict).await
+    }
+
+    async fn announce<T>(&self, client: IpAddr, verdict: Result<T, Refused>) -> Result<T, NoLogin> {
         self.note_outcome(client, verdict, Refused::user).await.map_err(|why| match why {
             // The new password may be the same one, with another salt.
-            Refused::Revoked(_) => NoLogin::Undecided,
+            Refused::Revoked(_) | Refused::Abandoned => NoLogin::Undecided,
             _ => NoLogin::Wrong,
         })
     }
@@ -420,6 +444,34 @@ mod tests {
             drop(queue);
         };
         assert_eq!(tokio::join!(node.in_turn(caller, || "hashed"), leave).0, None);
+    }
+
+    /// What a login gets at once, while no password can be hashed.
+    async fn without_hashing(node: &Arc<Authenticator>, password: &str) -> Option<bool> {
+        let listener = crate::listener::Listener::with_scram();
+        let caller =
+            Caller { address: [10, 0, 0, 1].into(), offer: &listener.offer, presence: None };
+        let turns = node.hashing_turns.available_permits() as u32;
+        let _queue = node.hashing_turns.acquire_many(turns).await;
+        let login = node.check_password(caller, "admin".into(), Secret::new(password));
+        Some(tokio::time::timeout(Duration::from_millis(1), login).await.ok()?.is_ok())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_password_is_hashed_once_and_a_guess_that_is_not_waited_for_is_still_throttled() {
+        let node = Authenticator::with_admin(&Secret::new("root"));
+        assert_eq!(without_hashing(&node, "root").await, None);
+        let (offer, accounts) =
+            (crate::listener::Listener::with_scram().offer, node.known.read().accounts.clone());
+        accounts.check_password(&offer, &Access::default(), "admin", &Secret::new("root")).unwrap();
+        assert_eq!(without_hashing(&node, "root").await, Some(true));
+
+        for guess in 0..20 {
+            assert_eq!(without_hashing(&node, &format!("guess {guess}")).await, None);
+        }
+        assert_eq!(without_hashing(&node, "root").await, None);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(without_hashing(&node, "root").await, Some(true));
     }
 
     #[tokio::test]

@@ -4,7 +4,8 @@
 //!
 //! After a burst, one address learns the verdict on a wrong password once every [`INTERVAL`], and
 //! so do all addresses together for any one user. A right password waits in the same queues, since
-//! a quick answer would give it away, but it does not count against the limit.
+//! a quick answer would give it away, but it does not count against the limit. A [`Turn`] that is
+//! given up does, since its client may have inferred the verdict from the wait.
 //!
 //! Nobody is refused for another's guesses. An address takes one place at a time in a user's
 //! queue, a user one place in an address's, and an address from which a user has logged in before
@@ -53,21 +54,50 @@ enum Queue {
     User(u64),
 }
 
+/// Holds up the logins behind it until it is dropped. It then counts as a wrong password, unless it
+/// has been told otherwise.
+pub struct Turn<'a> {
+    throttle: &'a LoginThrottle,
+    pair: Queue,
+    held: Vec<OwnedMutexGuard<Instant>>,
+}
+
+impl Turn<'_> {
+    pub fn end(mut self, is_right: bool) {
+        if is_right {
+            self.throttle.state.lock().remember(self.pair);
+            self.held.clear();
+        }
+    }
+
+    /// Its client has learnt nothing.
+    pub fn forgo(mut self) {
+        self.held.clear();
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        for paid_off in &mut self.held {
+            **paid_off = Instant::now().max(**paid_off) + INTERVAL;
+        }
+    }
+}
+
 impl LoginThrottle {
     /// Returns when the client may learn whether its password for `user` was right.
     pub async fn await_turn(&self, client: IpAddr, user: &str, is_right: bool) {
+        self.turn(client, user).await.end(is_right);
+    }
+
+    pub async fn turn(&self, client: IpAddr, user: &str) -> Turn<'_> {
         let (address, user) = (network_of(client), self.hasher.hash_one(user));
         let pair = Queue::Pair(address, user);
         let mut turns = vec![self.turn_in(pair).await, self.turn_in(Queue::Address(address)).await];
         if !self.state.lock().knows(pair) {
             turns.push(self.turn_in(Queue::User(user)).await);
         }
-        if is_right {
-            return self.state.lock().remember(pair);
-        }
-        for paid_off in &mut turns {
-            **paid_off = Instant::now().max(**paid_off) + INTERVAL;
-        }
+        Turn { throttle: self, pair, held: turns }
     }
 
     async fn turn_in(&self, queue: Queue) -> OwnedMutexGuard<Instant> {
