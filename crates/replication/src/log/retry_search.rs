@@ -5,9 +5,12 @@
 //! A producer's epochs and sequences rise with its offsets. So the original, if the log has it, is
 //! that producer's newest batch whose stamp is not after the retry's. The search goes back from the
 //! producer's latest batch, in windows that grow, and ends at that batch or at the log's start.
-//! It reads one bounded piece at a time, and keeps one header.
+//! It reads one bounded piece at a time, and keeps one header. If the first window shows the producer's
+//! latest batch and not the original, a [`Shortcut`] is tried before the next.
 //!
 //! So a search passes its producer's latest header, if the log has any.
+
+mod shortcut;
 
 use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
@@ -15,6 +18,7 @@ use std::ops::Range;
 use hawser_model::{Offset, Sequence};
 use hawser_protocol::batch::{BatchHeader, Stamp, Submitted};
 
+use self::shortcut::Shortcut;
 use super::Log;
 use super::producers::is_original;
 use crate::producer_state::Verdict;
@@ -40,6 +44,7 @@ pub struct RetrySearch {
     batches_in_window: u64,
     /// The producer's latest batch when the search began.
     began_after: Option<Offset>,
+    shortcut: Option<Shortcut>,
 }
 
 impl Log {
@@ -60,6 +65,7 @@ impl Log {
             latest: None,
             batches_in_window: 0,
             began_after,
+            shortcut: None,
         };
         if let Some(batches) = self.in_memory(search.window.clone()) {
             search.take(batches.map(|batch| &batch.header), end);
@@ -80,7 +86,14 @@ impl RetrySearch {
 
     /// Whether this has come further than another search for the same batch.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
-        let progress = |it: &Self| (Reverse(it.window.end), it.next);
+        let progress = |it: &Self| {
+            (
+                Reverse(it.window.end),
+                it.next,
+                it.newest.is_some(),
+                it.shortcut.as_ref().map(|it| it.reads),
+            )
+        };
         (self.stamp, self.floor) == (other.stamp, other.floor) && progress(self) > progress(other)
     }
 
@@ -95,6 +108,13 @@ impl RetrySearch {
         self.next = self.next.max(floor);
         if self.next >= self.window.end && self.newest.is_none() && self.window.start > floor {
             let Range { start, end } = self.window;
+            if self.shortcut.is_none() {
+                self.shortcut =
+                    self.latest.and_then(|it| Shortcut::new(self.stamp, &it, floor..start));
+            }
+            if let Some(range) = self.shortcut.as_mut().and_then(|it| it.advance(floor)) {
+                return Some(range);
+            }
             let batches = std::mem::take(&mut self.batches_in_window).max(1);
             let growth = (LEAST_BATCHES_PER_WINDOW / batches).max(2);
             self.window = before(start, (end - start).saturating_mul(growth)).max(floor)..start;
@@ -105,6 +125,10 @@ impl RetrySearch {
 
     /// Takes all the headers from the start of the range that was wanted up to `end`.
     pub fn take<'a>(&mut self, headers: impl Iterator<Item = &'a BatchHeader>, end: Offset) {
+        if let Some(shortcut) = self.shortcut.as_mut().filter(|it| it.is_reading()) {
+            self.newest = shortcut.take(headers, end);
+            return;
+        }
         let is_no_later = |other: Stamp| {
             let sequences = other.sequence.zip(self.stamp.sequence);
             other.epoch < self.stamp.epoch

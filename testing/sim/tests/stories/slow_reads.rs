@@ -174,6 +174,15 @@ fn a_retry_of_a_recent_batch_does_not_wait_for_hundreds_of_older_segments_to_be_
 }
 
 #[test]
+fn nor_does_a_retry_of_an_old_one() {
+    let (mut sim, sent) = with_many_segments();
+    for old in [0, 150] {
+        let reads = (0..20).position(|_| retry_slowly(&mut sim, &sent[old]) == [Ok(old as u64)]);
+        assert!(reads.is_some_and(|it| it <= 3), "{reads:?} reads");
+    }
+}
+
+#[test]
 fn a_search_that_began_later_does_not_take_the_place_of_one_that_has_come_further() {
     let (mut sim, sent) = with_many_segments();
 
