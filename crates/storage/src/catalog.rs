@@ -2,7 +2,8 @@
 //!
 //! # Invariant
 //!
-//! The catalog is the result of applying every group commit before [`Contents::head`], in order.
+//! Once its batches are [filed](unfiled), the catalog is the result of applying every group commit
+//! before [`Contents::head`], in order.
 //! Apart from that only the location of data changes: it is sorted into a segment's file, found
 //! corrupt, or deleted. A checkpoint is the catalog's [`Contents`], written out.
 
@@ -15,6 +16,7 @@ mod saved;
 mod sequel;
 mod survey;
 mod transient;
+mod unfiled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -31,6 +33,7 @@ pub use self::pages::Page;
 use self::placing::Demand;
 pub use self::sequel::Sequel;
 pub use self::survey::{Generation, Punched, Survey};
+use self::unfiled::Unfiled;
 use crate::command::Completion;
 use crate::fs::BLOCK;
 use crate::journal::group_commit::Layout;
@@ -78,6 +81,7 @@ pub struct Catalog {
     /// Set while recovery applies the group commits of an earlier run.
     pub is_replaying: bool,
     pub metadata_file: MetadataFile,
+    unfiled: Unfiled,
 }
 
 #[derive(Default)]
@@ -176,6 +180,7 @@ impl Catalog {
     }
 
     pub fn logs(&self) -> &BTreeMap<ReplicaId, Log> {
+        assert!(self.unfiled.is_empty(), "a log is looked at before it has all its batches");
         &self.contents.logs
     }
 
@@ -212,6 +217,7 @@ impl Catalog {
         replica_id: ReplicaId,
         change: impl FnOnce(&mut Log) -> T,
     ) -> Option<T> {
+        assert!(self.unfiled.is_empty(), "a log is changed before it has all its batches");
         let log = self.contents.logs.get_mut(&replica_id)?;
         let result = change(log);
         self.garbage
@@ -222,18 +228,24 @@ impl Catalog {
 
     /// Applies the group commit at the head.
     pub fn apply(&mut self, records: Vec<Record>, layout: &Layout) -> Result<(), Illegal> {
+        self.apply_lazily(records, layout).and_then(|()| self.file())
+    }
+
+    /// Like [`Self::apply`], but may leave batches to be [filed](Self::filed).
+    pub fn apply_lazily(&mut self, records: Vec<Record>, layout: &Layout) -> Result<(), Illegal> {
         let (file, mut next_file) = (self.head().file, None);
         let mut run_end = None;
         for (record, frame) in records.into_iter().zip(&layout.frames) {
             match record.entry {
                 Entry::Appended(replica_id, header, uncommitted) => {
-                    self.unsaved.entry(replica_id).or_insert(file);
                     let mut batch = Uncommitted::new(header, file, frame.clone(), record.body);
                     batch.continues_run =
                         run_end.replace((replica_id, frame.end)) == Some((replica_id, frame.start));
-                    self.change_log(replica_id, |log, new| log.append(batch, uncommitted, new))?;
+                    self.unfiled.add(replica_id, batch, uncommitted);
                 }
-                Entry::Replica(replica_id, _) => self.apply_to(replica_id, record)?,
+                Entry::Replica(replica_id, _) => {
+                    self.file().and_then(|()| self.apply_to(replica_id, record))?
+                }
                 Entry::Writes(writes) => {
                     let contents = &mut self.contents;
                     contents.position += writes.count;
@@ -251,7 +263,7 @@ impl Catalog {
         if let Some(next) = next_file {
             self.continue_in(next);
         }
-        Ok(())
+        if self.unfiled.is_due() { self.file() } else { Ok(()) }
     }
 
     /// Applies one [`Entry::Replica`].

@@ -279,13 +279,14 @@ impl Commits {
 
     /// A rewrite frees space as sorting does, so it may use all of the reserve. A request
     /// that has its space already goes first, since a failed attempt may have left bytes at the head.
-    fn choose_rewrite(&mut self, catalog: &Catalog) -> Option<Kind> {
+    fn choose_rewrite(&mut self, catalog: &mut Catalog) -> Option<Kind> {
         let has_space = |request: &Request| self.open.fits(catalog.head().byte, request.size);
         if self.stranded.is_empty() || self.waiting.front().is_some_and(has_space) {
             return None;
         }
-        let mut request = Request::internal(rewrite::records(catalog, &self.stranded), None);
-        if !has_space(&request) {
+        let records = rewrite::records(catalog.filed(), &self.stranded);
+        let mut request = Request::internal(records, None);
+        if !self.open.fits(catalog.head().byte, request.size) {
             return self.seal(catalog, Size::least(&catalog.options).holding(request.size));
         }
         self.stranded.clear();

@@ -105,7 +105,7 @@ impl Machine {
             }
             Command::Mend { replica_id, batch } => {
                 let (log, range) =
-                    (self.catalog.logs().get(&replica_id), batch.header.base..batch.header.end());
+                    (self.catalog.filed().logs().get(&replica_id), batch.header.base..batch.header.end());
                 if log.is_some_and(|log| log.has_lost(&batch.header)) {
                     // A pass that went by before the batch was lost could be recorded just ahead of it.
                     self.maintenance.compactor.cancel(replica_id);
@@ -121,7 +121,7 @@ impl Machine {
                 }
             }
             Command::Compact { replica_id, order } => {
-                let topic = self.catalog.logs().get(&replica_id).map(|log| log.partition.topic);
+                let topic = self.catalog.filed().logs().get(&replica_id).map(|log| log.partition.topic);
                 self.maintenance.compactor.add(replica_id, topic, order, after)
             }
             Command::SetAside { replica_id, batches } => {
@@ -139,7 +139,7 @@ impl Machine {
                 self.commits.uncached.set(replica_id, is_cached)
             }
             Command::Retain { replica_id, retention, compaction } => {
-                self.catalog.policies.insert(replica_id, Policy { retention, compaction });
+                self.catalog.filed().policies.insert(replica_id, Policy { retention, compaction });
                 self.maintenance.retainer.note_new_policy(&self.catalog, replica_id, out);
             }
         }
@@ -182,7 +182,7 @@ impl Machine {
             _ => {}
         }
         if let Change::Delete { replica_id } = change {
-            self.catalog.policies.remove(replica_id);
+            self.catalog.filed().policies.remove(replica_id);
             self.catalog.demands.remove(replica_id);
             self.commits.uncached.set(*replica_id, true);
             self.commits.order.forget(*replica_id);
@@ -229,7 +229,7 @@ impl Machine {
             turn <= now
         };
         let piece_bytes = pacer.piece_bytes(Direction::Out, LEAST_READ_PIECE_BYTES, now);
-        let job = reads.next_job(catalog, &mut may_go, piece_bytes, out)?;
+        let job = reads.next_job(catalog.filed(), &mut may_go, piece_bytes, out)?;
         if let Some((replica_id, _)) = job.reader() {
             pacer.begin_read(replica_id, now);
         }
@@ -257,8 +257,8 @@ impl Machine {
                 if let Some((replica_id, priority)) = job.reader() {
                     self.pacer.charge_read(replica_id, priority, read_bytes, began.instant);
                 }
-                self.reads.note_cost(&job, read_bytes, &mut self.catalog, began.instant);
-                self.reads.finish(*job, took, &mut self.catalog, out);
+                self.reads.note_cost(&job, read_bytes, self.catalog.filed(), began.instant);
+                self.reads.finish(*job, took, self.catalog.filed(), out);
             }
         }
     }
@@ -294,6 +294,7 @@ impl Machine {
         let Self { catalog, allocator, commits, maintenance, pacer, .. } = self;
         let piece_bytes =
             pacer.piece_bytes(Direction::In, catalog.options.piece_bytes(), now.instant);
+        let catalog = catalog.filed();
         act(maintenance, pacer, &mut Context { catalog, commits, allocator, now, piece_bytes, out })
     }
 }

@@ -96,6 +96,9 @@ pub struct NewSegments {
     pub next_file: FileId,
 }
 
+/// A segment that committed batches are being added to, and the offset of the first of them.
+type Growing = Option<(Offset, Segment)>;
+
 /// Where to read a part of the log.
 pub enum Source {
     /// The segment's extent reaches up to `end`.
@@ -169,22 +172,26 @@ impl Log {
         segments.chain(self.saved.replaced.0.drain(..).flat_map(move |id| names(replica_id, id)))
     }
 
-    /// Appends a batch, and commits the log up to `uncommitted` offsets before that batch's end.
-    pub(super) fn append(
+    /// Appends each batch, and commits the log up to the given number of offsets before that batch's end.
+    pub(super) fn append_all(
         &mut self,
-        mut batch: Uncommitted,
-        uncommitted: u64,
+        batches: impl IntoIterator<Item = (Uncommitted, u64)>,
         new: &mut NewSegments,
     ) -> Result<(), String> {
-        if batch.header.base != self.end() {
-            return Err(format!("does not follow offset {}: {:?}", self.end(), batch.header));
+        let (mut growing, mut result) = (None, Ok(()));
+        for (mut batch, uncommitted) in batches {
+            if batch.header.base != self.end() {
+                result = Err(format!("does not follow offset {}: {:?}", self.end(), batch.header));
+                break;
+            }
+            let committed = Offset::new(batch.header.end().get().saturating_sub(uncommitted));
+            batch.follows_truncation = std::mem::take(&mut self.is_truncated);
+            self.uncommitted.reserve_exact(usize::from(self.uncommitted.capacity() == 0));
+            self.uncommitted.push_back(batch);
+            self.commit_into(&mut growing, committed, new);
         }
-        let committed = Offset::new(batch.header.end().get().saturating_sub(uncommitted));
-        batch.follows_truncation = std::mem::take(&mut self.is_truncated);
-        self.uncommitted.reserve_exact(usize::from(self.uncommitted.capacity() == 0));
-        self.uncommitted.push_back(batch);
-        self.commit(committed, new);
-        Ok(())
+        self.store(growing);
+        result
     }
 
     pub(super) fn apply(
@@ -248,28 +255,47 @@ impl Log {
     /// Moves the uncommitted batches before `offset` into segments. That changes only the catalog:
     /// their bytes stay in the journal, as the segment's unsorted part.
     fn commit(&mut self, offset: Offset, new: &mut NewSegments) {
+        let mut growing = None;
+        self.commit_into(&mut growing, offset, new);
+        self.store(growing);
+    }
+
+    /// The history has the last segment as it was, until the caller [stores](Self::store) `growing`.
+    fn commit_into(&mut self, growing: &mut Growing, offset: Offset, new: &mut NewSegments) {
         while let Some(batch) = self.uncommitted.pop_front_if(|it| it.header.end() <= offset) {
             let Uncommitted { header, position, .. } = batch;
             self.committed = header.end();
             let Some(batch_bytes) = batch.batch_bytes else {
+                self.store(growing.take());
                 self.note_corrupt(header);
                 continue;
             };
-            let continued = self.history.ending_at(header.base).copied().filter(|it| {
+            let takes_it = |it: &Segment| {
                 it.origin == Origin::Append
                     && !batch.follows_truncation
                     && !(new.is_replaying && it.sorted.bytes > 0)
                     && may_reach(it, position.file, new.generation_files)
                     && new.limits.admit(it, &header, batch_bytes)
-            });
-            let mut segment = continued.unwrap_or_else(|| {
-                Segment::empty(new.next_file.take_even(), Origin::Append, header.base)
+            };
+            if growing.as_ref().is_none_or(|(_, segment)| !takes_it(segment)) {
+                self.store(growing.take());
+                let continued = self.history.ending_at(header.base).copied().filter(takes_it);
+                *growing = continued.map(|segment| (header.base, segment));
+            }
+            let (_, segment) = growing.get_or_insert_with(|| {
+                let id = new.next_file.take_even();
+                (header.base, Segment::empty(id, Origin::Append, header.base))
             });
             segment.note(&header, batch_bytes);
             let unsorted = segment.unsorted.get_or_insert(Unsorted::between(position, position));
             unsorted.runs += u64::from(unsorted.runs == 0 || !batch.continues_run);
             (unsorted.last, unsorted.bytes) = (position, unsorted.bytes + batch.frame_bytes);
-            self.history.store(header.base, segment);
+        }
+    }
+
+    fn store(&mut self, grown: Growing) {
+        if let Some((from, segment)) = grown {
+            self.history.store(from, segment);
         }
     }
 

@@ -77,7 +77,10 @@ impl Request {
 
     /// Applies and answers the request, which has become durable.
     pub fn apply(self, catalog: &mut Catalog, layout: &Layout, out: &mut Vec<Completion>) {
-        catalog.apply(self.records, layout).unwrap_or_else(|illegal| panic!("{illegal}"));
+        catalog.apply_lazily(self.records, layout).unwrap_or_else(|illegal| panic!("{illegal}"));
+        if !self.answers.is_empty() {
+            catalog.filed();
+        }
         out.extend(self.findings);
         let position = catalog.contents.position;
         out.extend(self.writes.map(|(_, ticket)| Completion::Durable { ticket, position }));
