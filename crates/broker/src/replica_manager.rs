@@ -378,7 +378,6 @@ impl ReplicaManager {
     pub fn tick_disks(&mut self, env: &mut Env) {
         let (view, timeout) = (env.view, env.view.config.settings.stall_timeout);
         self.agenda.tick(&mut self.replicas, view);
-        self.pulls.fold(&mut self.replicas);
         self.replicas.seek_unjudged(&view.cluster);
         let peers = || peers(view, &self.feeds, &self.pulls);
         // A broker cannot tell whether its own link is slow or everybody's. Only where its peers can

@@ -103,12 +103,3 @@ macro_rules! counted {
 }
 
 pub(crate) use {counted, number, signed_on_the_wire};
-
-/// CRUDE, for timing only: 0 is off, 1 folds a follower's batches five times a second, and 2 journals
-/// opaque blocks and never folds them.
-pub fn blocks_mode() -> u8 {
-    static MODE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-        std::env::var("HAWSER_BLOCKS").map_or(1, |it| it.parse().unwrap())
-    });
-    *MODE
-}

@@ -79,10 +79,6 @@ impl Durability {
         }
     }
 
-    pub fn pretend(&mut self, end: Offset) {
-        self.on_disk.end = end;
-    }
-
     pub fn truncate(&mut self, end: Offset) {
         let writing = self.writing.iter_mut().map(|(_, extent)| extent);
         for extent in writing.chain([&mut self.on_disk]) {

@@ -382,17 +382,6 @@ impl Log {
         }
     }
 
-    pub fn fold(&mut self, new: Vec<Batch>, committed: Offset, start: Offset) {
-        for batch in new {
-            self.epochs.apply(&batch.header);
-            self.tail.push(batch);
-        }
-        self.durability.pretend(self.end());
-        self.commit(committed);
-        self.trim(start);
-        self.tail.forget_before(self.committed);
-    }
-
     fn queue_append(&mut self, batches: Vec<Batch>) {
         self.noted = self.committed;
         self.changes.push(Change::Append {

@@ -237,7 +237,6 @@ impl Catalog {
         let mut run_end = None;
         for (record, frame) in records.into_iter().zip(&layout.frames) {
             match record.entry {
-                Entry::Appended(replica_id, ..) if replica_id.get() == u64::MAX => {}
                 Entry::Appended(replica_id, header, uncommitted) => {
                     let mut batch = Uncommitted::new(header, file, frame.clone(), record.body);
                     batch.continues_run =
@@ -264,7 +263,7 @@ impl Catalog {
         if let Some(next) = next_file {
             self.continue_in(next);
         }
-        if self.unfiled.is_due() || hawser_model::blocks_mode() == 0 { self.file() } else { Ok(()) }
+        if self.unfiled.is_due() { self.file() } else { Ok(()) }
     }
 
     /// Applies one [`Entry::Replica`].

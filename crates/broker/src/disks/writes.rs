@@ -24,7 +24,6 @@ const MOST_RESERVED_CHANGES: usize = 256;
 pub struct Writes {
     last_ticket: Ticket,
     staged: Staged,
-    pub lane: VecDeque<(Ticket, hawser_model::NodeId, ReplicaId, hawser_model::Offset)>,
     /// A write that waits for the copy of the metadata, and the commands behind it.
     held: VecDeque<Command>,
     awaiting_fsync: VecDeque<Write>,
@@ -100,15 +99,6 @@ impl Writes {
         self.is_closed = matches!(change, Change::Close { .. });
         self.staged.record_bytes += record_bytes(&change);
         self.staged.changes.push(change);
-    }
-
-    pub fn stage_lane(
-        &mut self,
-        leader: hawser_model::NodeId,
-        id: ReplicaId,
-        end: hawser_model::Offset,
-    ) {
-        self.lane.push_back((self.next_ticket(), leader, id, end));
     }
 
     pub fn stage_changes_of(&mut self, replica: &mut LocalReplica) {

@@ -46,10 +46,6 @@ impl ReplicaManager {
                 disk.take_durable(ticket, now, |replica_id| {
                     self.replicas.post(replica_id, Post::Fsynced(ticket));
                 });
-                let lane = &mut disk.writes().lane;
-                while let Some((_, leader, id, end)) = lane.pop_front_if(|it| it.0 <= ticket) {
-                    self.pulls.report_lane(leader, id, end);
-                }
             }
             Completion::Filled { replica_id, range, stored } => {
                 let (replicas, disks) = (&mut self.replicas, &mut self.disks);

@@ -23,7 +23,6 @@ const RETAINED_POSTS: usize = 2048;
 pub enum Post {
     /// For a follower, from its leader.
     Step(Step),
-    Fold(Step),
     /// For a leader, from this follower.
     Progress(ReplicaId, Progress),
     Fsynced(Ticket),
@@ -63,10 +62,8 @@ impl Shard {
         while posts.len() > 0 {
             let next = posts.as_slice().iter().take(PREFETCHED);
             next.clone().for_each(|(_, post)| post.prefetch());
-            let mut last = None;
             prefetch_all(
-                next.filter(|it| last.replace(it.0) != Some(it.0))
-                    .filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
+                next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
                 Access::Edit,
             );
             for (replica_id, post) in posts.by_ref().take(PREFETCHED) {
@@ -118,10 +115,6 @@ impl Post {
         let replica = &mut hosted.replica;
         match self {
             Self::Step(step) => take_step(replica, step),
-            Self::Fold(Step::Append { batches, committed, start }) => {
-                replica.log.fold(batches, committed, start)
-            }
-            Self::Fold(_) => unreachable!(),
             Self::Progress(follower, progress) => {
                 let Some((leader, _)) = replica.as_leader() else { return false };
                 leader.record_progress(follower, progress);

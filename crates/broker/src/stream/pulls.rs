@@ -28,9 +28,6 @@ const CREDIT_BYTES: u32 = 16 << 20;
 pub struct Pulls {
     streams: BTreeMap<NodeId, Stream>,
     last_serial: u64,
-    unfolded: Vec<(ReplicaId, Step)>,
-    ticks: u32,
-    pub counts: [u64; 3],
 }
 
 struct Stream {
@@ -47,7 +44,6 @@ struct Following {
     /// The disk on whose credit the replica draws. A follower that is known to lack space needs none,
     /// since it is sent only what commits cannot do without.
     draws_on: Option<DiskSlot>,
-    lane: Option<Progress>,
 }
 
 impl Pulls {
@@ -67,31 +63,7 @@ impl Pulls {
 
     pub fn report(&mut self, leader: NodeId, replica_id: ReplicaId, progress: Progress) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
-        let following = stream.following.get_mut(&replica_id).unwrap();
-        if following.lane.is_some() {
-            return;
-        }
-        if progress.adopted && progress.complete && hawser_model::blocks_mode() > 0 {
-            following.lane = Some(progress);
-        }
         stream.updates.push((replica_id, Update::Progress(progress)));
-    }
-
-    pub fn report_lane(&mut self, leader: NodeId, replica_id: ReplicaId, durable: Offset) {
-        let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
-        let progress = Progress { durable, adopted: true, complete: true, clean: Offset::ZERO };
-        stream.updates.push((replica_id, Update::Progress(progress)));
-    }
-
-    pub fn fold(&mut self, replicas: &mut Replicas) {
-        self.ticks += 1;
-        if self.ticks % 200 == 0 {
-            tracing::warn!(counts = ?self.counts, "BLOCKS feeds, blocks, batches");
-        }
-        if self.ticks % 4 == 0 {
-            self.unfolded.sort_by_cached_key(|it| it.0);
-            self.unfolded.drain(..).for_each(|(id, step)| replicas.post(id, Post::Fold(step)));
-        }
     }
 
     pub fn tick(&mut self, cluster: &Cluster, now: Instant) {
@@ -106,9 +78,7 @@ impl Pulls {
         let stream = self.stream_to(env, leader);
         stream.last_attempt.0 += 1;
         let draws_on = replicas.get(replica_id).map(|it| it.slot).filter(|_| follow.has_free_space);
-        stream
-            .following
-            .insert(replica_id, Following { attempt: stream.last_attempt, draws_on, lane: None });
+        stream.following.insert(replica_id, Following { attempt: stream.last_attempt, draws_on });
         stream.updates.push((replica_id, Update::Follow(stream.last_attempt, Box::new(follow))));
     }
 
@@ -151,8 +121,6 @@ impl Pulls {
         if !stream.exchange.receive(&envelope, !items.is_empty(), env.view.now()) {
             return self.start_over(env, replicas, leader);
         }
-        let mut blocks = BTreeMap::<DiskSlot, (bytes::BytesMut, Option<Batch>)>::new();
-        let mut slots = Vec::new();
         for Item { replica_id, attempt, mut step } in items {
             let bytes = size_of_step(&step);
             stream.received_bytes += bytes;
@@ -161,35 +129,6 @@ impl Pulls {
             if bytes > 0 && following.draws_on.is_some_and(|it| !disks.get(it).draw_credit(bytes)) {
                 stream.last_attempt.0 += 1;
                 following.attempt = stream.last_attempt;
-                continue;
-            }
-            if let (Some(_), Some(slot), Step::Append { batches, committed, .. }) =
-                (following.lane, following.draws_on, &step)
-            {
-                let writes = disks.get_mut(slot).writes();
-                if let Some(last) = batches.last() {
-                    self.counts[2] += batches.len() as u64;
-                    slots.extend((!slots.contains(&slot)).then_some(slot));
-                    writes.stage_lane(leader, replica_id, last.header.end());
-                    if hawser_model::blocks_mode() == 2 {
-                        let block = blocks.entry(slot).or_default();
-                        batches.iter().for_each(|it| block.0.extend_from_slice(&it.body));
-                        block.1.get_or_insert_with(|| Batch {
-                            header: last.header,
-                            body: Default::default(),
-                        });
-                    } else {
-                        let (batches, committed) = (batches.clone(), *committed);
-                        writes.stage(hawser_storage::Change::Append {
-                            replica_id,
-                            batches,
-                            committed,
-                        });
-                    }
-                }
-                if hawser_model::blocks_mode() == 1 {
-                    self.unfolded.push((replica_id, step));
-                }
                 continue;
             }
             if let Step::Accept { keep, .. } = &mut step {
@@ -203,14 +142,6 @@ impl Pulls {
             if !can_wait {
                 replicas.catch_up(replica_id);
             }
-        }
-        self.counts[0] += u64::from(!slots.is_empty());
-        self.counts[1] += slots.len() as u64;
-        for (slot, (body, batch)) in blocks {
-            let batches = vec![Batch { body: body.freeze(), ..batch.unwrap() }];
-            let (replica_id, committed) = (ReplicaId::new(u64::MAX), Offset::ZERO);
-            let change = hawser_storage::Change::Append { replica_id, batches, committed };
-            disks.get_mut(slot).writes().stage(change);
         }
         if stream.received_bytes > CREDIT_BYTES as usize / 4 {
             stream.exchange.acknowledge_now();

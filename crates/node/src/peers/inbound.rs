@@ -170,7 +170,7 @@ impl Peers {
             };
             let mut message = decoded?.expect("the frame is whole");
             self.hasten_for(&message);
-            if hello.channel == Channel::Live && hawser_model::blocks_mode() != 2 {
+            if hello.channel == Channel::Live {
                 unshare(&mut message, memory_bytes);
             }
             // If the sender is alive, it reconnects and goes through admission again.

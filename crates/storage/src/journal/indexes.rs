@@ -76,9 +76,7 @@ impl Indexes {
         let mut in_memory = self.in_memory.lock();
         in_memory.indexes.entry(file).or_default();
         for (record, frame) in records.iter().zip(frames) {
-            if let Entry::Appended(replica_id, header, _) = &record.entry
-                && replica_id.get() != u64::MAX
-            {
+            if let Entry::Appended(replica_id, header, _) = &record.entry {
                 in_memory.unfiled.push((file, *replica_id, Run::of_batch(header, frame.clone())));
             }
         }
