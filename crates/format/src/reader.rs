@@ -6,7 +6,7 @@ use crate::{FeatureLevel, FeatureLevels, Format};
 
 /// CBOR's initial bytes for the number 0, an empty array, an empty map, false and null.
 pub(crate) const NUMBER: u8 = 0x00;
-const ARRAY: u8 = 0x80;
+pub(crate) const ARRAY: u8 = 0x80;
 const MAP: u8 = 0xa0;
 pub(crate) const FALSE: u8 = 0xf4;
 pub(crate) const NULL: u8 = 0xf6;

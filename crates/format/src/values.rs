@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use crate::reader::{FALSE, NULL, NUMBER, SHORT};
+use crate::reader::{ARRAY, FALSE, NULL, NUMBER, SHORT};
 use crate::{FeatureLevel, FeatureLevels, Format, Reader, Shape, Unreadable, Writer, schema};
 
 /// A list is given room for no more than this before its items have been read.
@@ -121,6 +122,22 @@ impl<T: Format> Format for Vec<T> {
             items.push(T::read(from)?);
         }
         Ok(items)
+    }
+}
+
+/// A list that usually has one item, which then takes no allocation.
+impl<T: Format> Format for SmallVec<[T; 1]> {
+    const SHAPE: Shape = Vec::<T>::SHAPE;
+
+    fn write(&self, to: &mut Writer) {
+        to.list(self.iter());
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Unreadable> {
+        match from.take_short(ARRAY + 1, 1) {
+            Some(_) => Ok(Self::from_buf([T::read(from)?])),
+            None => Vec::read(from).map(Self::from_vec),
+        }
     }
 }
 

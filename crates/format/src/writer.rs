@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use minicbor::Encoder;
 
 use crate::{FeatureLevel, Format};
@@ -80,7 +80,7 @@ impl minicbor::encode::Write for Buffer<'_> {
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
-        self.0.put_slice(bytes);
+        self.0.extend_from_slice(bytes);
         Ok(())
     }
 }

@@ -40,6 +40,7 @@ use hawser_model::{
     LeaderEpoch, Offset, ProducerEpoch, ProducerId, Sequence, Timestamp, TransactionSerial,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use layout::Fields;
 
@@ -53,6 +54,9 @@ pub struct Batch {
     /// The batch in Kafka's format from its magic byte on, so with its own CRC.
     pub body: Bytes,
 }
+
+/// Consecutive batches of one log. A step usually has one for each log, which takes no allocation.
+pub type Batches = SmallVec<[Batch; 1]>;
 
 /// All that replication needs to know of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,11 +278,19 @@ impl Contents {
 /// Takes the first batch whatever its size, and then as many more as keep the total within
 /// `max_bytes`.
 pub fn up_to_bytes<'a>(batches: impl Iterator<Item = &'a Batch>, max_bytes: usize) -> Vec<Batch> {
+    fitting(batches, max_bytes).cloned().collect()
+}
+
+/// The batches that [`up_to_bytes`] takes.
+pub fn fitting<'a>(
+    batches: impl Iterator<Item = &'a Batch>,
+    max_bytes: usize,
+) -> impl Iterator<Item = &'a Batch> {
     let mut total = 0;
-    let fits = |batch: &&Batch| {
+    let fits = move |batch: &&Batch| {
         let is_first = total == 0;
         total += batch.size();
         is_first || total <= max_bytes
     };
-    batches.take_while(fits).cloned().collect()
+    batches.take_while(fits)
 }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use hawser_format::Unreadable;
 use hawser_model::metadata::{Partition, WriteOff};
 use hawser_model::{LeaderEpoch, LogPosition, Offset, OffsetSet, PartitionId, ReplicaId};
-use hawser_protocol::batch::Batch;
+use hawser_protocol::batch::{Batch, Batches};
 use hawser_protocol::kafka::fetch::Bounds;
 use hawser_storage::{Change, RecoveredReplica, SeveredBatch};
 
@@ -47,6 +47,9 @@ use crate::uncommitted::Uncommitted;
 
 /// What a batch costs to keep in memory or to replay, beyond its own bytes.
 const BATCH_OVERHEAD_BYTES: u64 = 192;
+
+/// A follower in use keeps room for so many batches, or it would allocate that again for each.
+const USUAL_UNCOMMITTED: usize = 8;
 
 /// A batch's body has its count of records within so many bytes.
 const COUNTED_BYTES: usize = 45;
@@ -319,6 +322,7 @@ impl Log {
     /// Frees the room that writes have left in its queues.
     pub fn shrink(&mut self) {
         self.changes.shrink_to_fit();
+        self.tail.shrink(0);
         self.uncommitted.shrink();
         self.durability.shrink();
     }
@@ -365,12 +369,12 @@ impl Log {
         self.tail.push(batch.clone());
         match self.changes.last_mut() {
             Some(Change::Append { batches, .. }) => batches.push(batch),
-            _ => self.queue_append(vec![batch]),
+            _ => self.queue_append([batch].into()),
         }
     }
 
     /// Like [`Self::append`] for each, but the list itself goes on to the disk.
-    pub(crate) fn append_all(&mut self, mut new: Vec<Batch>) {
+    pub(crate) fn append_all(&mut self, mut new: Batches) {
         for batch in &new {
             self.epochs.apply(&batch.header);
             self.tail.push(batch.clone());
@@ -382,8 +386,10 @@ impl Log {
         }
     }
 
-    fn queue_append(&mut self, batches: Vec<Batch>) {
+    fn queue_append(&mut self, batches: Batches) {
         self.noted = self.committed;
+        // Room for the usual four would cost every replica in use half a kilobyte.
+        self.changes.reserve_exact(usize::from(self.changes.capacity() == 0));
         self.changes.push(Change::Append {
             replica_id: self.replica_id,
             batches,
@@ -442,7 +448,17 @@ impl Log {
 
     /// Frees the memory of the committed batches before `offset`.
     pub fn forget_before(&mut self, offset: Offset) {
-        self.tail.forget_before(offset.min(self.committed));
+        self.forget(offset, 0);
+    }
+
+    /// Frees the memory of the batches that the disk can serve, but keeps room for the next few.
+    pub fn forget_stored(&mut self) {
+        self.forget(self.stored_end(), USUAL_UNCOMMITTED);
+    }
+
+    fn forget(&mut self, before: Offset, kept_room: usize) {
+        self.tail.forget_before(before.min(self.committed));
+        self.tail.shrink(kept_room);
         assert!(self.is_in_memory(self.committed), "every uncommitted batch stays in memory");
     }
 }

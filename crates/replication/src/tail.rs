@@ -76,8 +76,12 @@ impl Tail {
 
     pub fn forget_before(&mut self, offset: Offset) {
         while self.batches.pop_front_if(|first| first.header.end() <= offset).is_some() {}
-        if self.batches.len() < self.batches.capacity() / 4 {
-            self.batches.shrink_to(self.batches.len() * 2);
+    }
+
+    /// Frees most of the unused room, but for that of so many batches.
+    pub fn shrink(&mut self, kept_room: usize) {
+        if self.batches.len() * 4 < self.batches.capacity() {
+            self.batches.shrink_to(kept_room.max(self.batches.len() * 2));
         }
     }
 }

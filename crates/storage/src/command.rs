@@ -21,7 +21,7 @@ use hawser_model::{
     Timestamp,
 };
 use hawser_model::{Compaction, CompactionMarks, NodeId, ProducerId, TopicId};
-use hawser_protocol::batch::{Batch, BatchHeader};
+use hawser_protocol::batch::{Batch, BatchHeader, Batches};
 use hawser_protocol::peer::backfill::Chunk;
 
 use crate::work_queue::WorkQueue;
@@ -178,7 +178,7 @@ pub enum Change {
     Create { replica_id: ReplicaId, partition: PartitionId },
     /// Appends batches, of which there may be none, and records the high watermark. `committed`
     /// never decreases and is never beyond the new end.
-    Append { replica_id: ReplicaId, batches: Vec<Batch>, committed: Offset },
+    Append { replica_id: ReplicaId, batches: Batches, committed: Offset },
     /// Drops the batches from `end` on. It never splits a batch, nor drops one recorded as
     /// committed.
     Truncate { replica_id: ReplicaId, end: Offset },

@@ -104,8 +104,10 @@ impl Machine {
                 self.maintenance.fills.add(replica_id, chunk, Some(marks), Priority::Repair, after)
             }
             Command::Mend { replica_id, batch } => {
-                let (log, range) =
-                    (self.catalog.filed().logs().get(&replica_id), batch.header.base..batch.header.end());
+                let (log, range) = (
+                    self.catalog.filed().logs().get(&replica_id),
+                    batch.header.base..batch.header.end(),
+                );
                 if log.is_some_and(|log| log.has_lost(&batch.header)) {
                     // A pass that went by before the batch was lost could be recorded just ahead of it.
                     self.maintenance.compactor.cancel(replica_id);
@@ -121,7 +123,8 @@ impl Machine {
                 }
             }
             Command::Compact { replica_id, order } => {
-                let topic = self.catalog.filed().logs().get(&replica_id).map(|log| log.partition.topic);
+                let topic =
+                    self.catalog.filed().logs().get(&replica_id).map(|log| log.partition.topic);
                 self.maintenance.compactor.add(replica_id, topic, order, after)
             }
             Command::SetAside { replica_id, batches } => {

@@ -163,7 +163,7 @@ impl Settling<'_> {
         if let Some((follower, log)) = replica.as_follower() {
             // Such batches would only leave the cache, and crowd out those that consumers will ask for.
             if !self.are_followers_read {
-                log.forget_before(log.stored_end());
+                log.forget_stored();
             }
             if let Some(progress) = follower.unreported_progress(log) {
                 out.progress.push((follower.leader, replica_id, progress));

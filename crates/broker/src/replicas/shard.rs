@@ -61,7 +61,6 @@ impl Shard {
         let mut posts = self.posts.drain(..);
         while posts.len() > 0 {
             let next = posts.as_slice().iter().take(PREFETCHED);
-            next.clone().for_each(|(_, post)| post.prefetch());
             prefetch_all(
                 next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
                 Access::Edit,
@@ -104,12 +103,6 @@ impl Shard {
 }
 
 impl Post {
-    fn prefetch(&self) {
-        if let Self::Step(Step::Append { batches, .. }) = self {
-            batches.first().into_iter().for_each(prefetch);
-        }
-    }
-
     /// Returns whether the replica must be settled.
     fn deliver(self, hosted: &mut Hosted) -> bool {
         let replica = &mut hosted.replica;

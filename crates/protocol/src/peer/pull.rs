@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hawser_model::{BrokerEpoch, LeaderEpoch, Nonce, Offset, PartitionId, ReplicaId};
 
 use super::control::AccessClaim;
-use crate::batch::Batch;
+use crate::batch::Batches;
 
 /// Identifies one session of a stream. A follower's later session replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,7 +158,7 @@ pub enum Step {
     },
     /// The next batches, if any, with the leader's high watermark and log start offset.
     Append {
-        batches: Vec<Batch>,
+        batches: Batches,
         committed: Offset,
         start: Offset,
     },
@@ -230,7 +230,7 @@ hawser_format::schema! {
         2 Piece(piece: ProducerSnapshot),
         3 DiscardPieces,
         4 Jump { 0 at: Offset, 1 start: Offset, 2 producer_state: ProducerSnapshot },
-        5 Append { 0 batches: Vec<Batch>, 1 committed: Offset, 2 start: Offset },
+        5 Append { 0 batches: Batches, 1 committed: Offset, 2 start: Offset },
         6 Compact(targets: CompactionTargets),
         7 RequestProgress,
         8 Page { 0 number: u32, 1 body: Bytes },

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use hawser_model::Offset;
 use hawser_model::metadata::OffsetSkip;
-use hawser_protocol::batch::{Batch, up_to_bytes};
+use hawser_protocol::batch::{Batch, Batches, fitting};
 use hawser_protocol::peer::control::Joiner;
 use hawser_protocol::peer::pull::{CompactionTargets, Follow, Progress, Step};
 
@@ -236,9 +236,9 @@ impl Subscription {
                 self.last_sent_targets = log.compaction.targets;
                 (Step::Compact(self.last_sent_targets), 0)
             }
-            (Stage::Streaming, _) if unsent.is_empty() => self.append(log, Vec::new()),
+            (Stage::Streaming, _) if unsent.is_empty() => self.append(log, Batches::new()),
             (Stage::Streaming, true) => {
-                let batches = up_to_bytes(log.in_memory(unsent)?, max_bytes);
+                let batches = fitting(log.in_memory(unsent)?, max_bytes).cloned().collect();
                 self.append(log, batches)
             }
             (Stage::Streaming, false) | (Stage::NeedsSnapshot, _) => self.jump(log)?,
@@ -252,7 +252,7 @@ impl Subscription {
         Some((step, size))
     }
 
-    fn append(&mut self, log: &Log, batches: Vec<Batch>) -> (Step, usize) {
+    fn append(&mut self, log: &Log, batches: Batches) -> (Step, usize) {
         self.next = batches.last().map_or(self.next, |last| last.header.end());
         self.last_sent = (log.committed().min(self.next), log.start());
         let size = batches.iter().map(Batch::size).sum();

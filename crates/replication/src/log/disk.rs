@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hawser_model::Offset;
+use hawser_protocol::batch::Batches;
 use hawser_storage::{Change, Ticket};
 
 use super::Log;
@@ -17,7 +18,7 @@ impl Log {
 
     pub fn note_commit(&mut self) {
         if self.has_unnoted_commit() {
-            self.queue_append(Vec::new());
+            self.queue_append(Batches::new());
         }
     }
 
@@ -25,7 +26,7 @@ impl Log {
     /// every write. New batches need no such write, since they carry it themselves.
     pub(crate) fn record_metadata(&mut self) {
         if self.committed < self.end() {
-            self.queue_append(Vec::new());
+            self.queue_append(Batches::new());
             self.durability.queue_barrier();
         }
     }

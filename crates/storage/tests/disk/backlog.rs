@@ -32,7 +32,7 @@ impl Flood {
         let (at, committed) = (self.end, self.end + 1);
         for replica_id in (0..self.replicas).map(ReplicaId::new) {
             let (batches, state) = (vec![batch(at, &[1 << 40], b"")], SavedState::Full("".into()));
-            let append = Change::Append { replica_id, batches, committed };
+            let append = Change::Append { replica_id, batches: batches.into(), committed };
             self.rig.queue(vec![Change::Save { replica_id, at, state }, append]);
         }
         self.rig.now.instant = self.rig.now.instant + self.rig.options.tick / 4;

@@ -66,7 +66,7 @@ fn holding_in<T: AsRef<str>>(mut rig: Rig, log: &[T]) -> (Rig, u64) {
     for text in log {
         let batch = parse(text.as_ref()).place(committed, LeaderEpoch::new(1), TIME);
         committed = batch.header.end();
-        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch], committed });
+        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch].into(), committed });
     }
     rig.save(committed.get(), b"state");
     (rig, committed.get())
@@ -172,7 +172,7 @@ fn an_aborted_batch_is_removed_although_it_cannot_be_decoded() {
             assert!(batch.is_intact() && batch.records().is_err());
         }
         let committed = batch.header.end();
-        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch], committed });
+        rig.write(Change::Append { replica_id: REPLICA, batches: vec![batch].into(), committed });
     }
     rig.save(4, b"state");
 
@@ -188,7 +188,7 @@ fn what_recovery_must_replay_is_left_alone() {
     let later = [2, 3].map(|base| parse("a=3").place(Offset::new(base), LeaderEpoch::new(1), TIME));
     rig.write(Change::Append {
         replica_id: REPLICA,
-        batches: later.into(),
+        batches: later.to_vec().into(),
         committed: Offset::new(4),
     });
 
@@ -365,7 +365,7 @@ fn a_sector_that_works_again_never_brings_back_what_compaction_dropped_meanwhile
         // A write that fills a group commit holds up what is read again, while the pass goes on.
         let committed = Offset::new(end);
         let batches = vec![batch(committed, &[0], &vec![0; 4 << 20])];
-        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches: batches.into(), committed }]);
         for _ in 0..40 {
             rig.now.instant = rig.now.instant + rig.options.scrub_pause;
             (0..2).for_each(|_| _ = rig.work(WorkQueue::Maintenance));
@@ -415,7 +415,7 @@ fn on_a_full_disk_with(
     rig.submit(Command::Retain { replica_id: REPLICA, retention, compaction });
     for batches in batches.chunks(100).map(<[_]>::to_vec) {
         let committed = batches.last().unwrap().header.end();
-        rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+        rig.write(Change::Append { replica_id: REPLICA, batches: batches.into(), committed });
         // The rig allows a disk only so many jobs at a time.
         if committed.get() % 10_000 == 0 {
             rig.save(committed.get(), b"state");
@@ -549,7 +549,7 @@ fn after_the_largest_write(free_bytes: u64) -> (Rig, Vec<String>) {
 
     let committed = Offset::new(3000);
     let batches = vec![batch(committed, &[0], &vec![0; rig.credit() as usize])];
-    rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches.into(), committed });
     assert!(rig.is_all_durable());
     rig.pass(rig.options.tick);
     rig.take_all_free_space();

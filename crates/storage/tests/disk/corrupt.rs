@@ -284,7 +284,7 @@ fn the_scrub_repairs_one_flipped_bit_in_place() {
 fn one_flipped_bit_costs_neither_the_producer_state_nor_the_uncommitted_batches() {
     let mut rig = settled(Rig::new());
     let (batches, committed) = (batches(60..70), Offset::new(60));
-    rig.write(Change::Append { replica_id: REPLICA, batches: batches.clone(), committed });
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches.clone().into(), committed });
     rig.checkpoint();
     let (name, at) = rig.find(".journal", 60);
     rig.memory.flip_bit(&name, at * 8);
@@ -381,7 +381,7 @@ fn every_intact_batch_can_be_salvaged_from_a_disk_with_no_checkpoint() {
     let (replica_id, committed) = (REPLICA, Offset::new(70));
     rig.append(60..70);
     let stale = vec![batch(committed, &[0, 0], b"truncated")];
-    rig.write(Change::Append { replica_id, batches: stale, committed });
+    rig.write(Change::Append { replica_id, batches: stale.into(), committed });
     rig.write(Change::Truncate { replica_id, end: committed });
     rig.append(70..75);
     rig.files(".checkpoint").iter().for_each(|name| rig.remove(name));

@@ -242,7 +242,7 @@ fn nor_the_last_batch_or_one_of_an_earlier_epoch() {
         all[4..].iter_mut().for_each(|it| it.header.epoch = LeaderEpoch::new(2));
         let mut rig = Rig::keeping_in(place, quiet());
         let committed = Offset::new(8);
-        rig.write(Change::Append { replica_id: REPLICA, batches: all.clone(), committed });
+        rig.write(Change::Append { replica_id: REPLICA, batches: all.clone().into(), committed });
         rig.checkpoint();
         let others = PLACES.into_iter().filter(|&it| it != place);
         others.flat_map(|kind| rig.files(kind)).for_each(|name| rig.remove(&name));
@@ -269,10 +269,10 @@ fn no_flipped_bit_in_a_truncation_or_beside_it_hides_a_batch_from_a_salvage() {
     let mut rig = Rig::keeping_in(".journal", quiet());
     let (replica_id, committed) = (REPLICA, Offset::new(6));
     rig.append(0..6);
-    rig.write(Change::Append { replica_id, batches: batches(6..8), committed });
+    rig.write(Change::Append { replica_id, batches: batches(6..8).into(), committed });
     let mut last = batch(Offset::new(7), &[7], value(70).as_bytes());
     last.header.epoch = LeaderEpoch::new(2);
-    let replace = Change::Append { replica_id, batches: vec![last.clone()], committed };
+    let replace = Change::Append { replica_id, batches: vec![last.clone()].into(), committed };
     rig.queue(vec![Change::Truncate { replica_id, end: Offset::new(7) }, replace]);
     rig.run();
     assert_eq!(salvage(&rig), [batches(0..7), vec![last]].concat());

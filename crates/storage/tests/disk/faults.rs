@@ -218,8 +218,11 @@ fn a_trim_frees_a_full_disk_although_writes_wait_for_a_checkpoint_that_does_not_
     rig.checkpoint();
     let (at, state) = (Offset::new(1000), SavedState::Full(vec![7; 200 << 10].into()));
     for n in 1000..1004 {
-        let append =
-            Change::Append { replica_id: REPLICA, batches: batches(n..n + 1), committed: at };
+        let append = Change::Append {
+            replica_id: REPLICA,
+            batches: batches(n..n + 1).into(),
+            committed: at,
+        };
         rig.queue(vec![append, Change::Save { replica_id: REPLICA, at, state: state.clone() }]);
         while rig.work(WorkQueue::Journal) {}
     }
@@ -246,7 +249,11 @@ fn a_disk_that_its_own_data_has_filled_is_freed_by_sorting_what_a_delete_leaves(
             let (batches, committed) =
                 (batches(300 * n..300 * n + 300), Offset::new(300 * n + 300));
             for replica_id in [neighbour, REPLICA] {
-                rig.queue(vec![Change::Append { replica_id, batches: batches.clone(), committed }]);
+                rig.queue(vec![Change::Append {
+                    replica_id,
+                    batches: batches.clone().into(),
+                    committed,
+                }]);
             }
         });
     assert_eq!(take_fullness(&mut rig), [true]);
@@ -265,7 +272,7 @@ fn only_one_work_queue_says_whether_the_disk_is_full() {
     let mut rig = Rig::new();
     rig.memory.set_capacity(Some(rig.memory.used_bytes()));
     let (batches, committed) = (batches(0..1000), Offset::new(1000));
-    rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+    rig.queue(vec![Change::Append { replica_id: REPLICA, batches: batches.into(), committed }]);
 
     rig.now.instant = rig.now.instant + rig.options.tick;
     while rig.work(WorkQueue::Maintenance) {}

@@ -29,7 +29,7 @@ fn twin() -> Rig {
 
 fn append(batches: Vec<Batch>) -> Change {
     let committed = batches.last().unwrap().header.end();
-    Change::Append { replica_id: REPLICA, batches, committed }
+    Change::Append { replica_id: REPLICA, batches: batches.into(), committed }
 }
 
 /// A disk with ten honest records and then one with this value.

@@ -30,7 +30,7 @@ fn nth_write(replica_id: ReplicaId, n: u64, count: u64) -> Vec<Change> {
     let (at, state) = (Offset::new((n + 1) * count), SavedState::Full("state".into()));
     let batches = batches(n * count..at.get());
     vec![
-        Change::Append { replica_id, batches, committed: at },
+        Change::Append { replica_id, batches: batches.into(), committed: at },
         Change::Save { replica_id, at, state },
     ]
 }
@@ -151,7 +151,7 @@ fn setting_aside_on_a_full_disk(kept: Range<u64>) -> Rig {
     let mut rig = shared_disk(32 * MIB);
     (0..20).for_each(|n| rig.append(1000 * n..1000 * n + 1000));
     let (replica_id, committed) = (REPLICA, Offset::new(20_000));
-    rig.write(Change::Append { replica_id, batches: batches(20_000..20_100), committed });
+    rig.write(Change::Append { replica_id, batches: batches(20_000..20_100).into(), committed });
     rig.take_all_free_space();
 
     rig.submit(Command::SetAside { replica_id, batches: batches(kept) });
@@ -186,7 +186,7 @@ fn they_outlive_a_crash_although_the_deletion_of_their_replica_has_freed_its_seg
     rig.checkpoint();
     let (replica_id, committed, tail) = (REPLICA, Offset::new(20_000), batches(20_000..32_000));
     for part in tail.chunks(1000) {
-        rig.write(Change::Append { replica_id, batches: part.to_vec(), committed });
+        rig.write(Change::Append { replica_id, batches: part.to_vec().into(), committed });
     }
     rig.take_all_free_space();
     rig.submit(Command::SetAside { replica_id, batches: tail.clone() });
@@ -297,7 +297,7 @@ fn full_of_tiny_logs(committed: Offset) -> Rig {
         let replica_id = ReplicaId::new(100 + n);
         rig.queue(vec![
             Change::Create { replica_id, partition: partition(replica_id) },
-            Change::Append { replica_id, batches: batches(0..1), committed },
+            Change::Append { replica_id, batches: batches(0..1).into(), committed },
         ]);
     })
 }
@@ -330,7 +330,11 @@ fn a_delete_frees_a_full_disk_although_its_journal_files_hold_uncommitted_batche
     assert_tiny_logs_are_kept(&mut rig, 21);
 
     let replica_id = ReplicaId::new(100);
-    rig.write(Change::Append { replica_id, batches: batches(1..2), committed: Offset::new(2) });
+    rig.write(Change::Append {
+        replica_id,
+        batches: batches(1..2).into(),
+        committed: Offset::new(2),
+    });
     rig.checkpoint();
     let found = rig.restart().replicas.into_iter().find(|it| it.replica_id == replica_id).unwrap();
     assert_eq!((found.missing, found.state.unwrap().replay.len()), (Vec::new(), 2));
@@ -387,7 +391,11 @@ fn a_lost_tail_is_not_forgotten_by_writing_the_rest_again() {
             let batches = [batches(0..intact), vec![batch(Offset::new(intact), &[0], DOOMED)]];
             rig.queue(vec![
                 Change::Create { replica_id, partition: partition(replica_id) },
-                Change::Append { replica_id, batches: batches.concat(), committed: Offset::ZERO },
+                Change::Append {
+                    replica_id,
+                    batches: batches.concat().into(),
+                    committed: Offset::ZERO,
+                },
             ]);
         }
     });
@@ -423,8 +431,11 @@ fn a_delete_frees_a_full_disk_although_an_uncommitted_tail_is_larger_than_a_jour
     let (replica_id, committed) = (ReplicaId::new(100), Offset::ZERO);
     let mut rig = delete_from_a_full_disk(|rig, n| {
         let create = Change::Create { replica_id, partition: partition(replica_id) };
-        let append =
-            Change::Append { replica_id, batches: batches(100 * n..100 * n + 100), committed };
+        let append = Change::Append {
+            replica_id,
+            batches: batches(100 * n..100 * n + 100).into(),
+            committed,
+        };
         rig.queue((n == 0).then_some(create).into_iter().chain([append]).collect());
     });
     rig.pass(6 * A_WHILE);

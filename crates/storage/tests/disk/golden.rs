@@ -31,7 +31,11 @@ fn write_disk(level: FeatureLevel) {
     rig.queue(vec![
         Change::Save { replica_id: REPLICA, at, state },
         Change::Adopt { replica_id: REPLICA, epoch: LeaderEpoch::new(4) },
-        Change::Append { replica_id: REPLICA, batches: batches(7..9), committed: Offset::new(8) },
+        Change::Append {
+            replica_id: REPLICA,
+            batches: batches(7..9).into(),
+            committed: Offset::new(8),
+        },
     ]);
     rig.pass(Duration::from_secs(3));
     for name in rig.files("") {

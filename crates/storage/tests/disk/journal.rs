@@ -66,7 +66,7 @@ fn a_write_larger_than_a_journal_file_is_stored() {
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 1 << 20])];
     rig.write(Change::Append {
         replica_id: REPLICA,
-        batches: huge.clone(),
+        batches: huge.clone().into(),
         committed: Offset::ZERO,
     });
 
@@ -123,7 +123,7 @@ fn a_corrupted_uncommitted_batch_is_a_lost_tail_until_the_next_write() {
     let mut rig = Rig::new();
     rig.write(Change::Append {
         replica_id: REPLICA,
-        batches: batches(0..3),
+        batches: batches(0..3).into(),
         committed: Offset::ZERO,
     });
     rig.write(Change::Close { broker_epoch: BrokerEpoch::new(4) });
@@ -165,7 +165,7 @@ fn one_flipped_bit_costs_nothing_in_the_last_group_commit_or_in_an_uncommitted_b
     for range in [0..2, 2..4] {
         rig.write(Change::Append {
             replica_id: REPLICA,
-            batches: batches(range),
+            batches: batches(range).into(),
             committed: Offset::ZERO,
         });
     }
@@ -248,7 +248,11 @@ fn on_a_slow_device_writes_get_most_turns_and_old_files_are_still_sealed() {
     for _ in 0..100 {
         if rig.is_all_durable() {
             let (batches, committed) = (batches(written..written + 1), Offset::new(written));
-            rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+            rig.queue(vec![Change::Append {
+                replica_id: REPLICA,
+                batches: batches.into(),
+                committed,
+            }]);
             written += 1;
         }
         let before = rig.memory.operations();

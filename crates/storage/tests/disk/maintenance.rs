@@ -47,7 +47,7 @@ fn a_slow_disk_shows_progress_while_writes_wait_for_a_checkpoint_of_many_replica
     // Each state needs a file of its own, and together they fill more journal than may be replayed.
     for replica_id in replicas {
         let (at, state) = (Offset::new(1), SavedState::Full(vec![7; 5000].into()));
-        let append = Change::Append { replica_id, batches: batches(0..1), committed: at };
+        let append = Change::Append { replica_id, batches: batches(0..1).into(), committed: at };
         rig.queue(vec![append, Change::Save { replica_id, at, state }]);
         while rig.work(WorkQueue::Journal) || !rig.is_all_durable() {
             let has_to_wait = !rig.is_all_durable() && !rig.work(WorkQueue::Journal);
@@ -70,7 +70,11 @@ fn a_large_file_is_removed_a_little_at_a_time() {
         Options { large_run_bytes: u64::MAX, sort_delay: Some(SORTING_TIME), ..Options::default() };
     let mut rig = Rig::with(Options { scrub_bytes_per_second: 0, ..always_sorting });
     let huge = vec![batch(Offset::ZERO, &[0], &vec![7; 40 << 20])];
-    rig.write(Change::Append { replica_id: REPLICA, batches: huge, committed: Offset::new(1) });
+    rig.write(Change::Append {
+        replica_id: REPLICA,
+        batches: huge.into(),
+        committed: Offset::new(1),
+    });
     rig.checkpoint();
     rig.queue(vec![Change::Delete { replica_id: REPLICA }]);
 
@@ -90,7 +94,11 @@ fn an_idle_disk_comes_to_rest_even_with_an_uncommitted_batch() {
         let mut rig =
             Rig::keeping_in(place, Options { scrub_bytes_per_second: 0, ..Options::tiny() });
         let committed = Offset::new(90);
-        rig.write(Change::Append { replica_id: REPLICA, batches: batches(0..100), committed });
+        rig.write(Change::Append {
+            replica_id: REPLICA,
+            batches: batches(0..100).into(),
+            committed,
+        });
         rig.save(90, b"state");
         rig.pass(Duration::from_secs(20));
         let before = rig.memory.operations();
@@ -118,8 +126,11 @@ fn a_topic_with_tiny_segments_does_not_make_the_checkpoint_grow_without_bound() 
         for second in seconds {
             let batches = vec![batch(Offset::new(second), &[1000 * second as i64], b"v")];
             let committed = Offset::new(second + 1);
-            let append =
-                |&replica_id| Change::Append { replica_id, batches: batches.clone(), committed };
+            let append = |&replica_id| Change::Append {
+                replica_id,
+                batches: batches.clone().into(),
+                committed,
+            };
             rig.queue(crowd.iter().map(append).collect());
             rig.pass(rig.options.tick);
         }

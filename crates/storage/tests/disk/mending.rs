@@ -15,7 +15,7 @@ pub const SECTOR: u64 = 512;
 pub fn append_singly(rig: &mut Rig, range: Range<u64>) {
     for n in range {
         let (batches, committed) = (batches(n..n + 1), Offset::new(n + 1));
-        rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+        rig.queue(vec![Change::Append { replica_id: REPLICA, batches: batches.into(), committed }]);
         while rig.work(WorkQueue::Journal) {}
     }
 }
@@ -77,7 +77,7 @@ fn a_truncation_an_adoption_and_a_save_outlast_the_blocks_that_held_them() {
     let (replica_id, at, epoch) = (REPLICA, Offset::new(2), LeaderEpoch::new(5));
     rig.write(Change::Append {
         replica_id,
-        batches: vec![batch(at, &[7, 7], b"other")],
+        batches: vec![batch(at, &[7, 7], b"other")].into(),
         committed: at,
     });
     rig.write(Change::Truncate { replica_id, end: at });
@@ -217,7 +217,7 @@ fn disk_that_ends_in_a_large_group_commit() -> Rig {
     let mut rig = Rig::with(one_large_file());
     append_singly(&mut rig, 0..10);
     let (batches, committed) = (batches(10..60), Offset::new(60));
-    rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+    rig.queue(vec![Change::Append { replica_id: REPLICA, batches: batches.into(), committed }]);
     while rig.work(WorkQueue::Journal) {}
     rig
 }
@@ -270,7 +270,7 @@ fn an_uncommitted_batch_that_is_hit_at_the_end_is_a_lost_tail() {
         let (replica_id, committed) = (REPLICA, Offset::ZERO);
         let adoption =
             has_adopted.then_some(Change::Adopt { replica_id, epoch: LeaderEpoch::new(2) });
-        rig.queue(vec![Change::Append { replica_id, batches: batches(0..5), committed }]);
+        rig.queue(vec![Change::Append { replica_id, batches: batches(0..5).into(), committed }]);
         rig.write(adoption.unwrap_or(Change::Trim { replica_id, start: committed }));
         rig.corrupt_record(".journal", 3);
 

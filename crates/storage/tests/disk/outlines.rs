@@ -63,7 +63,11 @@ fn a_power_loss_is_no_damage_though_the_disk_fills_up_and_the_outline_keeps_only
             rig.memory.die_after(operations);
             // A frame that is larger than those after it.
             let (batches, committed) = (batches(0..20), Offset::new(20));
-            rig.queue(vec![Change::Append { replica_id: REPLICA, batches, committed }]);
+            rig.queue(vec![Change::Append {
+                replica_id: REPLICA,
+                batches: batches.into(),
+                committed,
+            }]);
             while rig.work(WorkQueue::Journal) {}
             append_singly(&mut rig, 20..22);
             rig.memory.set_capacity(None);

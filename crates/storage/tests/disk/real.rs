@@ -102,7 +102,11 @@ fn a_log_outlives_its_process_beside_files_that_are_not_ours() {
             let committed = Offset::new(n);
             running.write(
                 2 + n,
-                Change::Append { replica_id: REPLICA, batches: batches(n..n + 1), committed },
+                Change::Append {
+                    replica_id: REPLICA,
+                    batches: batches(n..n + 1).into(),
+                    committed,
+                },
             );
         }
         running.wait_until_durable(2001);
@@ -124,7 +128,10 @@ fn a_followers_large_runs_read_back_whole_among_its_small_ones_that_are_cached()
         for (ticket, count) in (2..).zip([1, 1500, 3, 1000, 2001].repeat(4)) {
             let (batches, committed) = (batches(end..end + count), Offset::new(end + count));
             end += count;
-            running.write(ticket, Change::Append { replica_id: REPLICA, batches, committed });
+            running.write(
+                ticket,
+                Change::Append { replica_id: REPLICA, batches: batches.into(), committed },
+            );
             running.wait_until_durable(ticket);
             running.assert_holds(end);
         }
@@ -190,7 +197,8 @@ fn an_open_journal_file_that_is_deleted_is_restored_before_the_next_write_is_ack
         running.wait_until_durable(1);
         fs::remove_file(folder.path().join("00000000.journal")).unwrap();
         let (batches, committed) = (batches(0..5), Offset::new(5));
-        running.write(2, Change::Append { replica_id: REPLICA, batches, committed });
+        running
+            .write(2, Change::Append { replica_id: REPLICA, batches: batches.into(), committed });
         running.wait_until_durable(2);
     });
 

@@ -25,7 +25,7 @@ fn others(range: Range<u64>) -> Vec<Batch> {
 
 fn append(batches: Vec<Batch>) -> Change {
     let committed = batches.last().unwrap().header.end();
-    Change::Append { replica_id: REPLICA, batches, committed }
+    Change::Append { replica_id: REPLICA, batches: batches.into(), committed }
 }
 
 /// Maintenance gets no turn.
@@ -66,7 +66,10 @@ fn what_followed_lost_writes_is_never_taken_for_the_batches_that_replace_them() 
         // Recovery would keep the later batches if they were known to be committed.
         for n in 0..40 {
             let (batches, committed) = (batches(n..n + 1), Offset::new(5.min(n + 1)));
-            journal_only(&mut rig, Change::Append { replica_id: REPLICA, batches, committed });
+            journal_only(
+                &mut rig,
+                Change::Append { replica_id: REPLICA, batches: batches.into(), committed },
+            );
         }
         assert_eq!(rig.files(".journal").len(), 4);
         let (name, at) = rig.find(".journal", 5);
@@ -231,7 +234,7 @@ fn a_corrupt_uncommitted_marker_is_served_or_reported_once_it_is_committed() {
     let marker = marker.place(Offset::ZERO, LeaderEpoch::new(1), time);
     let mut rig = Rig::new();
     let (batches, committed) = (vec![marker.clone()], Offset::ZERO);
-    rig.write(Change::Append { replica_id: REPLICA, batches, committed });
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches.into(), committed });
     rig.pass(SECOND);
     let name = rig.files(".journal").remove(0);
     let at = rig.contents(&name).windows(marker.body.len()).position(|it| it == marker.body);

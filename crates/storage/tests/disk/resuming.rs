@@ -20,7 +20,11 @@ fn write(rig: &mut Rig, changes: Vec<Change>) {
 }
 
 fn append(batches: Vec<Batch>, committed: u64) -> Change {
-    Change::Append { replica_id: REPLICA, batches, committed: Offset::new(committed) }
+    Change::Append {
+        replica_id: REPLICA,
+        batches: batches.into(),
+        committed: Offset::new(committed),
+    }
 }
 
 /// As under load, each batch carries the commit of the one before.
@@ -125,7 +129,7 @@ fn a_replica_that_was_created_after_the_damage_is_whole() {
     append_singly(&mut rig, 0..3);
     write(&mut rig, vec![Change::Create { replica_id, partition: partition(replica_id) }]);
     let (batches, committed) = (vec![batch(Offset::ZERO, &[7], b"new")], Offset::new(1));
-    write(&mut rig, vec![Change::Append { replica_id, batches, committed }]);
+    write(&mut rig, vec![Change::Append { replica_id, batches: batches.into(), committed }]);
 
     reopen_without_the_block_of(&mut rig, 1);
 
@@ -138,8 +142,11 @@ fn a_replica_that_was_created_after_the_damage_is_whole() {
 #[test]
 fn a_log_that_does_not_go_on_never_serves_the_batches_that_it_left_behind() {
     let (mut rig, replica_id) = (Rig::keeping_in(".journal", quiet()), ReplicaId::new(99));
-    let other =
-        |n| Change::Append { replica_id, batches: batches(n..n + 1), committed: Offset::new(n) };
+    let other = |n| Change::Append {
+        replica_id,
+        batches: batches(n..n + 1).into(),
+        committed: Offset::new(n),
+    };
     write(&mut rig, vec![Change::Create { replica_id, partition: partition(replica_id) }]);
     let own = |base, value| vec![batch(Offset::new(base), &[7], value)];
     write(&mut rig, vec![append(own(0, b"first"), 1)]);

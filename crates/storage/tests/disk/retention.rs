@@ -34,7 +34,7 @@ fn append_at(rig: &mut Rig, offset: u64, record_time: i64, broker_time: i64) {
     rig.write(Change::Append {
         replica_id: REPLICA,
         committed: batch.header.end(),
-        batches: vec![batch],
+        batches: vec![batch].into(),
     });
 }
 

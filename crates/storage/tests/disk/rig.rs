@@ -219,7 +219,11 @@ impl Rig {
     /// In one group commit, and committed.
     pub fn append(&mut self, range: Range<u64>) {
         let committed = Offset::new(range.end);
-        self.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });
+        self.write(Change::Append {
+            replica_id: REPLICA,
+            batches: batches(range).into(),
+            committed,
+        });
     }
 
     pub fn save(&mut self, at: u64, state: &[u8]) {

@@ -26,7 +26,7 @@ fn append(base: u64, times: &[i64]) -> Change {
     let batches = vec![batch(Offset::new(base), times, b"")];
     Change::Append {
         replica_id: REPLICA,
-        batches,
+        batches: batches.into(),
         committed: Offset::new(base + times.len() as u64),
     }
 }

@@ -21,7 +21,7 @@ fn options() -> Options {
 }
 
 fn append(replica_id: ReplicaId, range: Range<u64>) -> Change {
-    Change::Append { replica_id, committed: Offset::new(range.end), batches: batches(range) }
+    Change::Append { replica_id, committed: Offset::new(range.end), batches: batches(range).into() }
 }
 
 fn save(replica_id: ReplicaId, at: u64) -> Change {

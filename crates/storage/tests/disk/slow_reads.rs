@@ -30,7 +30,11 @@ fn with_scattered_batches() -> Rig {
     rig.write(Change::Create { replica_id, partition: partition(replica_id) });
     for base in 0..10 {
         let batches = vec![batch(Offset::new(base), &[0], &[7; 10_000])];
-        rig.write(Change::Append { replica_id, batches, committed: Offset::new(base + 1) });
+        rig.write(Change::Append {
+            replica_id,
+            batches: batches.into(),
+            committed: Offset::new(base + 1),
+        });
         rig.append(base..base + 1);
     }
     rig.checkpoint();

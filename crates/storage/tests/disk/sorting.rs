@@ -25,7 +25,7 @@ fn unsorted(end: u64) -> Rig {
 
 fn append_uncommitted(rig: &mut Rig, range: Range<u64>) {
     let committed = Offset::new(range.start);
-    rig.write(Change::Append { replica_id: REPLICA, batches: batches(range), committed });
+    rig.write(Change::Append { replica_id: REPLICA, batches: batches(range).into(), committed });
 }
 
 #[test]
@@ -107,7 +107,7 @@ fn a_quiet_replica_cannot_pin_the_free_space_of_a_deleted_one() {
         rig.append(turn..turn + 1);
         let (batches, committed) =
             (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
-        rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
+        rig.write(Change::Append { replica_id: NEIGHBOUR, batches: batches.into(), committed });
     }
     let before = rig.memory.used_bytes();
 
@@ -127,7 +127,7 @@ fn the_space_of_a_deleted_replica_is_freed_even_on_a_device_with_no_bandwidth_to
         rig.append(turn..turn + 1);
         let (batches, committed) =
             (batches(turn * 50..turn * 50 + 50), Offset::new(turn * 50 + 50));
-        rig.write(Change::Append { replica_id: NEIGHBOUR, batches, committed });
+        rig.write(Change::Append { replica_id: NEIGHBOUR, batches: batches.into(), committed });
     }
     let pinned = rig.files(".journal");
     rig.options.sort_delay = Some(SECOND);
@@ -141,7 +141,8 @@ fn the_space_of_a_deleted_replica_is_freed_even_on_a_device_with_no_bandwidth_to
     let large = vec![batch(end, &[0], &vec![7; 512 << 10])];
     for _ in 0..A_WHILE.div_duration_f64(STEP) as u32 {
         rig.now.instant = rig.now.instant + STEP;
-        let append = Change::Append { replica_id: REPLICA, batches: large.clone(), committed: end };
+        let append =
+            Change::Append { replica_id: REPLICA, batches: large.clone().into(), committed: end };
         rig.queue(vec![append, Change::Truncate { replica_id: REPLICA, end }]);
         rig.run();
     }
@@ -157,7 +158,7 @@ fn a_truncated_batch_stays_in_the_journal_but_is_never_served() {
         let mut rig = Rig::keeping_in(place, Options { segment_bytes: 1 << 20, ..quiet() });
         rig.append(0..20);
         let (end, lost) = (Offset::new(20), vec![batch(Offset::new(20), &[0], &[9; 9000])]);
-        rig.write(Change::Append { replica_id: REPLICA, batches: lost, committed: end });
+        rig.write(Change::Append { replica_id: REPLICA, batches: lost.into(), committed: end });
         rig.write(Change::Truncate { replica_id: REPLICA, end });
         rig.append(20..40);
 
@@ -280,7 +281,7 @@ fn unsorted_history_takes_about_one_read_for_each_group_commit_that_it_was_part_
     for n in 0..COMMITS {
         rig.append(n..n + 1);
         let (batches, committed) = (batches(300 * n..300 * (n + 1)), Offset::new(300 * (n + 1)));
-        rig.write(Change::Append { replica_id, batches, committed });
+        rig.write(Change::Append { replica_id, batches: batches.into(), committed });
     }
     rig.checkpoint();
 

@@ -39,7 +39,11 @@ fn fleet() -> Rig {
         let append = |number| {
             let range = end_after(commit, number)..end_after(commit + 1, number);
             let committed = Offset::new(range.end);
-            Change::Append { replica_id: replica(number), batches: batches(range), committed }
+            Change::Append {
+                replica_id: replica(number),
+                batches: batches(range).into(),
+                committed,
+            }
         };
         rig.queue((0..REPLICAS).map(append).collect());
         rig.run();
@@ -190,7 +194,7 @@ fn looking_up_many_replicas_reads_the_directory_of_an_index_once() {
     let mut rig = Rig::keeping_in(".journal", Options { journal_file_bytes: 4 << 20, ..quiet() });
     for replica_id in (0..MANY).map(replica) {
         let append =
-            Change::Append { replica_id, batches: batches(0..1), committed: Offset::new(1) };
+            Change::Append { replica_id, batches: batches(0..1).into(), committed: Offset::new(1) };
         rig.queue(vec![Change::Create { replica_id, partition: partition(replica_id) }, append]);
     }
     rig.run();

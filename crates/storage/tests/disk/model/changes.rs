@@ -56,7 +56,11 @@ fn draw_for(random: &mut SmallRng, replica_id: ReplicaId, log: &mut Log, filler:
         _ => {
             let batches = batches(random, log, 4, filler);
             let all: Vec<Batch> = log.batches.iter().chain(&batches).cloned().collect();
-            Change::Append { replica_id, batches, committed: boundary(random, &all, log.committed) }
+            Change::Append {
+                replica_id,
+                batches: batches.into(),
+                committed: boundary(random, &all, log.committed),
+            }
         }
     }
 }
