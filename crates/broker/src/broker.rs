@@ -116,8 +116,9 @@ impl Broker {
         self.replicas.take_up_slice(&mut self.shared.env());
         self.replicas.shorten_tails(&self.shared.view);
         self.settle();
-        self.advance_phase();
-        self.settle();
+        if self.advance_phase() || self.shared.out.has_woken() {
+            self.settle();
+        }
         self.links.relay(&mut self.shared.env());
         self.report_to_controller();
         self.shared.out.flush(out);
@@ -362,12 +363,13 @@ impl Broker {
         self.replicas.submit(&mut self.shared.env());
     }
 
-    fn advance_phase(&mut self) {
+    /// Returns false if the phase stays as it is.
+    fn advance_phase(&mut self) -> bool {
         let state = self.shared.view.registered().map(|own| own.state);
         let (view, replicas) = (&self.shared.view, &self.replicas);
         let has_more = || replicas.has_more_to_hand_over(view);
         let Some(next) = self.phase.next(view.now(), state, replicas.disks(), has_more) else {
-            return;
+            return false;
         };
         match next {
             Phase::Serving => self.shared.out.push(Effect::Ready),
@@ -377,6 +379,7 @@ impl Broker {
         }
         self.phase = next;
         self.resume_waiters();
+        true
     }
 
     fn exit(&mut self, result: Result<(), String>) {

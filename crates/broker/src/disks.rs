@@ -7,6 +7,9 @@
 //! Nothing is written to a disk, and none of its replicas is used, until the metadata shows its
 //! current session as attached. By then the controller has decided how far the disk's contents can
 //! be trusted. A failed disk takes its own replicas offline, and nothing else.
+//!
+//! Most steps only stage batches and take fsyncs, and cost nothing for the disks that they leave alone.
+//! Whatever else may change a disk drops the [`Routine`], and the end of that step looks at all of them.
 
 mod copies;
 mod credit;
@@ -21,7 +24,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::metadata::{self, Cluster, DiskState, Witness};
+use hawser_model::metadata::{self, Cluster, DiskState, Position, Witness};
 use hawser_model::{DiskId, Instant, Offset, Timestamp};
 use hawser_protocol::peer::control::{DiskReport, Heartbeat, WitnessReport};
 use hawser_protocol::peer::pull::BacklogReport;
@@ -55,6 +58,20 @@ pub struct Disks {
     earliest: Timestamp,
     final_commits: FinalCommits,
     copies: Copies,
+    routine: Option<Routine>,
+    /// The disks that have been given changes since the last submission, perhaps repeatedly.
+    staged_on: Vec<DiskSlot>,
+}
+
+/// What holds of the disks for as long as they are only written to.
+struct Routine {
+    /// The ticket that each working disk's next write will have, by ascending slot.
+    tickets: Vec<(DiskSlot, Ticket)>,
+    /// The disks that [block others](Disks::blocks_others).
+    hung: Vec<DiskSlot>,
+    /// The position up to which writes may go to their disks. `None` until a step has ended with every
+    /// disk well, and with no command waiting.
+    stored: Option<Position>,
 }
 
 /// What to read from a range of committed offsets.
@@ -83,7 +100,29 @@ impl Disks {
 
     /// `None` if the disk has failed. Its threads may still send events after that.
     pub fn live(&mut self, slot: DiskSlot) -> Option<&mut Disk> {
+        self.stir().get_mut(&slot).filter(|disk| !disk.has_failed())
+    }
+
+    /// The disks, for any change.
+    fn stir(&mut self) -> &mut BTreeMap<DiskSlot, Disk> {
+        self.routine = None;
+        &mut self.disks
+    }
+
+    /// Like [`Self::live`], for a completion that says only what is durable or how much credit there is.
+    pub fn live_for_routine(&mut self, slot: DiskSlot) -> Option<&mut Disk> {
+        self.routine.take_if(|it| it.stored.is_none());
         self.disks.get_mut(&slot).filter(|disk| !disk.has_failed())
+    }
+
+    /// Empties `more`, whose changes must have been taken for the disk's next ticket.
+    pub fn stage_all(&mut self, slot: DiskSlot, more: &mut Staged) {
+        self.disks
+            .get_mut(&slot)
+            .expect("a disk is announced before it is used")
+            .writes()
+            .stage_all(more);
+        self.staged_on.push(slot);
     }
 
     pub fn get(&self, slot: DiskSlot) -> &Disk {
@@ -91,7 +130,7 @@ impl Disks {
     }
 
     pub fn get_mut(&mut self, slot: DiskSlot) -> &mut Disk {
-        self.disks.get_mut(&slot).expect("a disk is announced before it is used")
+        self.stir().get_mut(&slot).expect("a disk is announced before it is used")
     }
 
     pub fn working(&self) -> impl Iterator<Item = (DiskSlot, DiskId)> {
@@ -106,15 +145,24 @@ impl Disks {
         disk.hung_bytes() > CROWDING_BYTES && self.disks.values().any(Disk::is_serving)
     }
 
-    /// The disks that [block others](Self::blocks_others).
-    pub fn hung(&self) -> impl Iterator<Item = DiskSlot> {
-        self.disks.iter().filter(|(_, disk)| self.blocks_others(disk)).map(|(&slot, _)| slot)
+    /// The ticket that each working disk's next write will have, by ascending slot, and the disks that
+    /// [block others](Self::blocks_others).
+    pub fn outlook(&mut self) -> (&[(DiskSlot, Ticket)], &[DiskSlot]) {
+        let routine = self.routine();
+        (&routine.tickets, &routine.hung)
     }
 
-    /// The ticket that each working disk's next write will have, by ascending slot.
-    pub fn next_tickets(&mut self) -> impl Iterator<Item = (DiskSlot, Ticket)> {
-        let working = self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some());
-        working.map(|(&slot, disk)| (slot, disk.writes().next_ticket()))
+    fn routine(&mut self) -> &mut Routine {
+        let routine = self.routine.take().unwrap_or_else(|| {
+            let working = self.disks.iter().filter(|(_, disk)| disk.working().is_some());
+            let hung = self.disks.iter().filter(|(_, disk)| self.blocks_others(disk));
+            Routine {
+                tickets: working.map(|(&slot, disk)| (slot, disk.next_ticket())).collect(),
+                hung: hung.map(|(&slot, _)| slot).collect(),
+                stored: None,
+            }
+        });
+        self.routine.insert(routine)
     }
 
     pub fn slot_of(&self, id: DiskId) -> Option<DiskSlot> {
@@ -157,11 +205,12 @@ impl Disks {
 
     /// Notes a change of the metadata, for the copies. `None` if it was replaced as a whole.
     pub fn follow_metadata(&mut self, delta: Option<&Bytes>) {
-        self.disks.values_mut().for_each(|disk| disk.copy_mut().follow(delta));
+        self.stir().values_mut().for_each(|disk| disk.copy_mut().follow(delta));
     }
 
     /// Has the copies saved at once. If `holds_writes`, all later writes wait for that.
     pub fn save_metadata(&mut self, cluster: &Cluster, holds_writes: bool) {
+        self.stir();
         self.copies.save(cluster, holds_writes);
     }
 
@@ -214,7 +263,7 @@ impl Disks {
     }
 
     pub fn begin_opening(&mut self, slot: DiskSlot, disk: Disk) {
-        self.disks.retain(|_, old| old.path() != disk.path() || !old.has_failed());
+        self.stir().retain(|_, old| old.path() != disk.path() || !old.has_failed());
         self.disks.insert(slot, disk);
     }
 
@@ -289,7 +338,7 @@ impl Disks {
     }
 
     pub fn withdraw_reads(&mut self, out: &mut Outbox, connection: ConnectionId) {
-        self.disks.values_mut().for_each(|disk| disk.reads().withdraw(out, connection));
+        self.stir().values_mut().for_each(|disk| disk.reads().withdraw(out, connection));
     }
 
     /// The wait ends with `Outcome::ReadPage` or `Outcome::ReadFailed`.
@@ -321,6 +370,7 @@ impl Disks {
     /// segments.
     pub fn tick(&mut self, env: &mut Env, elapsed: Duration) {
         let now = env.view.clock.cluster_now();
+        self.stir();
         let tells_time = self.time_telling.is_due(TELL_TIME_EVERY, now.instant);
         for (&slot, disk) in &mut self.disks {
             if tells_time && disk.working().is_some() {
@@ -333,30 +383,53 @@ impl Disks {
     /// Gives each disk one write with all that the step has staged, and then its other commands. Those
     /// stay behind a write that waits for the copy of the metadata, except for reads.
     pub fn submit(&mut self, env: &mut Env) {
+        self.tell_of_a_time_set_back(env.view);
+        let has_commands = !self.commands.is_empty() || !self.first_commands.is_empty();
+        match self.routine.as_ref().and_then(|it| it.stored) {
+            Some(stored) if !has_commands => self.submit_writes(env, stored),
+            _ => self.submit_all(env),
+        }
+        self.staged_on.clear();
+        self.disks.values_mut().for_each(|disk| disk.credit.end_step());
+    }
+
+    fn submit_writes(&mut self, env: &mut Env, stored: Position) {
+        let tickets =
+            &mut self.routine.as_mut().expect("only a routine step has just writes").tickets;
+        for &slot in &self.staged_on {
+            let disk = self.disks.get_mut(&slot).expect("a disk is announced before it is used");
+            release_write(env, slot, disk, &self.copies, stored);
+            assert!(!disk.writes().are_held(), "the metadata has changed in a routine step");
+            let place = tickets.partition_point(|it| it.0 < slot);
+            tickets[place] = (slot, disk.next_ticket());
+        }
+    }
+
+    fn submit_all(&mut self, env: &mut Env) {
         let level = env.view.cluster.feature_level();
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
             if disk.writes().is_new_level(level) {
                 env.out.push(Effect::Disk { slot, command: Command::SetLevel(level) });
             }
         }
-        self.tell_of_a_time_set_back(env.view);
         let stored = self.copies.review(env, &mut self.disks);
         for (slot, command) in std::mem::take(&mut self.first_commands) {
             self.give(env.out, slot, command);
         }
         for (&slot, disk) in self.disks.iter_mut().filter(|(_, disk)| disk.working().is_some()) {
-            let witness = self.copies.witness().expect("the metadata has attached the disk");
-            disk.writes().hold_staged(witness);
-            while let Some(command) = disk.writes().release(stored, env.view.now()) {
-                env.out.push(Effect::Disk { slot, command });
-            }
-            disk.credit.end_step();
+            release_write(env, slot, disk, &self.copies, stored);
             while let Some(read) = disk.reads().release() {
                 self.commands.push((slot, read));
             }
         }
         for (slot, command) in std::mem::take(&mut self.commands) {
             self.give(env.out, slot, command);
+        }
+        let is_stored = self.copies.witness().is_some_and(|it| it.position <= stored);
+        let is_routine = is_stored && self.all().all(Disk::is_routine);
+        self.routine = None;
+        if is_routine {
+            self.routine().stored = Some(stored);
         }
     }
 
@@ -376,5 +449,19 @@ impl Disks {
             Some(writes) if is_ordered && writes.are_held() => writes.hold(command),
             _ => out.push(Effect::Disk { slot, command }),
         }
+    }
+}
+
+/// Ends a step on one disk, which is given what no longer waits for the copy of the metadata.
+fn release_write(
+    env: &mut Env,
+    slot: DiskSlot,
+    disk: &mut Disk,
+    copies: &Copies,
+    stored: Position,
+) {
+    disk.writes().hold_staged(copies.witness().expect("the metadata has attached the disk"));
+    while let Some(command) = disk.writes().release(stored, env.view.now()) {
+        env.out.push(Effect::Disk { slot, command });
     }
 }

@@ -98,6 +98,10 @@ impl Outbox {
         self.to_resume.pop()
     }
 
+    pub fn has_woken(&self) -> bool {
+        !self.just_woken.is_empty()
+    }
+
     pub fn has_loopback(&self) -> bool {
         !self.loopback.is_empty()
     }

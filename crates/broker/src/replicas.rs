@@ -36,6 +36,9 @@ use crate::workers::{Job, Workers};
 /// threads, so that a thread which begins late is given less.
 pub const SHARDS: usize = 8;
 
+/// Fewer visits are not worth another thread, nor a set of results for each shard.
+const LEAST_DIVIDED_VISITS: usize = 128;
+
 const TOUCHES_PER_TICK: usize = 4000;
 
 /// How long followers keep their committed batches in memory after a consumer has fetched from one.
@@ -364,12 +367,21 @@ impl Replicas {
         self.shards.iter().map(Shard::visits_due).sum()
     }
 
-    /// Delivers the posts, and calls `settle` on each touched replica, with its shard's results.
+    /// How many sets of results it would now take to settle the replicas.
+    pub fn parts_due(&self) -> usize {
+        if self.visits_due() < LEAST_DIVIDED_VISITS { 1 } else { SHARDS }
+    }
+
+    /// Delivers the posts, and calls `settle` on each touched replica, with its [part's](Self::parts_due) results.
     pub fn settle_touched<T: Send>(
         &mut self,
         results: &mut [T; SHARDS],
         settle: impl Fn(&mut Hosted, &mut T) + Sync,
     ) {
+        if self.parts_due() == 1 {
+            let due = self.shards.iter_mut().filter(|it| it.visits_due() > 0);
+            return due.for_each(|it| it.settle(|hosted| settle(hosted, &mut results[0])));
+        }
         let (visits, settle) = (self.visits_due(), &settle);
         let mut results = results.iter_mut();
         let mut jobs = self.shards.each_mut().map(|shard| {

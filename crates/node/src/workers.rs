@@ -15,6 +15,8 @@ use crate::shortage;
 const LEAST_SHARED_VISITS: usize = 400;
 /// Sockets and disks take two to three times the CPU of the steps.
 const CORES_PER_THREAD: usize = 3;
+/// With fewer, a second thread waits for a core far longer than it runs, and the step waits with it.
+const LEAST_CORES: usize = 6;
 /// The rest of a step is on one thread, so more would gain little.
 const MOST_THREADS: usize = 4;
 
@@ -27,7 +29,8 @@ pub struct Workers {
 impl Workers {
     pub fn for_this_machine() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { threads: cores.div_ceil(CORES_PER_THREAD).min(MOST_THREADS), pool: None }
+        let threads = if cores < LEAST_CORES { 1 } else { cores.div_ceil(CORES_PER_THREAD) };
+        Self { threads: threads.min(MOST_THREADS), pool: None }
     }
 
     fn pool(&mut self) -> Option<&ThreadPool> {

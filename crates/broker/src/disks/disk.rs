@@ -245,6 +245,16 @@ impl Disk {
         &mut self.writes
     }
 
+    pub fn next_ticket(&self) -> Ticket {
+        self.writes.next_ticket()
+    }
+
+    /// Whether the disk needs nothing at the end of a step but its write.
+    pub fn is_routine(&self) -> bool {
+        let is_well = self.is_serving() && !self.is_full() && !self.are_writes_hung;
+        (is_well || self.working().is_none()) && !self.writes.are_held()
+    }
+
     pub fn copy(&self) -> &MetadataCopy {
         &self.writes.metadata_copy
     }

@@ -7,6 +7,7 @@
 //! is told when that write is durable.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::time::Duration;
 
 use hawser_model::metadata::{Position, Witness};
@@ -18,7 +19,8 @@ use hawser_storage::{Change, Command, Ticket};
 use crate::metadata_copy::MetadataCopy;
 use crate::metrics::WaitHistogram;
 
-const MOST_RESERVED_CHANGES: usize = 256;
+/// Room for more replicas than this is freed after a burst.
+const RETAINED_REPLICAS: usize = 4096;
 
 #[derive(Default)]
 pub struct Writes {
@@ -27,6 +29,8 @@ pub struct Writes {
     /// A write that waits for the copy of the metadata, and the commands behind it.
     held: VecDeque<Command>,
     awaiting_fsync: VecDeque<Write>,
+    /// The replicas of each of those, in turn.
+    replicas: VecDeque<ReplicaId>,
     /// The bytes of records in `awaiting_fsync`.
     unsynced_bytes: usize,
     fsync_waits: WaitHistogram,
@@ -41,7 +45,7 @@ struct Write {
     /// `None` while it is held.
     since: Option<Instant>,
     record_bytes: usize,
-    replicas: Vec<ReplicaId>,
+    replicas: usize,
 }
 
 /// Changes for a disk's next write.
@@ -111,9 +115,12 @@ impl Writes {
     pub fn stage_all(&mut self, more: &mut Staged) {
         let is_open = !self.is_closed || more.is_empty();
         assert!(is_open, "the mark of a clean shutdown is a disk's last write");
+        if self.staged.is_empty() {
+            self.staged.changes.reserve_exact(more.changes.len());
+        }
         self.staged.changes.append(&mut more.changes);
         self.staged.replicas.append(&mut more.replicas);
-        self.staged.record_bytes += std::mem::take(&mut more.record_bytes);
+        self.staged.record_bytes += take(&mut more.record_bytes);
     }
 
     /// Whether the disk has yet to be given this feature level. It then counts as given.
@@ -127,11 +134,11 @@ impl Writes {
             return;
         }
         let ticket = self.next_ticket();
-        // The next is likely to be about as large, and is put together from the parts of several shards.
-        let room = (2 * self.staged.changes.len()).min(MOST_RESERVED_CHANGES);
-        let (changes, replicas) = (Vec::with_capacity(room), Vec::with_capacity(room));
-        let Staged { changes, replicas, record_bytes } =
-            std::mem::replace(&mut self.staged, Staged { changes, replicas, record_bytes: 0 });
+        let (changes, record_bytes) =
+            (take(&mut self.staged.changes), take(&mut self.staged.record_bytes));
+        let replicas = self.staged.replicas.len();
+        self.replicas.extend(self.staged.replicas.drain(..));
+        self.staged.replicas.shrink_to(RETAINED_REPLICAS);
         self.last_ticket = ticket;
         self.unsynced_bytes += record_bytes;
         self.awaiting_fsync.push_back(Write { ticket, since: None, record_bytes, replicas });
@@ -171,7 +178,10 @@ impl Writes {
         let mut bytes = 0;
         while let Some(write) = self.awaiting_fsync.pop_front_if(|write| write.ticket <= ticket) {
             bytes += write.record_bytes;
-            write.replicas.into_iter().for_each(&mut fsynced);
+            self.replicas.drain(..write.replicas).for_each(&mut fsynced);
+        }
+        if self.replicas.is_empty() {
+            self.replicas.shrink_to(RETAINED_REPLICAS);
         }
         self.unsynced_bytes -= bytes;
         bytes

@@ -38,7 +38,11 @@ impl ReplicaManager {
     }
 
     fn take_completion(&mut self, env: &mut Env, slot: DiskSlot, completion: Completion) {
-        let Some(disk) = self.disks.live(slot) else { return };
+        let disk = match completion {
+            Completion::Durable { .. } | Completion::Credit(_) => self.disks.live_for_routine(slot),
+            _ => self.disks.live(slot),
+        };
+        let Some(disk) = disk else { return };
         let Some(completion) = disk.take_completion(env, completion) else { return };
         let (path, now) = (disk.path(), env.view.now());
         match completion {

@@ -2,7 +2,8 @@
 //! changes to its disk, its peers and its clients.
 //!
 //! The shards are settled side by side. Each changes only its own replicas, and lists what follows
-//! for the rest of the broker. Those lists are then passed on in the order of the shards.
+//! for the rest of the broker. Those lists are then passed on in the order of the shards. In a small
+//! step the shards take turns, and share one set of lists.
 //!
 //! # Invariant
 //!
@@ -40,8 +41,10 @@ struct Settling<'a> {
     now: ClusterNow,
     overload_time: Instant,
     /// The ticket of each disk's next write, by ascending slot.
-    tickets: Vec<(DiskSlot, Ticket)>,
-    hung_disks: Vec<DiskSlot>,
+    tickets: &'a [(DiskSlot, Ticket)],
+    hung_disks: &'a [DiskSlot],
+    /// How many sets of lists are being filled.
+    parts: usize,
     are_followers_read: bool,
     has_ticked: bool,
 }
@@ -50,8 +53,6 @@ struct Settling<'a> {
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Settled {
-    /// A small step settles no replica of most shards, whose lists then stay out of the cache.
-    is_used: bool,
     writes: BTreeMap<DiskSlot, Staged>,
     fed: Fed,
     /// With each follower's leader.
@@ -85,23 +86,24 @@ impl ReplicaManager {
             return chores;
         }
         let now = env.view.clock.cluster_now();
+        let ((tickets, hung_disks), parts) = (self.disks.outlook(), self.replicas.parts_due());
         let settling = Settling {
             view: env.view,
             feeds: &self.feeds,
             now,
             overload_time: self.overload_detector.time(),
-            tickets: self.disks.next_tickets().collect(),
-            hung_disks: self.disks.hung().collect(),
+            tickets,
+            hung_disks,
+            parts,
             are_followers_read: self.replicas.are_followers_read(now.instant),
             has_ticked,
         };
         let is_burst = self.replicas.visits_due() > MOST_USUAL_VISITS;
         self.replicas.settle_touched(&mut self.settled, |hosted, out| settling.settle(hosted, out));
 
-        for settled in self.settled.iter_mut().filter(|it| it.is_used) {
-            settled.is_used = false;
+        for settled in &mut self.settled[..parts] {
             for (&slot, staged) in settled.writes.iter_mut().filter(|it| !it.1.is_empty()) {
-                self.disks.get_mut(slot).writes().stage_all(staged);
+                self.disks.stage_all(slot, staged);
             }
             self.feeds.take_fed(&mut settled.fed);
             for (leader, replica_id, progress) in settled.progress.drain(..) {
@@ -136,7 +138,6 @@ impl ReplicaManager {
 
 impl Settling<'_> {
     fn settle(&self, hosted: &mut Hosted, out: &mut Settled) {
-        out.is_used = true;
         let mut needs_watching = self.settle_role(hosted, out);
         self.settle_log(hosted, out);
         if has_chores(hosted, self.now) {
@@ -180,7 +181,8 @@ impl Settling<'_> {
         // The review may have dropped a follower that was joining the ISR, and that commits waited
         // for.
         leader.advance_commit(log);
-        let owes_bounds = self.feeds.feed_followers(leader, log, self.has_ticked, &mut out.fed);
+        let fed = (&mut out.fed, self.parts);
+        let owes_bounds = self.feeds.feed_followers(leader, log, self.has_ticked, fed);
         owes_bounds || leader.needs_watching(log)
     }
 

@@ -60,8 +60,8 @@ struct Stream {
     electable_due: VecDeque<ReplicaId>,
     learners_due: VecDeque<ReplicaId>,
     jumps_due: VecDeque<ReplicaId>,
-    /// Items that have been made already, with their sizes, which count as in flight.
-    ready: VecDeque<(Item, usize)>,
+    /// The items that have been made already for each of the next feeds, and their size, which counts as in flight.
+    ready: VecDeque<(Vec<Item>, usize)>,
     credit: usize,
     /// The number, and the size in bytes, of each feed that has not been acknowledged.
     in_flight: VecDeque<(u64, usize)>,
@@ -176,7 +176,9 @@ impl Feeds {
 
     pub fn send(&mut self, env: &mut Env, replicas: &mut Replicas) {
         for (&node, stream) in &mut self.streams {
-            while let Some(feed) = stream.next_feed(env.view, node, replicas, &mut self.jumping) {
+            while stream.may_send()
+                && let Some(feed) = stream.next_feed(env.view, node, replicas, &mut self.jumping)
+            {
                 env.out.send(node, Message::Feed(feed));
             }
         }
@@ -217,6 +219,11 @@ impl Stream {
         while let Some((_, size)) = self.in_flight.pop_front_if(|(number, _)| *number <= arrived) {
             self.in_flight_bytes -= size;
         }
+    }
+
+    fn may_send(&self) -> bool {
+        let due = [&self.electable_due, &self.learners_due, &self.jumps_due];
+        !self.ready.is_empty() || self.exchange.must_send() || due.iter().any(|it| !it.is_empty())
     }
 
     fn next_due(&mut self, may_jump: bool) -> Option<ReplicaId> {
@@ -286,11 +293,7 @@ impl Stream {
         replicas: &mut Replicas,
         jumping: &mut Jumping,
     ) -> Option<Feed> {
-        let (mut items, mut bytes) = (Vec::with_capacity(self.ready.len()), 0);
-        while let Some((item, size)) = self.ready.pop_front_if(|_| bytes < FEED_BYTES) {
-            items.push(item);
-            bytes += size;
-        }
+        let (mut items, mut bytes) = self.ready.pop_front().unwrap_or_default();
         while bytes < FEED_BYTES
             && let Some(replica_id) = self.next_due(jumping.has_remaining())
         {

@@ -23,6 +23,8 @@ use crate::event::DiskSlot;
 use crate::replicas::{Hosted, Post, Replicas};
 
 const CREDIT_BYTES: u32 = 16 << 20;
+/// Spares most pulls from growing their list.
+const USUAL_UPDATES: usize = 16;
 
 #[derive(Default)]
 pub struct Pulls {
@@ -63,6 +65,9 @@ impl Pulls {
 
     pub fn report(&mut self, leader: NodeId, replica_id: ReplicaId, progress: Progress) {
         let stream = self.streams.get_mut(&leader).expect("a follower has a stream");
+        if stream.updates.is_empty() {
+            stream.updates.reserve(USUAL_UPDATES);
+        }
         stream.updates.push((replica_id, Update::Progress(progress)));
     }
 

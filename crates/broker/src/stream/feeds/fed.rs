@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! Each shard keeps to an equal part of the credit that a stream has left, and overtakes no follower
+//! Each part of a step keeps to an equal share of the credit that a stream has left, and overtakes no follower
 //! that waits for credit. Anything but an append for an electable follower waits in the stream's queues.
 
 use std::collections::BTreeMap;
@@ -11,10 +11,9 @@ use hawser_model::NodeId;
 use hawser_protocol::peer::pull::{Attempt, Item};
 use hawser_replication::{Leader, Log, Peer, Pending};
 
-use super::{FEED_BYTES, Feeds, Offer};
-use crate::replicas::SHARDS;
+use super::{FEED_BYTES, Feeds, Offer, Stream};
 
-/// What the leaders of one shard have for their followers.
+/// What the leaders of one part of a step have for their followers.
 #[derive(Default)]
 pub struct Fed(BTreeMap<NodeId, ForStream>);
 
@@ -34,7 +33,7 @@ impl Feeds {
         leader: &mut Leader,
         log: &mut Log,
         with_bounds: bool,
-        Fed(fed): &mut Fed,
+        (Fed(fed), parts): (&mut Fed, usize),
     ) -> bool {
         let mut owes_bounds = false;
         for place in 0..leader.peers().len() {
@@ -47,7 +46,7 @@ impl Feeds {
                 }
                 let (replica_id, out) =
                     (peer.replica.id, fed.entry(peer.replica.node).or_default());
-                let Some((attempt, max_bytes)) = self.room_for(peer, log, out.bytes) else {
+                let Some((attempt, max_bytes)) = self.room_for(peer, log, out.bytes, parts) else {
                     out.offers.push(Offer::new(peer, pending));
                     break;
                 };
@@ -59,12 +58,18 @@ impl Feeds {
         owes_bounds
     }
 
-    /// How many bytes a shard that has `used_bytes` may send to this follower at once, if it may.
-    fn room_for(&self, peer: &Peer, log: &Log, used_bytes: usize) -> Option<(Attempt, usize)> {
+    /// How many bytes one of so many parts that has `used_bytes` may send to this follower at once, if it may.
+    fn room_for(
+        &self,
+        peer: &Peer,
+        log: &Log,
+        used_bytes: usize,
+        parts: usize,
+    ) -> Option<(Attempt, usize)> {
         let least_bytes = peer.next_append_bytes(log)?;
         let stream = self.streams.get(&peer.replica.node)?;
         let subscriber = stream.subscribers.get(&peer.replica.id)?;
-        let room = stream.credit.saturating_sub(stream.in_flight_bytes) / SHARDS - used_bytes;
+        let room = stream.credit.saturating_sub(stream.in_flight_bytes) / parts - used_bytes;
         (least_bytes < room && !subscriber.is_due && stream.electable_due.is_empty())
             .then_some((subscriber.attempt, room.min(FEED_BYTES)))
     }
@@ -75,10 +80,24 @@ impl Feeds {
                 && let Some(stream) = self.streams.get_mut(node)
             {
                 stream.in_flight_bytes += std::mem::take(bytes);
-                stream.ready.extend(items.drain(..));
+                stream.make_ready(items);
                 offers.iter().for_each(|&offer| stream.offer(offer));
             }
             offers.clear();
+        }
+    }
+}
+
+impl Stream {
+    fn make_ready(&mut self, items: &mut Vec<(Item, usize)>) {
+        let mut items = items.drain(..);
+        while let Some((item, size)) = items.next() {
+            if self.ready.back().is_none_or(|(_, bytes)| *bytes >= FEED_BYTES) {
+                self.ready.push_back((Vec::with_capacity(1 + items.len()), 0));
+            }
+            let (feed, bytes) = self.ready.back_mut().expect("one has room");
+            feed.push(item);
+            *bytes += size;
         }
     }
 }
