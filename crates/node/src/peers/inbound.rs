@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use hawser_model::{FeatureLevel, NodeId};
 use hawser_protocol::peer::admin::Request;
 use hawser_protocol::peer::control::FromBroker;
@@ -171,7 +171,7 @@ impl Peers {
             let mut message = decoded?.expect("the frame is whole");
             self.hasten_for(&message);
             if hello.channel == Channel::Live {
-                unshare(&mut message, memory_bytes);
+                message.unshare(memory_bytes);
             }
             // If the sender is alive, it reconnects and goes through admission again.
             ensure!(self.is_heard(&hello), "its node has moved, or has another process now");
@@ -208,16 +208,6 @@ async fn next_frame(stream: &mut impl Stream, unread: &mut BytesMut) -> Result<B
         }
     }
     Ok(frame)
-}
-
-/// Copies out small batches. Replicated batches stay in memory for very different times, so none
-/// may keep alive a buffer much larger than itself.
-fn unshare(message: &mut Message, memory_bytes: usize) {
-    message.for_each_batch(|batch| {
-        if batch.body.len() * 2 < memory_bytes {
-            batch.body = Bytes::copy_from_slice(&batch.body);
-        }
-    });
 }
 
 fn is_plain_disconnection(error: &anyhow::Error) -> bool {
