@@ -10,6 +10,7 @@ pub mod metadata;
 pub mod mirroring;
 mod offset;
 mod offset_set;
+pub mod prefetch;
 mod producer;
 mod schema;
 pub mod text;

@@ -46,6 +46,8 @@ const USUAL_GROUP_COMMIT_BYTES: u64 = 4 << 20;
 /// less of its own on flushes.
 const LONG_GROUP_COMMIT: Duration = Duration::from_millis(64);
 const MOST_GROUP_COMMIT_BYTES: u64 = 16 << 20;
+/// A group commit makes room at once for the records of so many requests.
+const MOST_FORESEEN_REQUESTS: usize = 64;
 /// Writes wait rather than let a checkpoint be later than this, since recovery replays those files.
 const MOST_FILES_AWAITING_CHECKPOINT: usize = 3;
 /// Sealing a file holds writes up for six fsyncs. So for this many times as long as that took, they go
@@ -328,6 +330,8 @@ impl Commits {
             return Some(Kind::Raise(self.level));
         }
         let mut group = self.waiting.pop_front()?;
+        let later = self.waiting.iter().map(|it| it.records.len()).take(MOST_FORESEEN_REQUESTS);
+        group.records.reserve_exact(later.sum::<usize>() + 1);
         while group.size.journal < self.ample_bytes
             && let Some(next) =
                 self.waiting.pop_front_if(|next| self.open.fits(head, group.size + next.size))

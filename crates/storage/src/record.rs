@@ -157,7 +157,12 @@ impl Record {
 
     /// The records of one of the broker's writes.
     pub fn of_write(witness: Witness, changes: Vec<Change>) -> (Vec<Self>, Writes) {
-        let mut records = Vec::with_capacity(changes.len());
+        let batches_in = |change: &Change| match change {
+            Change::Append { batches, .. } => batches.len().max(1),
+            _ => 1,
+        };
+        // The group commit ends with one more.
+        let mut records = Vec::with_capacity(changes.iter().map(batches_in).sum::<usize>() + 1);
         let mut writes = Writes { count: 1, witness, closed_by: None };
         for change in changes {
             let last = match change {

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use hawser_format::Unreadable;
+use hawser_model::prefetch::prefetch;
 
 use super::BLOCK;
 use crate::checksum::{correct_flipped_bit, decode_despite_flipped_bit, long_checksum};
@@ -46,6 +47,11 @@ pub enum Condition {
 /// The header is a frame whose body is the group commit's size (8) and checksum (8).
 const HEADER_BYTES: usize = BARE_HEADER_BYTES + 16;
 
+/// The bodies are in another core's cache, each in a place of its own. So the start of each is
+/// fetched this many records ahead. The processor fetches the rest of a larger one by itself.
+const PREFETCHED_BODIES: usize = 2;
+const PREFETCHED_BYTES: usize = 2 << 10;
+
 pub fn encode<'a>(
     salt: Salt,
     position: u64,
@@ -55,7 +61,13 @@ pub fn encode<'a>(
     buffer.clear();
     buffer.put_bytes(0, HEADER_BYTES);
     let mut out = Gather::new(salt, position, buffer);
-    let frames = Vec::from_iter(records.iter().map(|it| out.push(&it.entry, it.body())));
+    let mut later =
+        records.iter().map(|it| prefetch(&it.body()[..it.body().len().min(PREFETCHED_BYTES)]));
+    later.by_ref().take(PREFETCHED_BODIES).for_each(drop);
+    let frames = Vec::from_iter(records.iter().map(|it| {
+        later.next();
+        out.push(&it.entry, it.body())
+    }));
     let unpadded = out.end();
     let padding = (unpadded + BARE_HEADER_BYTES as u64).wrapping_neg() % BLOCK;
     let end = out.push(&Entry::Bare, &[0; BLOCK_BYTES][..padding as usize]).end;

@@ -13,9 +13,19 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Begins to fetch all of a value, but nothing that it points to.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Begins to fetch the room for a list's next item.
+#[inline]
+pub fn prefetch_next<T>(items: &[T]) {
+    prefetch_bytes(items.as_ptr_range().end.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const u8, bytes: usize) {
     let skipped = start.addr() % CACHE_LINE_BYTES;
-    for place in (0..skipped + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for place in (0..skipped + bytes).step_by(CACHE_LINE_BYTES) {
         branches::prefetch_read_data::<_, 0>(start.wrapping_sub(skipped).wrapping_add(place));
     }
 }
