@@ -6,6 +6,7 @@
 //! Batches are evicted in the order in which they committed, so the tails of busy and quiet
 //! partitions reach equally far back in time.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -16,6 +17,11 @@ use crate::replicas::{Post, Replicas};
 /// A batch is evicted after this long even within the budget, so that an idle broker frees the
 /// memory.
 const LONGEST_STAY: Duration = Duration::from_secs(30);
+
+/// A full budget is cleared by one such part at a time, or by so many bytes if that is less. A replica
+/// then frees several batches in one visit.
+const CLEARED_PART: u64 = 64;
+const MOST_CLEARED_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct TailBudget {
@@ -37,14 +43,24 @@ impl TailBudget {
     }
 
     pub fn enforce(&mut self, replicas: &mut Replicas, limit_bytes: usize, now: Instant) {
+        let limit_bytes = match limit_bytes as u64 {
+            limit if self.total_bytes <= limit => limit,
+            limit => limit - (limit / CLEARED_PART).min(MOST_CLEARED_BYTES),
+        };
+        let mut ends = Vec::new();
         while let Some(oldest) = (self.charges)
-            .pop_front_if(|it| self.total_bytes > limit_bytes as u64 || now - it.at > LONGEST_STAY)
+            .pop_front_if(|it| self.total_bytes > limit_bytes || now - it.at > LONGEST_STAY)
         {
             self.total_bytes -= oldest.bytes;
-            replicas.post(oldest.replica_id, Post::Evict(oldest.end));
+            ends.push((oldest.replica_id, Reverse(oldest.end)));
             if self.charges.is_empty() {
                 self.charges.shrink_to_fit();
             }
+        }
+        ends.sort_unstable();
+        ends.dedup_by_key(|it| it.0);
+        for (replica_id, Reverse(end)) in ends {
+            replicas.post(replica_id, Post::Evict(end));
         }
     }
 }

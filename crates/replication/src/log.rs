@@ -40,7 +40,7 @@ use self::torn_elsewhere::TornElsewhere;
 pub use self::written_off::is_given_up;
 use crate::compaction::Compaction;
 use crate::durability::{Durability, Extent};
-use crate::prefetch::{prefetch, prefetch_end};
+use crate::prefetch::{prefetch, prefetch_end, prefetch_next};
 use crate::producer_state::{Epochs, ProducerState, Rebuild};
 use crate::tail::Tail;
 use crate::uncommitted::Uncommitted;
@@ -198,11 +198,12 @@ impl Log {
     /// Begins to fetch what an append and a commit use.
     pub(crate) fn prefetch(&self) {
         self.tail.prefetch();
+        self.tail.prefetch_room();
         self.durability.prefetch();
         self.producer_state.producers.prefetch();
         prefetch_end(&self.producer_state.epochs.0);
         prefetch_end(&self.epochs.0);
-        prefetch_end(&self.changes);
+        prefetch_next(&self.changes);
     }
 
     pub(crate) fn prefetch_tail(&self) {

@@ -10,21 +10,23 @@ use std::ops::Range;
 use hawser_model::Offset;
 use hawser_protocol::batch::Batch;
 
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_next};
 
 #[derive(Debug)]
 pub struct Tail {
     batches: VecDeque<Batch>,
+    /// Kept apart, since the oldest batch is seldom in the processor's cache.
+    start: Offset,
     end: Offset,
 }
 
 impl Tail {
     pub fn empty_at(end: Offset) -> Self {
-        Self { batches: VecDeque::new(), end }
+        Self { batches: VecDeque::new(), start: end, end }
     }
 
     pub fn start(&self) -> Offset {
-        self.batches.front().map_or(self.end, |first| first.header.base)
+        self.start
     }
 
     pub fn end(&self) -> Offset {
@@ -35,6 +37,11 @@ impl Tail {
         self.newest_first().take(2).for_each(prefetch);
     }
 
+    pub fn prefetch_room(&self) {
+        let (first, second) = self.batches.as_slices();
+        prefetch_next(if second.is_empty() { first } else { second });
+    }
+
     pub fn push(&mut self, batch: Batch) {
         assert_eq!(batch.header.base, self.end, "a batch continues its log");
         self.end = batch.header.end();
@@ -43,7 +50,8 @@ impl Tail {
 
     /// The batches that overlap `range`.
     pub fn within(&self, range: Range<Offset>) -> impl Iterator<Item = &Batch> {
-        let first = self.place_of(range.start);
+        let first =
+            if range.start >= self.end { self.batches.len() } else { self.place_of(range.start) };
         self.batches.range(first..).take_while(move |batch| batch.header.base < range.end)
     }
 
@@ -75,7 +83,11 @@ impl Tail {
     }
 
     pub fn forget_before(&mut self, offset: Offset) {
-        while self.batches.pop_front_if(|first| first.header.end() <= offset).is_some() {}
+        while self.start < offset
+            && let Some(first) = self.batches.pop_front_if(|first| first.header.end() <= offset)
+        {
+            self.start = first.header.end();
+        }
     }
 
     /// Frees most of the unused room, but for that of so many batches.

@@ -61,6 +61,7 @@ impl Shard {
         let mut posts = self.posts.drain(..);
         while posts.len() > 0 {
             let next = posts.as_slice().iter().take(PREFETCHED);
+            let next = next.filter(|(_, post)| !matches!(post, Post::Evict(_)));
             prefetch_all(
                 next.filter_map(|(id, _)| self.hosted.get(id).map(Box::as_ref)),
                 Access::Edit,
