@@ -378,11 +378,14 @@ impl Replicas {
         results: &mut [T; SHARDS],
         settle: impl Fn(&mut Hosted, &mut T) + Sync,
     ) {
-        if self.parts_due() == 1 {
-            let due = self.shards.iter_mut().filter(|it| it.visits_due() > 0);
-            return due.for_each(|it| it.settle(|hosted| settle(hosted, &mut results[0])));
-        }
         let (visits, settle) = (self.visits_due(), &settle);
+        if self.parts_due() == 1 {
+            let mut job = || {
+                let due = self.shards.iter_mut().filter(|it| it.visits_due() > 0);
+                due.for_each(|it| it.settle(|hosted| settle(hosted, &mut results[0])))
+            };
+            return self.workers.run(&mut [&mut job], visits);
+        }
         let mut results = results.iter_mut();
         let mut jobs = self.shards.each_mut().map(|shard| {
             let results = results.next().expect("each shard has results");
