@@ -53,7 +53,7 @@ impl Fleet {
             let (mut changes, committed) = (Vec::new(), Offset::new(self.end + 1));
             for (place, &replica_id) in self.replicas.iter().enumerate() {
                 let batches = vec![scan(replica_id, self.end)];
-                changes.push(Change::Append { replica_id, batches, committed });
+                changes.push(Change::Append { replica_id, batches: batches.into(), committed });
                 if (self.end + place as u64).is_multiple_of(16) {
                     let state = SavedState::Full("".into());
                     changes.push(Change::Save { replica_id, at: committed, state });
